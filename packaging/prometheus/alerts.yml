@@ -47,7 +47,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is given nothing to lead: see lhstore status"}
       - alert: LhstoreNodeBusy
-        expr: rate(lhstore_loop_turn_seconds_sum[5m]) > 0.8
+        expr: rate(lhstore_loop_turn_seconds_sum[5m]) / lhstore_loops > 0.8
         for: 15m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is over 80% busy"}

@@ -7,13 +7,13 @@ import java.nio.file.Path;
 
 /** What a node may set aside of a file system of this size. */
 record DiskBudget(long bytes) {
-    /** The folder need not exist yet. */
-    static DiskBudget of(Path folder) {
+    /** For one of so many loops. The folder need not exist yet. */
+    static DiskBudget of(Path folder, int loops) {
         File nearest = folder.toAbsolutePath().toFile();
         while (!nearest.exists() && nearest.getParentFile() != null) {
             nearest = nearest.getParentFile();
         }
-        return new DiskBudget(nearest.getTotalSpace());
+        return new DiskBudget(nearest.getTotalSpace() / loops);
     }
 
     /** The log takes twice what is written between two checkpoints. */

@@ -44,6 +44,7 @@ public final class LocalCluster implements AutoCloseable {
         private boolean tls;
         private boolean temporary;
         private @Nullable Long memory;
+        private @Nullable Integer loops;
         private final Map<String, String> settings = new LinkedHashMap<>();
         private @Nullable IntFunction<List<String>> jvmOptions;
         private @Nullable IntFunction<String> cpus;
@@ -55,6 +56,7 @@ public final class LocalCluster implements AutoCloseable {
                     .port(0)
                     .temporary()
                     .memory(MemoryBudget.MINIMUM)
+                    .loops(1)
                     .jvmOptions(node -> List.of("-XX:TieredStopAtLevel=1"));
         }
 
@@ -108,6 +110,12 @@ public final class LocalCluster implements AutoCloseable {
             return this;
         }
 
+        /** For each node. By default they share the machine's cores. At a restart it can only rise. */
+        public Options loops(int loops) {
+            this.loops = loops;
+            return this;
+        }
+
         /** Settings for every node, such as {@code election-millis}. At a restart they replace all earlier ones. */
         public Options set(Map<String, String> more) {
             // Checked now, or the cluster would remember a setting that none of its nodes can start with.
@@ -134,10 +142,20 @@ public final class LocalCluster implements AutoCloseable {
         }
 
         private Launch adjust(int node, Launch launch) {
+            long bytes = Objects.requireNonNullElse(memory, launch.memory());
+            int count = Objects.requireNonNullElse(loops, launch.loops());
+            // Checked now, or the cluster would remember what its nodes can't start with.
+            if (loops != null || count > 0) {
+                new MemoryBudget(bytes).requireRoomFor(count);
+            }
+            if (count < launch.loops()) {
+                throw new IllegalArgumentException("the nodes have " + launch.loops() + " loops, and can't have fewer");
+            }
             return new Launch(
                     launch.listen(),
                     advertise == null ? launch.advertise() : advertise.apply(node),
-                    Objects.requireNonNullElse(memory, launch.memory()),
+                    bytes,
+                    count,
                     settings.isEmpty()
                             ? launch.arguments()
                             : settings.entrySet().stream()
@@ -207,11 +225,15 @@ public final class LocalCluster implements AutoCloseable {
         }
         ports = options.port == 0 ? FreePorts.claim(options.nodes) : null;
         int first = ports == null ? options.port : ports.first();
-        long memory = MemoryBudget.shareOfMachine(options.nodes).bytes();
+        MemoryBudget memory =
+                options.memory == null ? MemoryBudget.shareOfMachine(options.nodes) : new MemoryBudget(options.memory);
+        int cores = Runtime.getRuntime().availableProcessors();
+        // A node with cores of its own counts them itself.
+        int loops = options.loops != null || options.cpus != null ? 0 : memory.loopsFor(cores / options.nodes);
         // With more nodes than cores, their optimizing compilers would take the machine for minutes.
-        boolean crowded = options.nodes > Runtime.getRuntime().availableProcessors();
+        boolean crowded = options.nodes > cores;
         List<String> jvmOptions = crowded ? List.of("-XX:TieredStopAtLevel=1") : List.of();
-        Launch template = new Launch("", "", memory, List.of(), jvmOptions, "");
+        Launch template = new Launch("", "", memory.bytes(), loops, List.of(), jvmOptions, "");
         List<Launch> launches = IntStream.rangeClosed(1, options.nodes)
                 .mapToObj(node -> launch(node, first + node - 1, template))
                 .toList();
@@ -353,7 +375,15 @@ public final class LocalCluster implements AutoCloseable {
     private Launch launch(int node, int port, Launch like) {
         String address = new Address(HOST, port).toString();
         return options.adjust(
-                node, new Launch(address, address, like.memory(), like.arguments(), like.jvmOptions(), like.cpus()));
+                node,
+                new Launch(
+                        address,
+                        address,
+                        like.memory(),
+                        like.loops(),
+                        like.arguments(),
+                        like.jvmOptions(),
+                        like.cpus()));
     }
 
     private Launch launch(int node) {

@@ -3,6 +3,7 @@ package io.lhstore.server;
 import com.sun.management.OperatingSystemMXBean;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.Loops;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 
@@ -56,16 +57,37 @@ public record MemoryBudget(long bytes) {
         return isSmall() ? 8 : 16;
     }
 
-    /** The defaults, lowered to what the heap can hold. */
-    Settings settings() {
+    /** Each loop needs the heap of a node with the least memory. */
+    public static long leastFor(int loops) {
+        return loops <= 1 ? MINIMUM : (loops + 1L) * MINIMUM;
+    }
+
+    void requireRoomFor(int loops) {
+        if (loops < 1 || loops > Loops.MOST) {
+            throw new IllegalArgumentException("--loops must be from 1 to " + Loops.MOST);
+        }
+        long least = leastFor(loops);
+        if (bytes < least) {
+            throw new IllegalArgumentException("%d loops need --memory %dMiB or more".formatted(loops, least / MIB));
+        }
+    }
+
+    /** For a new folder. A loop keeps its log, its rows and a share of the sockets busy too. See journal/loops.md. */
+    int loopsFor(int cores) {
+        return Math.clamp(Math.min(cores / 2, bytes / (2 * MINIMUM)), 1, Loops.MOST);
+    }
+
+    /** The defaults, lowered to what one loop's share of the heap can hold. */
+    Settings settings(int loops) {
+        long heap = heapBytes() / loops;
         Settings settings = Settings.DEFAULTS;
-        settings = settings.atMost(Setting.TAIL_BYTES, heapBytes() / 8);
-        settings = settings.atMost(Setting.TAIL_DISK_BYTES, heapBytes() * 32);
-        settings = settings.atMost(Setting.NOTIFICATION_BYTES, heapBytes() / 24);
-        settings = settings.atMost(Setting.BACKLOG_BYTES, heapBytes() / 12);
-        settings = settings.atMost(Setting.LOCK_BYTES, Math.max(72 * MIB, heapBytes() / 4));
-        settings = settings.atMost(Setting.CHECKPOINT_BYTES, heapBytes() / 2);
-        return settings.atMost(Setting.REQUEST_LIMIT, heapBytes() / (16 << 10));
+        settings = settings.atMost(Setting.TAIL_BYTES, heap / 8);
+        settings = settings.atMost(Setting.TAIL_DISK_BYTES, heap * 32);
+        settings = settings.atMost(Setting.NOTIFICATION_BYTES, heap / 24);
+        settings = settings.atMost(Setting.BACKLOG_BYTES, heap / 12);
+        settings = settings.atMost(Setting.LOCK_BYTES, Math.max(72 * MIB, heap / 4));
+        settings = settings.atMost(Setting.CHECKPOINT_BYTES, heap / 2);
+        return settings.atMost(Setting.REQUEST_LIMIT, heap / (16 << 10));
     }
 
     List<String> heapOptions() {

@@ -86,6 +86,14 @@ public final class NodeCommand implements Callable<Integer> {
             description = "For the whole process, from 512MiB. Default: a quarter of the machine's, up to 8GiB.")
     private @Nullable Long memory;
 
+    @Option(
+            names = "--loops",
+            paramLabel = "N",
+            description =
+                    "How many threads share the node's buckets. It can be raised later, but not lowered. Default: as"
+                            + " before; for a new folder, one for every two cores, and one for each GiB of --memory at most.")
+    private @Nullable Integer loops;
+
     @Option(names = "--max-connections", paramLabel = "N", description = "Default: 20000.")
     private int maxConnections = 20_000;
 
@@ -156,7 +164,9 @@ public final class NodeCommand implements Callable<Integer> {
         }
         MemoryBudget budget = memory == null ? MemoryBudget.shareOfMachine(1) : new MemoryBudget(memory);
         NetworkConfig network = network(budget);
+        int count = loops(new LoopFolders(data), budget);
         Member self = Member.newBuilder()
+                .setLoops(count == 1 ? 0 : count)
                 .setAddress(network.advertise().toString())
                 .setMachine(
                         Objects.requireNonNullElse(machine, network.advertise().host()))
@@ -169,7 +179,24 @@ public final class NodeCommand implements Callable<Integer> {
         List<String> seeds = join == null
                 ? List.of()
                 : Address.parseList(join).stream().map(Address::toString).toList();
-        return new NodeConfig(data, self, seeds, settings(budget, DiskBudget.of(data)), budget, network, tlsFolder);
+        return new NodeConfig(
+                data, self, seeds, settings(budget, DiskBudget.of(data, count), count), budget, network, tlsFolder);
+    }
+
+    private int loops(LoopFolders folders, MemoryBudget budget) {
+        int had = folders.count();
+        // The oracle and the control group have one thread each, and a relay combines the most on one.
+        int usual = spelled(role).equals("any")
+                ? budget.loopsFor(Runtime.getRuntime().availableProcessors())
+                : 1;
+        int count = loops != null ? loops : had > 0 ? had : usual;
+        if (count < had && count > 0) {
+            throw new IllegalArgumentException(("%s has %d loops, and can't have fewer: to run %d, drain and remove the"
+                            + " node, and start it on an empty folder")
+                    .formatted(folders.root(), had, count));
+        }
+        budget.requireRoomFor(count);
+        return count;
     }
 
     private NetworkConfig network(MemoryBudget budget) {
@@ -207,8 +234,8 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private Settings settings(MemoryBudget memory, DiskBudget disk) {
-        Settings result = changed(disk.lowered(memory.settings()), settings);
+    private Settings settings(MemoryBudget memory, DiskBudget disk, int count) {
+        Settings result = changed(disk.lowered(memory.settings(count)), settings);
         return trustDisk ? result.with(Setting.TRUST_DISK, 1) : result;
     }
 

@@ -23,12 +23,14 @@ final class NodeProcess {
     /**
      * How a node is started, every time.
      *
+     * @param loops 0 leaves their number to the node
      * @param cpus for {@code taskset}, or empty
      */
     record Launch(
             String listen,
             String advertise,
             long memory,
+            int loops,
             List<String> arguments,
             List<String> jvmOptions,
             String cpus) {}
@@ -62,6 +64,9 @@ final class NodeProcess {
         arguments.addAll(List.of("--listen", launch.listen(), "--advertise", launch.advertise()));
         arguments.addAll(List.of("--memory", Long.toString(launch.memory())));
         arguments.addAll(List.of("--machine", folder.getFileName().toString()));
+        if (launch.loops() > 0) {
+            arguments.addAll(List.of("--loops", Integer.toString(launch.loops())));
+        }
         arguments.addAll(moreArguments);
         arguments.addAll(launch.arguments());
         ProcessBuilder builder = NodeJvm.process(new MemoryBudget(launch.memory()), launch.jvmOptions(), arguments)

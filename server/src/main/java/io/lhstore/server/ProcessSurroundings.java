@@ -88,7 +88,7 @@ record ProcessSurroundings(
         return process.caller(connection);
     }
 
-    Map<String, Long> metrics() {
+    static Map<String, Long> metrics(@Nullable Tls tls) {
         Map<String, Long> metrics = new TreeMap<>();
         metrics.put("output_lines_dropped_total", NodeOutput.droppedLines());
         if (tls != null) {

@@ -51,6 +51,7 @@ final class Rehearsal {
                 "--end-with=" + ProcessHandle.current().pid(),
                 "--data=" + config.data(),
                 "--memory=" + config.memory().bytes(),
+                "--loops=" + config.loops(),
                 "--advertise=" + self.getAddress(),
                 "--machine=" + self.getMachine(),
                 "--zone=" + self.getZone(),

@@ -21,7 +21,7 @@ class DiskBudgetTest {
 
     @Test
     void aFolderThatIsStillToBeMadeHasItsParentsDisk(@TempDir Path parent) {
-        assertThat(DiskBudget.of(parent.resolve("a/b")).bytes())
+        assertThat(DiskBudget.of(parent.resolve("a/b"), 1).bytes())
                 .isEqualTo(parent.toFile().getTotalSpace());
     }
 }

@@ -20,6 +20,7 @@ import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Costs a group its majority, and recovers the cluster, while the load and all other faults go on. The nodes are
@@ -88,13 +89,13 @@ final class Disaster {
         world.run(5 * SECOND);
         // A node's addresses to join are those of its start, and may all have been given up since.
         for (Host host : cluster.running()) {
-            if (host.inspect().getTableVersion() == 0) {
+            if (host.isFirstLoop() && host.inspect().getTableVersion() == 0) {
                 host.crash();
                 host.start();
             }
         }
         // Some of the new nodes may have joined the side that was given up.
-        while (cluster.hosts().stream().filter(this::holdsBuckets).count()
+        while (cluster.processes().stream().filter(this::holdsBuckets).count()
                 < Math.max(3, cluster.layout.parameters().getReplicas())) {
             cluster.add(Member.Role.ANY);
         }
@@ -105,11 +106,12 @@ final class Disaster {
         List<Host> holders = new ArrayList<>(
                 cluster.layout.replicas(group).stream().map(cluster::host).toList());
         int count = dice.chance(0.3) ? holders.size() : holders.size() / 2 + 1;
-        List<Host> struck = new ArrayList<>();
-        while (struck.size() < count) {
-            struck.add(holders.remove(dice.nextInt(holders.size())));
-        }
-        struck.removeIf(victims::contains);
+        List<Host> struck = Stream.generate(() -> holders.remove(dice.nextInt(holders.size())))
+                .limit(count)
+                .flatMap(holder -> holder.loops().stream())
+                .distinct()
+                .filter(host -> !victims.contains(host))
+                .toList();
         // Some node must be left to know of the cluster, and to hold its buckets.
         if (cluster.running().stream()
                 .noneMatch(host -> !struck.contains(host)
@@ -119,7 +121,7 @@ final class Disaster {
             return;
         }
         victims.addAll(struck);
-        struck.forEach(_ -> cluster.add(Member.Role.ANY));
+        struck.stream().filter(Host::isFirstLoop).forEach(_ -> cluster.add(Member.Role.ANY));
         List<Wires.Port> others = new ArrayList<>(cluster.wires.ports());
         others.removeIf(port -> port.endpoint() instanceof Host host
                 ? struck.contains(host)
@@ -136,12 +138,12 @@ final class Disaster {
         // The survivors fall behind meanwhile.
         world.run(dice.nextBoolean() ? 0 : dice.scaled(MILLI, 3 * SECOND));
         apart.forEach(Wires.Cut::repair);
-        for (Host host : struck) {
+        for (Host host : struck.stream().filter(Host::isFirstLoop).toList()) {
             if (dice.nextBoolean()) {
                 host.destroy();
             } else {
                 host.crash();
-                host.replaceDisk(Disk.empty());
+                host.loops().forEach(loop -> loop.replaceDisk(Disk.empty()));
                 host.start();
             }
         }
@@ -160,7 +162,8 @@ final class Disaster {
     private List<Integer> lost() {
         return rescuer.recovery.suspects().stream()
                 .filter(id -> cluster.layout.member(id) != null)
-                .filter(id -> victims.contains(cluster.host(id)) || hasNoData(cluster.host(id)))
+                .filter(id -> victims.contains(cluster.host(id))
+                        || cluster.host(id).loops().stream().anyMatch(Disaster::hasNoData))
                 .toList();
     }
 

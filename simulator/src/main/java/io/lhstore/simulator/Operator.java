@@ -61,7 +61,7 @@ final class Operator {
                 .filter(any -> any.getState() == Member.State.DRAINING)
                 .findFirst();
         int choice = dice.between(1, 10);
-        if (choice <= 4 && cluster.hosts().size() < scenario.nodes().size() + MOST_ADDED) {
+        if (choice <= 4 && cluster.processes().size() < scenario.nodes().size() + MOST_ADDED) {
             cluster.world.note(cluster.add(Member.Role.ANY).name(), "nodes added");
         } else if (choice == 10) {
             long ahead = Timestamps.ofMillis(asked.clock().wallMillis() + dice.scaled(1, 100_000));
@@ -87,6 +87,6 @@ final class Operator {
         return host.isDestroyed()
                 || (member.getState() == Member.State.DRAINING
                         && host.isUp()
-                        && host.inspect().getReplicasCount() == 0);
+                        && host.loops().stream().allMatch(loop -> loop.inspect().getReplicasCount() == 0));
     }
 }

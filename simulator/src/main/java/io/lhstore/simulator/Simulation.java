@@ -48,6 +48,8 @@ public final class Simulation {
 
     private static final long PATIENCE_PER_BUCKET = SECOND;
 
+    private static final int MOST_WITH_LOOPS = 6;
+    private static final double LOOPS_SHARE = 0.2;
     private static final double RESTORE_SHARE = 0.25;
     private static final double MIRROR_SHARE = 0.5;
     private static final double SWEEP_SHARE = 0.3;
@@ -99,6 +101,11 @@ public final class Simulation {
         Weather usual =
                 new Weather(0, 0, new Latency(dice.scaled(50, 5 * MILLI), dice.oneOf(0, 2) / 100.0, 30 * MILLI));
         cluster.wires.setWeather(usual);
+        // A large cluster has nodes enough.
+        if (scenario.nodes().size() <= MOST_WITH_LOOPS && dice.chance(LOOPS_SHARE)) {
+            world.note("run", "runs with several loops in a process");
+            cluster.loops = dice.between(2, 3);
+        }
         scenario.nodes().forEach(cluster::add);
         if (dice.chance(0.2)) {
             world.note("run", "runs on unequal processors");

@@ -55,6 +55,7 @@ abstract class Script {
     Settings settings = Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 1024);
     int replicas = 3;
     int zones = 1;
+    int loopsEach = 1;
     long retentionMillis = 600_000;
     /** Nodes of their own for the control group and the oracle, which come first. */
     int controlNodes;
@@ -71,6 +72,7 @@ abstract class Script {
 
     void start(int nodes, int buckets) {
         cluster = new Cluster(world, settings, () -> Hardware.STEADY, 1, zones);
+        cluster.loops = loopsEach;
         IntStream.range(0, controlNodes + nodes)
                 .forEach(i -> cluster.add(i < controlNodes ? Role.CONTROL : Role.ANY, featureLevel));
         IntStream.range(0, relays).forEach(i -> cluster.add(Role.RELAY));

@@ -13,6 +13,7 @@ import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.UnusableFolderException;
 import io.lhstore.storage.parity.ParityFile;
 import io.lhstore.storage.parity.ParityKeeper;
+import io.lhstore.storage.rocks.Tuning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -50,11 +51,11 @@ public final class DataFolder implements AutoCloseable {
     private final RocksRows rows;
     private final ParityKeeper parityKeeper;
 
-    private DataFolder(Lock lock, long memoryBytes, long reserveBytes) throws IOException {
+    private DataFolder(Lock lock, long memoryBytes, long reserveBytes, int sharers) throws IOException {
         this.lock = lock;
         Path current = lock.folder.resolve(CURRENT);
         wasEmpty = !Disk.exists(current);
-        disk = new Disk(lock.folder, reserveBytes);
+        disk = new Disk(lock.folder, reserveBytes, sharers);
         Ballast.adjust(lock.folder.resolve(BALLAST), memoryBytes, disk);
         if (wasEmpty) {
             create(lock.folder, memoryBytes, disk);
@@ -74,6 +75,7 @@ public final class DataFolder implements AutoCloseable {
         ParityFile parity = new ParityFile(current);
         parity.repair(CHECKED_AT_START_BYTES);
         rows = RocksRows.open(current, memoryBytes, disk);
+        Tuning.startThreads(sharers);
         parityKeeper = new ParityKeeper(parity, rows::vitalFiles);
     }
 
@@ -87,16 +89,26 @@ public final class DataFolder implements AutoCloseable {
      * @throws DamagedException if its contents fail a check; see {@link #repair} and {@link #setAside}
      */
     public static DataFolder open(Path folder, long memoryBytes, long reserveBytes) throws IOException {
+        return open(folder, memoryBytes, reserveBytes, 1);
+    }
+
+    /** The same, as one of so many folders that a process has on one disk. */
+    public static DataFolder open(Path folder, long memoryBytes, long reserveBytes, int sharers) throws IOException {
         if (memoryBytes < MIN_MEMORY_BYTES) {
             throw new IllegalArgumentException("Storage needs at least " + (MIN_MEMORY_BYTES >> 20) + " MiB of memory");
         }
         Lock lock = Lock.take(folder);
         try {
-            return new DataFolder(lock, memoryBytes, reserveBytes);
+            return new DataFolder(lock, memoryBytes, reserveBytes, sharers);
         } catch (IOException | RuntimeException e) {
             lock.close();
             throw e;
         }
+    }
+
+    /** Whether a node has run on the folder. */
+    public static boolean wasUsed(Path folder) {
+        return Files.exists(folder.resolve(CURRENT)) || Files.exists(folder.resolve(LOCK));
     }
 
     /** Repairs what {@link ParityFile its parity} can in a closed folder. Returns whether it changed anything. */

@@ -7,6 +7,7 @@ import io.lhstore.checker.History;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.server.LocalCluster;
+import io.lhstore.server.MemoryBudget;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,6 +77,9 @@ public final class ChaosCommand implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "Default: 5.")
     private int nodes = 5;
 
+    @Option(names = "--loops", paramLabel = "N", description = "Of each node. Default: 1.")
+    private int loops = 1;
+
     @Option(names = "--replicas", paramLabel = "N", description = "3 (the default) or 5.")
     private int replicas = 3;
 
@@ -134,6 +138,8 @@ public final class ChaosCommand implements Callable<Integer> {
             Map<Integer, String> proxies = new ConcurrentHashMap<>();
             cluster.up(LocalCluster.Options.forTests()
                     .nodes(nodes)
+                    .loops(loops)
+                    .memory(MemoryBudget.leastFor(loops))
                     .replicas(replicas)
                     .port(port)
                     .buckets(1)

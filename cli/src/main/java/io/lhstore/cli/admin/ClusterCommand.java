@@ -75,6 +75,10 @@ public final class ClusterCommand {
         @Nullable
         Long memory;
 
+        @Option(names = "--loops", paramLabel = "N", description = "For each node. By default they share the cores.")
+        @Nullable
+        Integer loops;
+
         @Option(names = "--set", paramLabel = "NAME=VALUE", description = "A setting for every node.")
         Map<String, String> settings = new LinkedHashMap<>();
 
@@ -93,6 +97,9 @@ public final class ClusterCommand {
             }
             if (memory != null) {
                 options.memory(memory);
+            }
+            if (loops != null) {
+                options.loops(loops);
             }
             cluster.up(options);
             return "the cluster is serving. To use it:\n  export LHSTORE_CLUSTER=" + cluster.addresses()

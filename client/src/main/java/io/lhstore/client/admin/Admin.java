@@ -11,6 +11,7 @@ import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -26,6 +27,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -69,6 +71,8 @@ public final class Admin {
                     case RELAY -> 2;
                     default -> 1;
                 }));
+        // Users know a node by its first loop's id.
+        nodes.sort(Comparator.comparingInt(node -> Loops.index(node.getKey())));
         AdminRequest.Init.Builder init = AdminRequest.Init.newBuilder()
                 .setParameters(Parameters.newBuilder()
                         .setCluster(new SecureRandom().nextLong(1, Long.MAX_VALUE))
@@ -84,7 +88,19 @@ public final class Admin {
     }
 
     private Map<String, NodeInfo> blankNodes() {
-        Cluster.Answers answers = cluster.inspect(cluster.seeds(), Cluster.BRIEF);
+        Map<String, NodeInfo> nodes = new LinkedHashMap<>(blank(cluster.seeds()));
+        List<String> laterLoops = new ArrayList<>();
+        nodes.forEach((address, info) -> {
+            for (int loop = 1; loop < Loops.count(info.getMember()); loop++) {
+                laterLoops.add(Loops.address(address, loop));
+            }
+        });
+        nodes.putAll(blank(laterLoops));
+        return nodes;
+    }
+
+    private Map<String, NodeInfo> blank(List<String> addresses) {
+        Cluster.Answers answers = cluster.inspect(addresses, Cluster.BRIEF);
         answers.infos().forEach((address, info) -> {
             if (info.getCluster() != 0) {
                 throw new RefusedException(address + " already belongs to a cluster");
@@ -180,18 +196,19 @@ public final class Admin {
                 hash,
                 bucket,
                 placement != null ? placement.getLevel() : Lh.bucketLevel(bucket, layout.buckets()),
-                leader,
+                Loops.nodeOf(leader, layout),
                 members.stream()
-                        .map(member -> new Location.Replica(member.getId(), member.getAddress()))
+                        .map(member ->
+                                new Location.Replica(Loops.nodeOf(member.getId(), layout), Loops.process(member)))
                         .toList());
     }
 
     /** The oldest locks first, from the nodes that answer. */
     public List<Lock> locks(int limit) {
         List<Lock> locks = new ArrayList<>();
-        for (NodeInfo info : cluster.survey(
-                        Request.Inspect.newBuilder().setLocks(limit).build())
-                .infos()) {
+        Survey survey =
+                cluster.survey(Request.Inspect.newBuilder().setLocks(limit).build());
+        for (NodeInfo info : survey.infos()) {
             for (NodeInfo.Lock lock : info.getLocksList()) {
                 locks.add(new Lock(
                         Key.decode(lock.getKey()),
@@ -199,7 +216,7 @@ public final class Admin {
                         lock.getStart(),
                         lock.getAgeMillis(),
                         lock.getBucket(),
-                        info.getMember().getId()));
+                        Loops.nodeOf(info.getMember().getId(), survey.layout())));
             }
         }
         return locks.stream()
@@ -228,12 +245,13 @@ public final class Admin {
      */
     public List<String> reasonsNotToStop(Collection<Integer> ids) {
         Survey survey = cluster.survey(Cluster.FULL);
-        ids.forEach(id -> member(survey.layout(), id));
-        if (Diagnosis.reasonsNotToStop(survey, ids).isEmpty()) {
+        List<Integer> loops =
+                loops(survey.layout(), ids).stream().map(Member::getId).toList();
+        if (Diagnosis.reasonsNotToStop(survey, loops).isEmpty()) {
             return List.of();
         }
         Cluster.pause(SECOND_LOOK_MILLIS);
-        return Diagnosis.reasonsNotToStop(cluster.survey(Cluster.FULL), ids);
+        return Diagnosis.reasonsNotToStop(cluster.survey(Cluster.FULL), loops);
     }
 
     /** The same, but it asks again until there are none or that time has passed. */
@@ -249,15 +267,16 @@ public final class Admin {
     public List<String> awaitReturn(Collection<Integer> ids, Duration wait) {
         return awaitNone(wait, () -> {
             Survey survey = cluster.survey(Cluster.BRIEF);
-            return ids.stream()
-                    .flatMap(id -> whyNotBack(survey, member(survey.layout(), id)).stream())
+            return loops(survey.layout(), ids).stream()
+                    .flatMap(loop -> whyNotBack(survey, loop).stream())
+                    .distinct()
                     .toList();
         });
     }
 
     private static Optional<String> whyNotBack(Survey survey, Member member) {
         NodeInfo info = survey.info(member.getId());
-        String name = "node " + member.getId() + " (" + member.getAddress() + ") ";
+        String name = "node " + Loops.nodeOf(member.getId(), survey.layout()) + " (" + Loops.process(member) + ") ";
         if (info == null) {
             return Optional.of(name + "does not answer as a member: see its log.");
         } else if (member.getState() == Member.State.DOWN) {
@@ -302,7 +321,7 @@ public final class Admin {
 
     private List<Integer> nodes(Predicate<Member> wanted, String where) {
         List<Integer> ids = Survey.members(cluster.survey(Cluster.BRIEF).layout()).stream()
-                .filter(wanted)
+                .filter(wanted.and(member -> Loops.index(member.getAddress()) == 0))
                 .map(Member::getId)
                 .toList();
         if (ids.isEmpty()) {
@@ -447,6 +466,22 @@ public final class Admin {
 
     /** Declares that the node's disk is current. If it is in fact an old copy, commits may be lost. Needs no quorum. */
     public void trust(int id) {
+        List<RefusedException> refusals = new ArrayList<>();
+        List<Member> loops = loops(cluster.survey(Cluster.BRIEF).layout(), List.of(id));
+        for (Member loop : loops) {
+            try {
+                trustLoop(loop.getId());
+            } catch (RefusedException e) {
+                // One loop's data may have been set aside, and the others' be current.
+                refusals.add(e);
+            }
+        }
+        if (refusals.size() == loops.size()) {
+            throw refusals.get(0);
+        }
+    }
+
+    private void trustLoop(int id) {
         NodeInfo info = cluster.patiently(() -> {
             Survey survey = cluster.survey(Cluster.BRIEF);
             Member member = member(survey.layout(), id);
@@ -472,6 +507,12 @@ public final class Admin {
 
     private void order(@Nullable String address, AdminRequest.Builder request) {
         Driver.join(cluster.ask(address, Request.newBuilder().setAdmin(request)));
+    }
+
+    private static List<Member> loops(Layout layout, Collection<Integer> nodes) {
+        return nodes.stream()
+                .flatMap(id -> Loops.of(member(layout, id), layout).stream())
+                .toList();
     }
 
     private static Member member(Layout layout, int id) {

@@ -1,18 +1,17 @@
 package io.lhstore.client.admin;
 
-import io.lhstore.client.admin.survey.NodeTrouble;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
-import io.lhstore.protocol.wire.ScrubProgress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -25,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -89,8 +89,8 @@ final class Diagnosis {
                 .filter(NodeInfo::getRefilling)
                 .map(info -> info.getMember().getId())
                 .toList();
-        List<Status.Node> nodes =
-                Survey.members(layout).stream().map(this::node).toList();
+        NodeHealth health = new NodeHealth(survey, late, placedBuckets, leaderless > 0);
+        List<Status.Node> nodes = health.nodes();
 
         List<String> closed = RestoreReport.problems(survey);
         List<String> problems = new ArrayList<>(closed);
@@ -102,7 +102,7 @@ final class Diagnosis {
                             + ". It goes on by itself, as long as the groups that do not wait for it have leaders.");
         }
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
-        nodes.forEach(node -> describe(node, problems));
+        problems.addAll(health.problems());
         weaknesses.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         if (!refilling.isEmpty() && !majorityLost && !refillWaits) {
             problems.add(
@@ -111,9 +111,10 @@ final class Diagnosis {
         List<ObserverHealth> observers = ObserverHealth.of(survey.infos(), observerLag);
         observers.stream().filter(ObserverHealth::behind).forEach(observer -> problems.add(observer.problem()));
         return new Status(
-                nodes.stream().allMatch(node -> node.up() && !hasBadDisk(node.id()))
+                nodes.stream().allMatch(Status.Node::up)
                         && survey.infos().stream()
-                                .noneMatch(info -> info.getCondition().getErasureLate()
+                                .noneMatch(info -> hasBadDisk(info.getMember().getId())
+                                        || info.getCondition().getErasureLate()
                                         || info.getCondition().getHoles() > 0)
                         && refilling.isEmpty()
                         && closed.isEmpty()
@@ -132,8 +133,8 @@ final class Diagnosis {
                 mayFail,
                 zonesMayFail,
                 layout.safePoint(),
-                leaders.getOrDefault(Groups.ORACLE, 0),
-                leaders.getOrDefault(Groups.CONTROL, 0),
+                Loops.nodeOf(leaders.getOrDefault(Groups.ORACLE, 0), layout),
+                Loops.nodeOf(leaders.getOrDefault(Groups.CONTROL, 0), layout),
                 new Status.Forwards(
                         counters.getOrDefault("forwards_one", 0L),
                         counters.getOrDefault("forwards_two", 0L),
@@ -190,8 +191,8 @@ final class Diagnosis {
 
         underReplicated += sound < voters.size() || tooFew ? 1 : 0;
         moving += placement.getTargetCount() > 0 ? 1 : 0;
-        mayFail = Math.min(mayFail, leader == 0 ? 0 : Math.max(0, sound - majority));
-        zonesMayFail = Math.min(zonesMayFail, leader == 0 ? 0 : zonesToSpare(soundVoters, majority));
+        mayFail = Math.min(mayFail, leader == 0 ? 0 : toSpare(soundVoters, majority, Loops::process));
+        zonesMayFail = Math.min(zonesMayFail, leader == 0 ? 0 : toSpare(soundVoters, majority, Member::getZone));
         if (Groups.isBucket(group)) {
             placement.getReplicasList().forEach(id -> placedBuckets.merge(id, 1, Integer::sum));
         }
@@ -265,19 +266,19 @@ final class Diagnosis {
         }
     }
 
-    /** How many zones may go, the fullest first, and leave a majority. */
-    private int zonesToSpare(List<Integer> voters, int majority) {
-        Map<String, Integer> byZone = new HashMap<>();
-        voters.forEach(id ->
-                byZone.merge(Objects.requireNonNull(survey.info(id)).getMember().getZone(), 1, Integer::sum));
-        int zones = 0;
+    /** How many zones or processes may go, the fullest first, and leave a majority. */
+    private int toSpare(List<Integer> voters, int majority, Function<Member, String> domain) {
+        Map<String, Integer> byDomain = new HashMap<>();
+        voters.forEach(id -> byDomain.merge(
+                domain.apply(Objects.requireNonNull(survey.info(id)).getMember()), 1, Integer::sum));
+        int spare = 0;
         int left = voters.size();
-        for (int inZone :
-                byZone.values().stream().sorted(Comparator.reverseOrder()).toList()) {
-            left -= inZone;
-            zones += left >= majority ? 1 : 0;
+        for (int inOne :
+                byDomain.values().stream().sorted(Comparator.reverseOrder()).toList()) {
+            left -= inOne;
+            spare += left >= majority ? 1 : 0;
         }
-        return zones;
+        return spare;
     }
 
     private boolean hasFullDisk(int node) {
@@ -299,7 +300,8 @@ final class Diagnosis {
                         .forEach(warning ->
                                 firstToSay.putIfAbsent(warning, info.getMember().getId())));
         return firstToSay.entrySet().stream()
-                .map(warning -> "node " + warning.getValue() + " says that " + warning.getKey() + ".")
+                .map(warning ->
+                        "node " + Loops.nodeOf(warning.getValue(), layout) + " says that " + warning.getKey() + ".")
                 .toList();
     }
 
@@ -447,79 +449,10 @@ final class Diagnosis {
                 || (!areTooFew(voters) && (intact.size() > majority || intact.size() == voters.size()));
     }
 
-    private static String trust(List<Integer> doubted) {
+    private String trust(List<Integer> doubted) {
         return " if the restarted disk is surely current, run "
-                + doubted.stream().map(id -> "`lhstore node trust " + id + "`").collect(Collectors.joining(" and "))
+                + ofUsers(doubted).map(id -> "`lhstore node trust " + id + "`").collect(Collectors.joining(" and "))
                 + ".";
-    }
-
-    private Status.Node node(Member member) {
-        NodeInfo answer = survey.info(member.getId());
-        NodeInfo info = answer != null ? answer : NodeInfo.getDefaultInstance();
-        String silence = late.contains(member.getId()) ? Status.NO_ANSWER : "down";
-        ScrubProgress scrub = info.getScrub();
-        return new Status.Node(
-                member.getId(),
-                member.getAddress(),
-                member.getMachine(),
-                member.getZone(),
-                member.getRole().name().toLowerCase(Locale.ROOT),
-                member.getState().name().toLowerCase(Locale.ROOT),
-                answer != null,
-                answer == null ? silence : NodeTrouble.name(member, answer),
-                answer != null ? info.getReplicaCount() : placedBuckets.getOrDefault(member.getId(), 0),
-                info.getLeaderCount(),
-                info.getBytes(),
-                info.getDiskFull(),
-                release(answer != null ? answer.getMember() : member),
-                new Status.Scrub(
-                        scrub.getPercent(), scrub.getFinishedMillis(), scrub.getAgeMillis(), scrub.getOverdue()),
-                new TreeMap<>(info.getCountersMap()));
-    }
-
-    /** The first release did not say. */
-    private static String release(Member member) {
-        return member.getRelease().isEmpty() ? "0.1.0" : member.getRelease();
-    }
-
-    private void describe(Status.Node node, List<String> problems) {
-        String name = "node " + node.id() + " (" + node.address() + ")";
-        NodeInfo answer = survey.answers().infos().get(node.address());
-        if (answer != null && answer.getMember().getFeatureLevel() < layout.featureLevel()) {
-            problems.add(name + " runs " + release(answer.getMember())
-                    + ", which is too old for this cluster, so the others ignore it. Upgrade it.");
-        } else if (node.up() && answer != null && !node.trouble().isEmpty()) {
-            problems.add(name + " " + NodeTrouble.advice(node.trouble(), answer));
-        } else if (!node.up() && answer != null) {
-            problems.add(name + " answers, but not as a member. If it has an empty disk, check its --join addresses.");
-        } else if (late.contains(node.id())) {
-            problems.add(name + " did not answer in time, but the control group does not call it down. It may be"
-                    + " overloaded, cut off from here, or have just stopped. Try again with a longer timeout.");
-        } else if (!node.up() && leaderless > 0) {
-            problems.add(name + " is down. Start it. Do not remove it while a group has no leader.");
-        } else if (!node.up() && !areEnoughWithout(node)) {
-            problems.add(name + " is down. Start it, or add a node and then give this one up with `lhstore node remove "
-                    + node.id() + "`.");
-        } else if (!node.up()) {
-            problems.add(name + " is down. Start it, or give it up with `lhstore node remove " + node.id() + "`."
-                    + (node.replicas() > 0 ? " Its replicas are rebuilt on other nodes, if there are enough." : ""));
-        }
-    }
-
-    /** Whether the nodes that are up and stay can take its places. If not, the control group refuses to remove it. */
-    private boolean areEnoughWithout(Status.Node down) {
-        List<Member> rest = survey.infos().stream()
-                .map(info -> layout.member(info.getMember().getId()))
-                .filter(Objects::nonNull)
-                .filter(member -> member.getState() == Member.State.UP && !member.getLeaving())
-                .filter(member -> member.getRole() != Member.Role.RELAY)
-                .toList();
-        long storage = rest.stream()
-                .filter(member -> member.getRole() == Member.Role.ANY)
-                .count();
-        List<Integer> control = layout.replicas(Groups.CONTROL);
-        return (down.replicas() == 0 || storage >= layout.parameters().getReplicas())
-                && (!control.contains(down.id()) || rest.size() >= Math.min(3, control.size()));
     }
 
     private static void note(Map<String, List<Integer>> troubles, String trouble, int group) {
@@ -531,7 +464,11 @@ final class Diagnosis {
         return groups.size() <= GROUPS_NAMED ? named : named + " and " + (groups.size() - GROUPS_NAMED) + " more";
     }
 
-    private static String nodes(List<Integer> ids) {
-        return ids.stream().sorted().map(id -> "node " + id).collect(Collectors.joining(" and "));
+    private Stream<Integer> ofUsers(List<Integer> loops) {
+        return loops.stream().map(id -> Loops.nodeOf(id, layout)).distinct();
+    }
+
+    private String nodes(List<Integer> ids) {
+        return ofUsers(ids).sorted().map(id -> "node " + id).collect(Collectors.joining(" and "));
     }
 }

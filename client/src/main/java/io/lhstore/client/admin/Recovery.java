@@ -8,6 +8,7 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -21,10 +22,13 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -183,7 +187,8 @@ public final class Recovery {
                         (RecoveryPlans.isRunning(last) && last.getLostList().contains(member.getId()))
                                 || emptied.contains(member.getId())
                                 || (member.getState() != Member.State.REMOVED && isSuspect(view, member.getId())))
-                .map(Member::getId)
+                .map(member -> Loops.nodeOf(member.getId(), view.layout()))
+                .distinct()
                 .toList();
     }
 
@@ -211,14 +216,10 @@ public final class Recovery {
      * @throws UnavailableException if it can't be told, as when another node that is needed is silent
      * @throws RefusedException if one of the nodes is not lost
      */
-    public Optional<Plan> plan(Collection<Integer> lost) {
+    public Optional<Plan> plan(Collection<Integer> nodes) {
         link.pause(SECOND_LOOK_MILLIS);
         View view = link.look(Cluster.FULL);
-        for (int node : lost) {
-            if (view.layout().member(node) == null) {
-                throw new IllegalArgumentException("there is no node " + node);
-            }
-        }
+        List<Integer> lost = lostLoops(view, nodes);
         Losses losses = new Losses(view, lost);
         for (int look = 1; losses.obstacle().isPresent() && look < (losses.isOnlyEarly() ? MOST_LOOKS : 2); look++) {
             link.pause(SECOND_LOOK_MILLIS);
@@ -227,6 +228,33 @@ public final class Recovery {
             losses = new Losses(view, lost, before);
         }
         return plan(view, losses, lost);
+    }
+
+    /** A process ends if any of its loops is given up, so that is done to all or none. Some may only be emptied. */
+    private static List<Integer> lostLoops(View view, Collection<Integer> nodes) {
+        Map<Integer, NodeInfo> answers = new HashMap<>();
+        view.nodes().forEach(info -> answers.put(info.getMember().getId(), info));
+        List<Integer> lost = new ArrayList<>();
+        for (int node : nodes) {
+            Member member = view.layout().member(node);
+            if (member == null) {
+                throw new IllegalArgumentException("there is no node " + node);
+            }
+            List<Integer> loops =
+                    Loops.of(member, view.layout()).stream().map(Member::getId).toList();
+            long silent = loops.stream().filter(id -> !answers.containsKey(id)).count();
+            if (silent > 0 && silent < loops.size()) {
+                throw new UnavailableException(
+                        "only some loops of node " + node + " answer: restart it, or stop it if its disk is lost");
+            }
+            List<Integer> gone = loops.stream()
+                    .filter(id -> silent > 0
+                            || Objects.requireNonNull(answers.get(id)).getEmptiedCount() > 0
+                            || view.layout().recovery().getLostList().contains(id))
+                    .toList();
+            lost.addAll(gone.isEmpty() ? List.of(node) : gone);
+        }
+        return lost;
     }
 
     private Optional<Plan> plan(View view, Losses losses, Collection<Integer> lost) {

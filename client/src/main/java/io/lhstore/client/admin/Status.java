@@ -79,8 +79,9 @@ public record Status(
     public record Scrub(int percent, long finishedMillis, long ageMillis, boolean overdue) {}
 
     /**
-     * One member of the cluster.
+     * One process of the cluster, with all its loops.
      *
+     * @param id that of its first loop. The others have ids too, and any of them stands for the node
      * @param role any, control or relay
      * @param state what the placement table says: up, down or draining
      * @param up whether it answered just now
@@ -103,5 +104,6 @@ public record Status(
             boolean diskFull,
             String version,
             Scrub scrub,
-            Map<String, Long> counters) {}
+            Map<String, Long> counters,
+            int loops) {}
 }

@@ -2,9 +2,11 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.Key;
 import io.lhstore.client.admin.survey.Survey;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.NodeInfo;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +43,7 @@ public record Top(
     /**
      * A node's load. The counts are for one second.
      *
-     * @param busy the share of the time in which the node's one thread worked, from 0 to 1
+     * @param busy the share of the time in which the node's busiest loop worked, from 0 to 1
      */
     public record Node(int id, String address, double busy, double reads, double writes, double conflicts) {}
 
@@ -55,12 +57,17 @@ public record Top(
     public record Latency(List<Double> bounds, List<Long> counts) {}
 
     static Top of(Survey survey, int limit) {
-        List<NodeInfo> infos = survey.infos();
+        List<NodeInfo> infos = survey.infos().stream()
+                .map(info -> info.toBuilder()
+                        .setMember(info.getMember().toBuilder()
+                                .setId(Loops.nodeOf(info.getMember().getId(), survey.layout())))
+                        .build())
+                .toList();
         return new Top(
                 rows(infos, Activity::getReads, limit),
                 rows(infos, Activity::getWrites, limit),
                 rows(infos, Activity::getConflicts, limit),
-                greatest(infos.stream().map(Top::node), Node::busy, infos.size()),
+                greatest(nodes(infos).stream(), Node::busy, infos.size()),
                 greatest(infos.stream().flatMap(Top::buckets), Bucket::bytes, limit),
                 Stream.concat(infos.stream().flatMap(Top::snapshots), holds(survey))
                         .sorted(Comparator.comparingLong(OpenSnapshot::timestamp))
@@ -84,11 +91,28 @@ public record Top(
         return greatest(rows.values().stream(), Row::perSecond, limit);
     }
 
+    private static Collection<Node> nodes(List<NodeInfo> loops) {
+        Map<Integer, Node> nodes = new LinkedHashMap<>();
+        loops.stream()
+                .map(Top::node)
+                .forEach(loop -> nodes.merge(
+                        loop.id,
+                        loop,
+                        (a, b) -> new Node(
+                                a.id,
+                                a.address,
+                                Math.max(a.busy, b.busy),
+                                a.reads + b.reads,
+                                a.writes + b.writes,
+                                a.conflicts + b.conflicts)));
+        return nodes.values();
+    }
+
     private static Node node(NodeInfo info) {
         Activity activity = info.getActivity();
         return new Node(
                 info.getMember().getId(),
-                info.getMember().getAddress(),
+                Loops.process(info.getMember()),
                 activity.getLoad().getBusy(),
                 activity.getReads().getPerSecond(),
                 activity.getWrites().getPerSecond(),

@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import io.lhstore.client.engine.Engine;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Backlog;
@@ -14,15 +15,17 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** An engine's sockets, opened on first use. Everything here runs on the engine's event loop. */
+/** An engine's sockets, one for each process, opened on first use. Everything here runs on the engine's event loop. */
 final class Connections implements io.lhstore.client.engine.calls.Transport {
     /** Frames gather until a connection is made, which a hung lookup or a full heap may keep from ever ending. */
     private static final long LONGEST_OPENING_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -54,26 +57,30 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
     }
 
     private void send(Map<String, Connection> among, String address, Frame frame) {
-        Connection connection = among.get(address);
+        String process = Loops.process(address);
+        Connection connection = among.get(process);
         if (connection == null) {
-            connection = new Connection(address);
-            among.put(address, connection);
+            connection = new Connection(process);
+            among.put(process, connection);
+            connection.loops.add(address);
             connection.connect();
         }
+        connection.loops.add(address);
         connection.send(frame);
     }
 
     @Override
     public long backlogBytes(String address) {
-        Connection connection = open.get(address);
+        Connection connection = open.get(Loops.process(address));
         return connection == null ? 0 : connection.backlogBytes();
     }
 
     @Override
     public void close(String address) {
         for (Map<String, Connection> among : List.of(open, aside)) {
-            Connection connection = among.remove(address);
-            if (connection != null) {
+            Connection connection = among.get(Loops.process(address));
+            if (connection != null && connection.loops.remove(address) && connection.loops.isEmpty()) {
+                among.remove(connection.address);
                 connection.close();
             }
         }
@@ -81,9 +88,10 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
 
     @Override
     public void passOver(String address) {
-        Connection connection = open.get(address);
-        if ((connection != null && connection.isStuck()) || Transport.leadsToSeveral(Address.parse(address))) {
-            close(address);
+        Connection connection = open.get(Loops.process(address));
+        if (connection != null
+                && (connection.isStuck() || Transport.leadsToSeveral(Address.parse(connection.address)))) {
+            List.copyOf(connection.loops).forEach(this::close);
         }
     }
 
@@ -94,6 +102,9 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
 
     private final class Connection extends SimpleChannelInboundHandler<Frame> {
         private final String address;
+        /** The addresses of the loops that the engine has sent to, and not closed. */
+        private final Set<String> loops = new LinkedHashSet<>();
+
         private final List<Frame> untilConnected = new ArrayList<>();
         private final long openedAt = System.nanoTime();
         private @Nullable ChannelFuture connecting;
@@ -131,6 +142,9 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
 
         void send(Frame frame) {
             if (link != null && backlog != null && connecting != null) {
+                if (loops.size() > 1) {
+                    link.share();
+                }
                 backlog.add(frame.getSerializedSize());
                 var unused =
                         connecting.channel().write(frame, connecting.channel().voidPromise());
@@ -158,14 +172,14 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
         protected void channelRead0(ChannelHandlerContext context, Frame frame) {
             answered = true;
             readWholeFrame = true;
-            events.accept(engine -> engine.receive(address, frame));
+            events.accept(engine -> engine.receive(Loops.address(address, frame.getFromLoop()), frame));
         }
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
             FrameDecoder decoder = context.pipeline().get(FrameDecoder.class);
             if (!readWholeFrame && decoder != null && decoder.heldBytes() > 0) {
-                events.accept(engine -> engine.receiving(address));
+                loops.forEach(each -> events.accept(engine -> engine.receiving(each)));
             }
             readWholeFrame = false;
         }
@@ -200,10 +214,10 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
 
         private void broke(String reason) {
             if (open.remove(address, this)) {
-                events.accept(engine -> engine.disconnected(address, reason));
+                loops.forEach(each -> events.accept(engine -> engine.disconnected(each, reason)));
                 close();
-                // The engine forgets the address, and would never close the other.
-                Connections.this.close(address);
+                // The engine forgets the addresses, and would never close the other.
+                loops.forEach(Connections.this::close);
             } else if (aside.remove(address, this)) {
                 close();
             }

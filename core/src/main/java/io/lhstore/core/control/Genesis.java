@@ -11,6 +11,7 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
@@ -39,10 +40,11 @@ public final class Genesis {
         List<NodeLoad> storage =
                 roster.all().stream().filter(NodeLoad::keepsBuckets).toList();
         Parameters.Builder parameters = init.getParameters().toBuilder();
+        int processes = NodeLoad.onePerProcess(storage.stream()).size();
         require(
-                storage.size() >= parameters.getReplicas(),
+                processes >= parameters.getReplicas(),
                 "%d replicas need as many storage nodes, but there are %d"
-                        .formatted(parameters.getReplicas(), storage.size()));
+                        .formatted(parameters.getReplicas(), processes));
         if (parameters.getInitialBuckets() == 0) {
             parameters.setInitialBuckets(Splitter.enoughToSpread(storage.size(), Settings.DEFAULTS));
         }
@@ -98,6 +100,10 @@ public final class Genesis {
             require(member.getId() == addresses.size(), "nodes must be numbered from 1, in order");
             require(member.getState() == Member.State.UP, "every node must start as up");
         }
+        require(
+                Roster.commonLevel(init.getMembersList().stream()) >= Loops.FEATURE_LEVEL
+                        || addresses.stream().allMatch(address -> Loops.index(address) == 0),
+                "some nodes run several loops, which others are too old to reach: upgrade them first");
         require(
                 init.getMembers(0).getRole() != Member.Role.RELAY,
                 "the first node hosts the control group, so it cannot be a relay");

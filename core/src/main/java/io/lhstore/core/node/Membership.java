@@ -9,6 +9,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Configuration;
@@ -118,12 +119,24 @@ final class Membership {
         if (isMember() ? !welcomed : mayJoin(seeds.cluster())) {
             seeds.askOne(self(), tables.wantedPage());
         }
+        if (isMember() && context.siblings.index() > 0) {
+            inviteFirstLoop();
+        }
         // While a member is missing, the first table may be the last, and no leader be there to invite it.
         if (announcements > 0 || (context.self() == 1 && context.layout.version() == 1)) {
             announcements = Math.max(0, announcements - 1);
             context.layout.members().stream()
                     .filter(member -> member.getId() != context.self() && context.peers.heardAt(member.getId()) == 0)
                     .forEach(member -> announce(member.getAddress()));
+        }
+    }
+
+    /** Its data may have been set aside, and its {@code --join} lead nowhere. This loop then says where it belongs. */
+    private void inviteFirstLoop() {
+        int first = context.siblings.first();
+        if (first != 0 && context.peers.heardAt(first) == 0) {
+            send(Loops.process(started), tables.forNode(context.layout, context.layout.version(), 0));
+            seeds.join(Loops.process(started), self(), 0);
         }
     }
 
@@ -150,7 +163,10 @@ final class Membership {
      * @param admit gets a node that needs an id from the control group
      */
     void receive(Frame frame, PeerMessage message, Consumer<Member> admit) {
-        welcomed |= isMember() && frame.getCluster() == context.generation();
+        // A later loop only follows the first, so it can't vouch for the first one's --join.
+        welcomed |= isMember()
+                && frame.getCluster() == context.generation()
+                && (context.siblings.index() > 0 || !context.siblings.contains(frame.getFrom()));
         if (message.hasWelcome()) {
             onWelcome(frame, message.getWelcome());
         } else if (message.hasPledgeRequest() || message.hasPledge()) {
@@ -184,7 +200,9 @@ final class Membership {
     /** Any frame that reaches a node in no cluster. */
     void notice(Frame frame) {
         pledging.notice(frame);
-        if (frame.getPeerCount() > 0) {
+        // Its own later loops keep greeting it, whatever has become of its seeds.
+        if (frame.getPeerList().stream()
+                .anyMatch(message -> Loops.index(message.getJoin().getAddress()) == 0)) {
             seeds.heardAnybody();
         }
     }
@@ -253,7 +271,7 @@ final class Membership {
             send(joiner.getAddress(), tables.forNode(context.layout, context.layout.version(), 0));
         } else if (listed(context.layout.members(), joiner.getAddress()) != null) {
             welcome(joiner.getAddress(), 0, tablePage);
-        } else {
+        } else if (Loops.index(joiner.getAddress()) == 0 || context.layout.featureLevel() >= Loops.FEATURE_LEVEL) {
             admit.accept(joiner);
         }
     }
@@ -309,7 +327,24 @@ final class Membership {
             throw new MisconfiguredException(
                     "node " + context.self() + " was removed from its cluster: use an empty data folder to rejoin");
         }
+        if (table.getMembersCount() > 0) {
+            requireAllLoops(self);
+        }
         context.raiseSafePoint(context.layout.safePoint(), context.layout.deletionsFrom());
+    }
+
+    /** The others would wait for the missing ones for ever. */
+    private void requireAllLoops(Member self) {
+        int listed = Loops.of(self, context.layout).stream()
+                .mapToInt(loop -> Loops.index(loop.getAddress()) + 1)
+                .max()
+                .orElse(1);
+        if (listed > Loops.count(started)) {
+            throw new MisconfiguredException(
+                    ("the cluster knows the node at %s with %d loops: start it with --loops %d,"
+                                    + " or remove it from the cluster and start it on an empty folder")
+                            .formatted(Loops.process(self), listed, listed));
+        }
     }
 
     /**

@@ -26,6 +26,7 @@ import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
@@ -76,6 +77,7 @@ public final class Node {
      */
     public Node(Member self, List<String> seeds, Settings settings, Environment environment) {
         context = new Context(settings, environment);
+        context.siblings.startAs(self);
         oracleWatch = new OracleWatch(context);
         dispatcher = new Dispatcher(context);
         highWater = new HighWater(context);
@@ -133,7 +135,7 @@ public final class Node {
         } else if (from == 0) {
             boolean foreign = membership.isMember() && !ours && frame.getCluster() != 0;
             for (Request request : frame.getRequestsList()) {
-                receiveFromClient(connection, request, foreign);
+                receiveFromClient(connection, request, foreign, Loops.isForAny(frame));
             }
         }
         for (PeerMessage message : frame.getPeerList()) {
@@ -141,18 +143,22 @@ public final class Node {
         }
     }
 
-    /** The connection to that node was reset or refused. It is only a hint, so a false one does no harm. */
+    /** The connection to that process was reset or refused. It is only a hint, so a false one does no harm. */
     public void lost(String address) {
         for (Member member : context.layout.members()) {
             int node = member.getId();
             boolean known = context.peers.isGone(node) && context.peers.isSuspect(node, context.now());
-            if (member.getAddress().equals(address) && node != context.self()) {
+            if (Loops.process(member).equals(address) && node != context.self()) {
                 router.lose(node);
                 if (!known) {
                     replicas.lose(node);
                 }
             }
         }
+    }
+
+    public boolean isMember() {
+        return membership.isMember();
     }
 
     /** Hands over all that this node leads, so that it can stop without being missed. */
@@ -254,6 +260,7 @@ public final class Node {
         return compatibility
                 .sign(succession.sign(starts.sign(admission.sign(frame))))
                 .setFrom(context.self())
+                .setFromLoop(context.siblings.index())
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setInvitesCoordination(coordination.invites())
@@ -295,12 +302,13 @@ public final class Node {
         }
     }
 
-    private void receiveFromClient(long connection, Request request, boolean foreign) {
+    /** @param forAny the client takes this process for one node */
+    private void receiveFromClient(long connection, Request request, boolean foreign, boolean forAny) {
         Response.Builder response = foreign && !request.getAdmin().hasAdopt()
                 ? refusal(Code.WRONG_CLUSTER, "this node belongs to another cluster")
-                : answerForThisNode(request);
+                : answerForThisNode(request, forAny);
         if (response == null && request.hasTakeWork()) {
-            dispatcher.serve(connection, request);
+            dispatcher.serve(connection, request, forAny);
         } else if (response == null && request.hasCoordinate()) {
             highWater.note(request.getTimestamp());
             coordination.serve(connection, request);
@@ -315,12 +323,12 @@ public final class Node {
                     connection,
                     response.setId(request.getId()).build(),
                     request,
-                    () -> receiveFromClient(connection, request, foreign));
+                    () -> receiveFromClient(connection, request, foreign, forAny));
         }
     }
 
     /** Null if the request is for the router, which also refuses what nobody knows. */
-    private Response.@Nullable Builder answerForThisNode(Request request) {
+    private Response.@Nullable Builder answerForThisNode(Request request, boolean forAny) {
         Operation operation = Operation.of(request);
         if (!membership.isMember() && operation != Operation.INSPECT && operation != Operation.INIT) {
             String objection = membership.objection();
@@ -336,13 +344,18 @@ public final class Node {
         if (problem != null) {
             return refusal(Code.INVALID, problem);
         }
+        if (forAny && request.getInspect().getAllReplicas() && Loops.count(membership.self()) > 1) {
+            // It would take all other loops for lost.
+            return refusal(Code.UNSUPPORTED, "this node runs several loops, which only a newer lhstore can examine");
+        }
         return switch (operation) {
             case PING -> Response.newBuilder();
             case INSPECT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
             case INIT -> init(request.getAdmin().getInit());
             case ADOPT -> succession.serve(request.getAdmin().getAdopt());
             case ERRAND -> context.surroundings.run(request.getAdmin().getErrand());
-            case FETCH_TABLE -> Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable()));
+            case FETCH_TABLE ->
+                Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable(), forAny));
             case REBUILD_CONTROL -> recovery.rebuildControl(request.getAdmin().getRebuildControl());
             case TRUST -> trust(request.getAdmin());
             default -> null;

@@ -1,6 +1,7 @@
 package io.lhstore.core.node;
 
 import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import java.util.HashSet;
@@ -30,7 +31,10 @@ final class Seeds {
     private long signOfLifeAt;
 
     Seeds(List<String> given, String self, PeerContext context) {
-        addresses = given.stream().filter(seed -> !seed.equals(self)).distinct().toList();
+        // The other loops of a process go where its first has gone.
+        addresses = Loops.index(self) > 0
+                ? List.of(Loops.process(self))
+                : given.stream().filter(seed -> !seed.equals(self)).distinct().toList();
         this.context = context;
     }
 

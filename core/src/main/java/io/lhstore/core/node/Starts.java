@@ -3,11 +3,13 @@ package io.lhstore.core.node;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Generation;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Start;
@@ -144,7 +146,7 @@ final class Starts {
                 return false;
             }
             if (refused.containsKey(from)) {
-                reply(connection, startOf(from).toBuilder().setChallenge(refused.remove(from)));
+                reply(connection, from, startOf(from).toBuilder().setChallenge(refused.remove(from)));
             }
         }
         return !isOvertaken();
@@ -162,16 +164,18 @@ final class Starts {
         } else {
             refused.put(node, number);
         }
-        reply(connection, refusal);
+        reply(connection, node, refusal);
     }
 
     /** On the same connection, since the address may lead to the other process. */
-    private void reply(long connection, Start.Builder start) {
+    private void reply(long connection, int node, Start.Builder start) {
+        Member member = context.layout.member(node);
         network.reply(
                 connection,
                 Frame.newBuilder()
                         .setCluster(context.generation())
                         .setFrom(context.self())
+                        .setToLoop(member == null ? 0 : Loops.index(member.getAddress()))
                         .setTableVersion(context.layout.version())
                         .setSupportedLevel(context.layout.featureLevel())
                         .addStarts(start)
@@ -187,7 +191,7 @@ final class Starts {
             return;
         }
         if (start.getNumber() == own && start.getChallenge() != 0) {
-            reply(connection, start.toBuilder().clearChallenge().setRunsBeside(start.getChallenge()));
+            reply(connection, from, start.toBuilder().clearChallenge().setRunsBeside(start.getChallenge()));
         }
         if (start.getNumber() > own && !isOvertaken()) {
             overtakenAt = context.now();

@@ -3,7 +3,9 @@ package io.lhstore.core.node;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.TablePages;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Table;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +37,19 @@ final class TableExchange {
         return source.pageForNode(since, page, pagePlacements);
     }
 
-    Table forClient(Request.FetchTable fetch) {
-        return fetch.hasPage()
+    /** @param plain gives each loop its process's address */
+    Table forClient(Request.FetchTable fetch, boolean plain) {
+        Table table = fetch.hasPage()
                 ? context.layout.page(fetch.getSince(), fetch.getPage(), pagePlacements)
                 : context.layout.frameSince(fetch.getSince());
+        if (!plain || table.getMembersCount() == 0) {
+            return table;
+        }
+        Table.Builder shown = table.toBuilder();
+        for (Member.Builder member : shown.getMembersBuilderList()) {
+            member.setAddress(Loops.process(member.getAddress()));
+        }
+        return shown.build();
     }
 
     int wantedPage() {

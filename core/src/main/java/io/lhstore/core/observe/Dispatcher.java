@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Matches the jobs of all buckets that this node leads with the workers that wait here. A ticket only keeps workers out of
@@ -37,8 +38,7 @@ public final class Dispatcher {
     /** So small that it is never held back for lack of room, unless one key is very long. */
     private static final int ANSWER_BYTES = 32 << 10;
 
-    /** @param peer the node that passed its request on, or 0 if that came by the connection */
-    private record Waiter(int peer, long connection, long id, int limit, long until) {}
+    private record Waiter(long id, Consumer<Response.Builder> answer, int limit, long until) {}
 
     /** One observer's work on this node. Buckets take turns, and so do workers. */
     private static final class Market {
@@ -53,6 +53,7 @@ public final class Dispatcher {
     private final PeerContext context;
     private final Period review;
     private final WorkRelay relay;
+    private final SiblingWork siblingWork;
     private final List<BucketJobs> buckets = new ArrayList<>();
     private final Map<String, Market> markets = new TreeMap<>();
     private final Map<Long, Job> tickets = new LinkedHashMap<>();
@@ -67,18 +68,41 @@ public final class Dispatcher {
     public Dispatcher(PeerContext context) {
         this.context = context;
         relay = new WorkRelay(context, WAIT_MILLIS + WAIT_MILLIS / 5);
+        siblingWork = new SiblingWork(context, this::serveOrPass);
         review = context.every(Setting.HEARTBEAT_MILLIS);
         memoryBytes = context.settings.get(Setting.NOTIFICATION_BYTES);
         batchBytes = context.settings.getInt(Setting.BATCH_BYTES);
         shares = new MemoryShares(context.layout, context.settings);
     }
 
-    public void serve(long connection, Request request) {
-        serve(0, connection, request);
+    /** With {@code forAny}, the worker takes this process for one node */
+    public void serve(long connection, Request request, boolean forAny) {
+        Consumer<Response.Builder> answer = response -> answer(0, connection, request.getId(), response);
+        if (!isValid(request, answer)) {
+            return;
+        }
+        if (forAny
+                && request.getTakeWork().getNode() == 0
+                && !context.siblings.ids().isEmpty()) {
+            siblingWork.serve(request, answer);
+        } else {
+            serveOrPass(request, answer);
+        }
     }
 
     public void servePeer(int peer, Request request) {
-        serve(peer, 0, request);
+        Consumer<Response.Builder> answer = response -> answer(peer, 0, request.getId(), response);
+        if (isValid(request, answer)) {
+            serveHere(request, answer);
+        }
+    }
+
+    private static boolean isValid(Request request, Consumer<Response.Builder> refusal) {
+        String problem = Operation.TAKE_WORK.problem(request);
+        if (problem != null) {
+            refusal.accept(Response.newBuilder().setCode(Response.Code.INVALID).setDetail(problem));
+        }
+        return problem == null;
     }
 
     /** Is given every answer from another node. */
@@ -86,21 +110,21 @@ public final class Dispatcher {
         relay.answered(response);
     }
 
-    private void serve(int peer, long connection, Request request) {
+    private void serveOrPass(Request request, Consumer<Response.Builder> answer) {
+        int node = request.getTakeWork().getNode();
+        if (node == 0 || node == context.self()) {
+            serveHere(request, answer);
+        } else {
+            relay.pass(request, answer);
+        }
+    }
+
+    private void serveHere(Request request, Consumer<Response.Builder> answer) {
         TakeWork asked = request.getTakeWork();
         asked.getHoldingList().forEach(this::renew);
         asked.getReleasedList().forEach(this::release);
         asked.getFailedList().forEach(this::fail);
-        Waiter waiter = new Waiter(peer, connection, request.getId(), asked.getLimit(), context.now() + WAIT_MILLIS);
-        String problem = Operation.TAKE_WORK.problem(request);
-        if (problem != null) {
-            answer(waiter, Response.newBuilder().setCode(Response.Code.INVALID).setDetail(problem));
-            return;
-        }
-        if (peer == 0 && asked.getNode() != 0 && asked.getNode() != context.self()) {
-            relay.pass(request, response -> answer(waiter, response));
-            return;
-        }
+        Waiter waiter = new Waiter(request.getId(), answer, asked.getLimit(), context.now() + WAIT_MILLIS);
         Market market = market(asked.getObserver());
         market.servedUntil = context.now() + 2 * WAIT_MILLIS;
         Waiter earlier = asked.getStop() || asked.getLimit() > 0 ? market.waiters.remove(asked.getWorker()) : null;
@@ -134,6 +158,7 @@ public final class Dispatcher {
             return;
         }
         relay.tick();
+        siblingWork.tick();
         List<BucketJobs> ended = buckets.stream().filter(BucketJobs::isOver).toList();
         ended.forEach(BucketJobs::close);
         buckets.removeIf(BucketJobs::isOver);
@@ -278,14 +303,19 @@ public final class Dispatcher {
         }
     }
 
-    private void answer(Waiter waiter, Response.Builder response) {
-        if (waiter.id != 0) {
-            Response built = response.setId(waiter.id).build();
-            Runnable again = () -> answer(waiter, response);
-            if (waiter.peer == 0) {
-                context.outbox.reply(waiter.connection, built, built, again);
+    private static void answer(Waiter waiter, Response.Builder response) {
+        waiter.answer.accept(response);
+    }
+
+    /** @param peer the node that passed the request on, or 0 if that came by the connection */
+    private void answer(int peer, long connection, long id, Response.Builder response) {
+        if (id != 0) {
+            Response built = response.setId(id).build();
+            Runnable again = () -> answer(peer, connection, id, response);
+            if (peer == 0) {
+                context.outbox.reply(connection, built, built, again);
             } else {
-                context.outbox.send(waiter.peer, built, built, again);
+                context.outbox.send(peer, built, built, again);
             }
         }
     }

@@ -10,6 +10,7 @@ import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.request.SweepStep;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Impairment;
@@ -19,8 +20,10 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * limits, so the router's sending is the first of their two forwards. Nothing of it is durable.
  */
 public final class Coordination {
-    /** Among more nodes, the coordinators' requests share too few frames. See journal/coordinator.md. */
+    /** Among more processes, the coordinators' requests share too few frames. See journal/coordinator.md. */
     private static final int MOST_NODES = 6;
 
     /** With fewer, a node has time for its clients' frames, and a coordinator only adds a hop. */
@@ -152,17 +155,17 @@ public final class Coordination {
     }
 
     private Coordinated.Builder nodes() {
-        Coordinated.Builder nodes = Coordinated.newBuilder();
+        Set<String> processes = new LinkedHashSet<>();
         for (Member member : context.layout.members()) {
             if (member.getState() != Member.State.DOWN
                     && member.getState() != Member.State.REMOVED
                     && member.getRole() != Member.Role.CONTROL
                     && member.getRole() != Member.Role.RELAY
                     && member.getImpairment() == Impairment.UNIMPAIRED) {
-                nodes.addNodes(member.getAddress());
+                processes.add(Loops.process(member));
             }
         }
-        return nodes;
+        return Coordinated.newBuilder().addAllNodes(processes);
     }
 
     /** The longest of this node and the first keys' leaders, which the client does not hear itself. */
@@ -184,6 +187,7 @@ public final class Coordination {
         inviting = context.surroundings.clients() >= LEAST_CLIENTS
                 && context.layout.members().stream()
                                 .filter(member -> member.getState() != Member.State.REMOVED)
+                                .filter(member -> Loops.index(member.getAddress()) == 0)
                                 .limit(MOST_NODES + 1)
                                 .count()
                         <= MOST_NODES;

@@ -87,6 +87,19 @@ public final class Directory {
         return isReachable(other) ? other : leader;
     }
 
+    /** The sibling that the table gives a replica of the group, or 0. */
+    int siblingIn(int group) {
+        if (context.siblings.ids().isEmpty()) {
+            return 0;
+        }
+        for (int node : context.layout.replicas(group)) {
+            if (context.siblings.contains(node) && node != missed(group) && isUsable(node)) {
+                return node;
+            }
+        }
+        return 0;
+    }
+
     /** Whether the request's group should have its data here, but has neither that nor a leader that this node knows. */
     boolean isMissing(int group, Request request) {
         Placement placement = context.layout.placement(group);

@@ -42,6 +42,12 @@ final class RoutedCall extends Claim {
     long forwardedAt;
     long view;
 
+    /** A sibling passed it to this loop. */
+    boolean fromSibling;
+
+    /** It was passed on to a sibling, and that counted as no forward. */
+    boolean passed;
+
     /** It has used up its forwards, and come back unserved. */
     boolean takenBack;
 

@@ -28,6 +28,8 @@ import java.util.function.Consumer;
 /**
  * Serves each request here, holds it while a leader is found, or forwards it. An answer goes back the way that the
  * request came, so the first forwarder knows for how long its view of the table is still in use.
+ *
+ * <p>To pass a request to a sibling is no forward. A second pass in a row counts as one, so that none goes in circles.
  */
 public final class Router {
     private static final int MOST_FORWARDS = 2;
@@ -72,11 +74,13 @@ public final class Router {
     }
 
     public void fromPeer(int node, Request request) {
-        accept(request, Source.PEER, response -> {
+        RoutedCall call = new RoutedCall(request, Source.PEER, context.now(), this, response -> {
             if (request.getId() != 0) {
                 context.outbox.send(node, response.build(), request, () -> fromPeer(node, request));
             }
         });
+        call.fromSibling = context.siblings.contains(node);
+        accept(call);
     }
 
     public void answered(Response response) {
@@ -99,7 +103,7 @@ public final class Router {
     /** Whether the node that it went to neither leads nor got it to the leader. */
     private static boolean wasNoHelp(RoutedCall call, Response response) {
         int leader = response.getRoute().getLeader();
-        boolean wentOn = response.getForwards() > call.request().getForwards() + 1;
+        boolean wentOn = response.getForwards() > call.request().getForwards() + (call.passed ? 0 : 1);
         return response.getCode() == Code.RETRY && leader != call.forwardedTo && (leader == 0 || !wentOn);
     }
 
@@ -178,7 +182,8 @@ public final class Router {
         } else if (request.getForwards() > 0) {
             response.setForwards(request.getForwards());
         }
-        boolean misdirected = response.getForwards() > 0 || response.getCode() == Code.RETRY;
+        boolean misdirected =
+                response.getForwards() > 0 || response.getCode() == Code.RETRY || call.fromSibling || call.passed;
         if (!response.hasRoute() && (misdirected || call.group == Groups.ORACLE)) {
             Replica replica = directory.replica(call.group);
             response.getRouteBuilder()
@@ -206,7 +211,12 @@ public final class Router {
     }
 
     private void accept(Request request, Source source, Consumer<Response.Builder> answer) {
-        RoutedCall call = new RoutedCall(request, source, context.now(), this, answer);
+        accept(new RoutedCall(request, source, context.now(), this, answer));
+    }
+
+    private void accept(RoutedCall call) {
+        Request request = call.request();
+        Source source = call.source;
         if (!admission.enter(call)) {
             return;
         }
@@ -258,7 +268,11 @@ public final class Router {
                             + " yet, and hears from no leader of it");
             return;
         }
-        int leader = mayGoRound(call) ? directory.wayTo(call.group) : directory.leaderOf(call.group);
+        // The client chose this process, so it knows more of the leader than the table may.
+        int sibling = call.source == Source.CLIENT && replica == null ? directory.siblingIn(call.group) : 0;
+        int leader = sibling != 0
+                ? sibling
+                : mayGoRound(call) ? directory.wayTo(call.group) : directory.leaderOf(call.group);
         if (leader == 0 || (leader != context.self() && mayBeAbandoned(call))) {
             call.reply(Code.RETRY, Waits.explain(call.group, replica));
         } else if (leader != context.self()) {
@@ -291,7 +305,8 @@ public final class Router {
 
     private void forward(RoutedCall call, int node) {
         Request request = call.request();
-        if (request.getForwards() >= MOST_FORWARDS || call.takenBack) {
+        call.passed = !call.fromSibling && context.siblings.contains(node);
+        if ((request.getForwards() >= MOST_FORWARDS && !call.passed) || call.takenBack) {
             Response.Builder refusal =
                     Response.newBuilder().setCode(Code.RETRY).setDetail("the layout changed under the request");
             refusal.getRouteBuilder().setGroup(call.group).setLeader(node).setRefusedThird(true);
@@ -314,7 +329,7 @@ public final class Router {
                 request.toBuilder()
                         .setId(call.forwardId)
                         .setBucket(Math.max(0, call.group))
-                        .setForwards(request.getForwards() + 1)
+                        .setForwards(request.getForwards() + (call.passed ? 0 : 1))
                         .build());
     }
 

@@ -20,6 +20,7 @@ public sealed class Basics permits PeerContext {
     public final Pace pace;
     public final Counters counters = new Counters();
     public final Layout layout = new Layout();
+    public final Siblings siblings = new Siblings(layout);
 
     int self;
     private Lineage lineage = Lineage.getDefaultInstance();

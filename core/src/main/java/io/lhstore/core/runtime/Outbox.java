@@ -10,6 +10,7 @@ import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -140,18 +141,18 @@ public final class Outbox {
             byNode.values().stream().filter(draft -> draft.dueAt <= reviewedAt).forEach(this::leave);
         }
         for (Draft draft : drafts) {
-            Frame frame = sender.apply(draft.frame).build();
+            Frame.Builder frame = sender.apply(draft.frame);
             if (draft.address != null) {
-                network.send(draft.address, frame);
+                send(draft.address, frame);
             } else if (draft.node == 0) {
                 byConnection.remove(draft.connection);
-                network.reply(draft.connection, frame);
+                network.reply(draft.connection, frame.build());
             } else {
                 byNode.remove(draft.node, draft);
                 // A node too new for this table is reached once the table has it: senders repeat themselves.
                 Member member = layout.member(draft.node);
                 if (member != null && member.getState() != Member.State.REMOVED) {
-                    network.send(member.getAddress(), frame);
+                    send(member.getAddress(), frame);
                 }
             }
         }
@@ -159,6 +160,11 @@ public final class Outbox {
         drafts.clear();
         bytesByAddress.clear();
         flow.flushed();
+    }
+
+    private void send(String address, Frame.Builder frame) {
+        int loop = Loops.index(address);
+        network.send(address, (loop == 0 ? frame : frame.setToLoop(loop)).build());
     }
 
     /** What to send now, if anything. A destination is a client's connection, or minus a node's id. */

@@ -58,8 +58,9 @@ abstract class Experiment implements Callable<Integer> {
 
     @Override
     public final Integer call() throws IOException {
+        // Experiments find a process by the id that the table has.
         LocalCluster.Options options =
-                shape().port(port).temporary().cpus(_ -> cores).set(settings);
+                shape().loops(1).port(port).temporary().cpus(_ -> cores).set(settings);
         if (memory != null) {
             options.memory(memory);
         }

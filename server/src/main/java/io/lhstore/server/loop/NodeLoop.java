@@ -4,24 +4,32 @@ import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.transport.PacedLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 
 /**
- * The thread that owns a node and its sockets. Each turn reads every ready socket, runs the timers and the workers'
+ * The thread that owns a node, the sockets of a process, or both. Each turn reads every ready socket, runs the timers and the workers'
  * completions, and then flushes once, so a busier node makes larger batches by itself.
  *
  * <p>Netty logs an exception and carries on, which a node must never do. So every call into the node goes through
  * {@link #guard}, and after the first failure nothing does.
  */
 public final class NodeLoop extends PacedLoop {
+    private static final int PATIENCE_SECONDS = 5;
+
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private Runnable flush = () -> {};
     private LongConsumer turnNanos = nanos -> {};
     private IntSupplier clients = () -> 0;
 
     public NodeLoop() {
-        super(ThreadPriority.LOOP.threads(new DefaultThreadFactory("lhstore-loop", true)));
+        this("lhstore-loop");
+    }
+
+    public NodeLoop(String name) {
+        super(ThreadPriority.LOOP.threads(new DefaultThreadFactory(name, true)));
     }
 
     /** From this loop's thread: what ends each turn that did something, and who is told how long the turn took. */
@@ -41,6 +49,20 @@ public final class NodeLoop extends PacedLoop {
         } catch (Throwable failure) {
             stopped.completeExceptionally(failure);
         }
+    }
+
+    /** From any thread, which may outlive this one by a moment. */
+    public void later(Runnable task) {
+        if (!isShuttingDown()) {
+            execute(task);
+        }
+    }
+
+    /** From any other thread. It fails if the loop does not answer soon. */
+    public <T> CompletableFuture<T> ask(Supplier<T> question) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        later(() -> guard(() -> answer.complete(question.get())));
+        return answer.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
     }
 
     /** Before the first turn. */

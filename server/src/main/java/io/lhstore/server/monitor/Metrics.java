@@ -5,8 +5,6 @@ import io.lhstore.core.settings.Counters;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Holdup;
-import io.lhstore.protocol.wire.Impairment;
-import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.Request.OperationCase;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -21,7 +19,7 @@ import io.prometheus.metrics.model.snapshots.Unit;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -33,11 +31,11 @@ import java.util.function.ToDoubleFunction;
 /** Keeps the timings of a node's process, and joins them with its other figures for Prometheus. Thread-safe. */
 public final class Metrics {
     private static final String PREFIX = "lhstore_";
-    private static final String COUNTER_SUFFIX = "_total";
+    static final String COUNTER_SUFFIX = "_total";
     private static final long STALL_NANOS = Duration.ofMillis(100).toNanos();
 
     private final Histogram turns = timings(
-                    "loop_turn", "Turns of the node's thread. All requests wait for a long one.")
+                    "loop_turn", "Turns of the node's loops. All of a loop's requests wait for a long one.")
             .build();
     private final Histogram work = timings("disk_work", "Calls to the disk. In the lane `log`, each is one fsync.")
             .labelNames("lane")
@@ -72,49 +70,24 @@ public final class Metrics {
         series.observe(Unit.nanosToSeconds(nanos));
     }
 
-    double busySeconds() {
-        return turns.collect().getDataPoints().getFirst().getSum();
-    }
-
     HistogramSnapshot requestTimes() {
         return requests.collect();
     }
 
-    MetricSnapshots snapshot(Readings readings) {
-        NodeInfo node = readings.node();
-        Map<String, Number> figures = new TreeMap<>(readings.figures());
-        Map<String, Long> counters = new HashMap<>(node.getCountersMap());
-        MetricSnapshot refusals = takeRefusals(counters, figures);
-        counters.forEach((name, count) -> figures.put(name + COUNTER_SUFFIX, count));
+    MetricSnapshots snapshot(ProcessReadings readings) {
+        Map<String, Number> figures = LoopFigures.of(readings.loops());
+        figures.putAll(readings.figures());
+        MetricSnapshot refusals = takeRefusals(figures);
         figures.put("healthy", readings.problems().isEmpty() ? 1 : 0);
-        figures.put("replicas", node.getReplicaCount());
-        figures.put("replicas_unproven", readings.unproven());
-        figures.put("replicas_leaderless", readings.leaderless());
-        figures.put("leaders", node.getLeaderCount());
-        figures.put("locks", node.getLockCount());
-        figures.put("data_bytes", node.getBytes());
-        figures.put("log_retained_bytes", node.getLogBytes());
-        figures.put("disk_full", node.getDiskFull() ? 1 : 0);
-        figures.put("disk_stuck", node.getCondition().getDiskStuck() ? 1 : 0);
-        figures.put("erasure_late", node.getCondition().getErasureLate() ? 1 : 0);
-        figures.put("rows_holes", node.getCondition().getHoles());
-        figures.put("rows_lost", node.getCondition().getLostKeysCount() > 0 ? 1 : 0);
-        figures.put("scrub_percent", node.getScrub().getPercent());
-        figures.put("scrub_finished_seconds", node.getScrub().getFinishedMillis() / 1000);
-        figures.put("scrub_overdue", node.getScrub().getOverdue() ? 1 : 0);
-        figures.put("impaired", node.getCondition().getImpairment() == Impairment.UNIMPAIRED ? 0 : 1);
-        figures.put("settling", node.getCondition().getSettling() ? 1 : 0);
-        figures.put("queue_seconds", Unit.millisToSeconds(node.getQueueMillis()));
-        figures.put("start_delay_seconds", Unit.millisToSeconds(node.getStartDelayMillis()));
-        figures.put("table_version", node.getTableVersion());
+        figures.put("loops", readings.count());
         figures.put("loop_stalls_total", stalls.sum());
         addProcess(figures);
         MetricSnapshots.Builder all = MetricSnapshots.builder()
                 .metricSnapshot(turns.collect())
                 .metricSnapshot(work.collect())
                 .metricSnapshot(requests.collect());
-        all.metricSnapshot(holdups(node.getCondition())).metricSnapshot(refusals);
-        List<ObserverLoad> observers = node.getCondition().getObserversList();
+        all.metricSnapshot(holdups(readings)).metricSnapshot(refusals);
+        Collection<ObserverLoad> observers = observers(readings);
         all.metricSnapshot(byObserver("backlog", "Pending notifications.", observers, ObserverLoad::getBacklog));
         all.metricSnapshot(byObserver(
                 "age_seconds",
@@ -127,28 +100,33 @@ public final class Metrics {
         return all.build();
     }
 
-    /** Takes the node's counts and its network's out of the maps, and joins them in one metric. */
-    private static MetricSnapshot takeRefusals(Map<String, Long> counters, Map<String, Number> figures) {
+    /** Takes the loops' counts and the network's out of the figures, and joins them in one metric. */
+    private static MetricSnapshot takeRefusals(Map<String, Number> figures) {
         CounterSnapshot.Builder counter =
                 CounterSnapshot.builder().name(PREFIX + "refusals").help("Requests for which there was no room.");
         for (Reason reason : Reason.values()) {
             String name = Counters.nameOf(reason);
             counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder()
                     .labels(Labels.of("reason", reason.label()))
-                    .value(counters.getOrDefault(name, 0L)
+                    .value(figures.getOrDefault(name + COUNTER_SUFFIX, 0).doubleValue()
                             + figures.getOrDefault(name, 0).doubleValue())
                     .build());
-            counters.remove(name);
+            figures.remove(name + COUNTER_SUFFIX);
             figures.remove(name);
         }
         return counter.build();
     }
 
-    private static MetricSnapshot holdups(Condition condition) {
+    private static MetricSnapshot holdups(ProcessReadings readings) {
         GaugeSnapshot.Builder gauge = GaugeSnapshot.builder()
                 .name(PREFIX + "held_up_seconds")
                 .help("Background work that stands still. Only the control group's leader has these.");
-        for (Holdup holdup : condition.getHoldupsList()) {
+        // Only one loop of a process is in that group, but for a moment.
+        for (Holdup holdup : readings.conditions()
+                .map(Condition::getHoldupsList)
+                .filter(list -> !list.isEmpty())
+                .findFirst()
+                .orElse(List.of())) {
             gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()
                     .labels(Labels.of(
                             "work", holdup.getWork().name().toLowerCase(Locale.ROOT), "cause", holdup.getCause()))
@@ -158,8 +136,23 @@ public final class Metrics {
         return gauge.build();
     }
 
+    private static Collection<ObserverLoad> observers(ProcessReadings readings) {
+        Map<String, ObserverLoad> byName = new TreeMap<>();
+        readings.conditions()
+                .flatMap(condition -> condition.getObserversList().stream())
+                .forEach(load -> byName.merge(
+                        load.getName(),
+                        load,
+                        (one, other) -> one.toBuilder()
+                                .setBacklog(one.getBacklog() + other.getBacklog())
+                                .setFailing(one.getFailing() + other.getFailing())
+                                .setAgeMillis(Math.max(one.getAgeMillis(), other.getAgeMillis()))
+                                .build()));
+        return byName.values();
+    }
+
     private static MetricSnapshot byObserver(
-            String name, String help, List<ObserverLoad> observers, ToDoubleFunction<ObserverLoad> value) {
+            String name, String help, Collection<ObserverLoad> observers, ToDoubleFunction<ObserverLoad> value) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name(PREFIX + "observer_" + name).help(help);
         observers.forEach(load -> gauge.dataPoint(GaugeSnapshot.GaugeDataPointSnapshot.builder()

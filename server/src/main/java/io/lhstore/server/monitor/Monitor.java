@@ -44,13 +44,14 @@ public final class Monitor implements AutoCloseable {
     private static final Pattern LOOPBACK_HOST = Pattern.compile("(localhost|127[.0-9]+|\\[::1])(:[0-9]+)?");
 
     private final Metrics metrics;
-    private final Supplier<Readings> readings;
+    private final Supplier<ProcessReadings> readings;
     private final Console console;
     private final InetSocketAddress listen;
     private final ExecutorService ownPages = thread("lhstore-http");
     private final ExecutorService clusterPages = thread("lhstore-console");
 
-    public Monitor(Metrics metrics, Supplier<Readings> readings, Supplier<Store> client, InetSocketAddress listen) {
+    public Monitor(
+            Metrics metrics, Supplier<ProcessReadings> readings, Supplier<Store> client, InetSocketAddress listen) {
         this.metrics = metrics;
         this.readings = readings;
         this.console = new Console(client);
@@ -90,12 +91,11 @@ public final class Monitor implements AutoCloseable {
     }
 
     private Answer health() {
-        Readings now = readings.get();
+        ProcessReadings now = readings.get();
         List<String> problems = now.problems();
         // A warning must not fail the check: a load balancer would drop all nodes at once, a month early.
-        String warnings = now.node().getCondition().getWarningsList().stream()
-                .map(warning -> "\nwarning: " + warning)
-                .collect(Collectors.joining());
+        String warnings =
+                now.warnings().stream().map(warning -> "\nwarning: " + warning).collect(Collectors.joining());
         return problems.isEmpty()
                 ? Answer.text(OK, "ok" + warnings)
                 : Answer.text(SERVICE_UNAVAILABLE, String.join("\n", problems) + warnings);

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
-/** A node at one moment. Of the network's and storage's {@code figures}, counters end in {@code _total}. */
+/** One loop at one moment. Of storage's {@code figures}, counters end in {@code _total}. */
 public record Readings(NodeInfo node, Map<String, Long> figures) {
     /** What keeps this node from its job. Another node's trouble counts only where it leaves a group leaderless. */
     List<String> problems() {

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection that carries frames, to a client or a peer: its rights, its share of memory and its signs of life. Its
- * handler runs on the node's loop, or for a client perhaps on a {@link SocketThread}.
+ * handler runs on the thread that owns the sockets, or on a {@link SocketThread}.
  */
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Frame KEEP_ALIVE = Frame.getDefaultInstance();
@@ -55,12 +55,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @SuppressWarnings("NullAway.Init")
     private FlushPolicy.Link link;
 
-    /** The thread that has the socket, or null for the node's loop. */
+    /** The thread that has the socket, or null for the one that owns them all. */
     private volatile @Nullable SocketThread thread;
 
     private boolean moving;
-    private boolean toPeer;
+    private volatile boolean toPeer;
     private boolean admitted;
+    private boolean hasDelivered;
     private long unfinishedBytes;
     private boolean hasLongFrame;
     private int sweepsSinceRead;
@@ -102,22 +103,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "");
     }
 
-    /** From the node's loop. */
-    void write(Frame frame) {
-        SocketThread owner = thread;
-        if (toPeer && queue.isFullForPeer()) {
-            traffic.framesDropped++;
-        } else if (owner != null) {
-            queue.count(frame.getSerializedSize(), false);
-            owner.reply(this, frame);
-        } else {
-            send(frame);
-        }
+    EventLoop eventLoop() {
+        return channel.eventLoop();
     }
 
-    private void send(Frame frame) {
+    /** From any thread. Returns false if the frame is dropped, and else it must be given to {@link #sendCounted}. */
+    boolean count(Frame frame) {
+        if (toPeer && queue.isFullForPeer()) {
+            traffic.framesDropped.increment();
+            return false;
+        }
         queue.count(frame.getSerializedSize(), toPeer);
-        sendCounted(frame);
+        return true;
+    }
+
+    void write(Frame frame) {
+        if (count(frame)) {
+            sendCounted(frame);
+        }
     }
 
     /** The socket may have moved on while the frame was on its way to this thread. */
@@ -147,6 +150,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             SocketThread old = thread;
             if (old != null) {
                 old.endTurn();
+            } else {
+                network.flushArrivals();
             }
             EventLoop loop = target == null ? network.loop() : target;
             ChannelPromise arrived = new DefaultChannelPromise(channel, loop).addListener(registered -> {
@@ -157,7 +162,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         });
     }
 
-    /** Once a second, from the node's loop. */
+    /** Once a second. */
     void sweep() {
         if (!channel.eventLoop().inEventLoop()) {
             channel.eventLoop().execute(this::sweep);
@@ -183,7 +188,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         decoder = context.pipeline().get(FrameDecoder.class);
         decoder.guardWith(this::refusesToParse);
         queue = new SendQueue(channel, traffic, network::drained, this::fail);
-        link = Transport.link(channel, this::flush);
+        link = newLink();
         network.opened(this);
         channel.closeFuture().addListener(closed -> {
             hold(0);
@@ -194,7 +199,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** An accepted connection is active before it has this handler, and one that this node opens only after. */
     @Override
     public void channelActive(ChannelHandlerContext context) {
-        link = Transport.link(channel, this::flush);
+        link = newLink();
+    }
+
+    private FlushPolicy.Link newLink() {
+        FlushPolicy.Link made = Transport.link(channel, this::flush);
+        if (network.isShared()) {
+            made.share();
+        }
+        return made;
     }
 
     @Override
@@ -206,7 +219,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         sweepsSinceUse = 0;
         if (!role.maySend(frame)) {
             refuse("it sent what only a node may send, with the " + role + " certificate");
-        } else if (!admitted && !frame.getCaller().isEmpty()) {
+        } else if (!admitted && !hasDelivered && !frame.getCaller().isEmpty()) {
             network.calledBy(frame.getCaller(), this);
         } else if (!toPeer && !isAdmitted()) {
             turnAway(frame);
@@ -220,11 +233,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void deliver(Frame frame) {
+        hasDelivered = true;
         SocketThread owner = thread;
-        if (owner == null) {
-            network.deliver(number, frame);
+        int loop = network.addressee(frame, number);
+        if (loop < 0) {
+            traffic.framesDropped.increment();
+        } else if (owner == null) {
+            network.arrived(loop, number, frame, decoder.lastFrameBytes());
         } else {
-            owner.arrived(this, frame, decoder.lastFrameBytes());
+            owner.arrived(loop, number, frame, decoder.lastFrameBytes());
         }
     }
 
@@ -235,11 +252,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void turnAway(Frame frame) {
         String reason = network.whyFull();
-        Frame.Builder refusals = Frame.newBuilder();
+        Frame.Builder refusals = Frame.newBuilder().setFromLoop(frame.getToLoop());
         for (Request request : frame.getRequestsList()) {
             refusals.addResponses(traffic.refuse(request.getId(), new Refusal(Reason.CONNECTIONS, reason)));
         }
-        send(refusals.build());
+        write(refusals.build());
         refuse(reason);
     }
 
@@ -248,7 +265,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return frame;
         }
         Frame.Builder allowed = frame.toBuilder().clearRequests();
-        Frame.Builder refusals = Frame.newBuilder();
+        Frame.Builder refusals = Frame.newBuilder().setFromLoop(frame.getToLoop());
         for (Request request : frame.getRequestsList()) {
             if (role.mayAsk(request)) {
                 allowed.addRequests(request);
@@ -259,7 +276,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                         .setDetail("this needs the admin certificate, not the client one"));
             }
         }
-        send(refusals.build());
+        write(refusals.build());
         return allowed.build();
     }
 
@@ -271,9 +288,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         sweepsSinceRead = 0;
         if (!hold(decoder.heldBytes())) {
             refuse("unfinished frames fill this node's buffers");
-        } else if (admitted && !moving) {
+        } else if ((admitted || (hasDelivered && network.isShared())) && !moving) {
             SocketThread home = network.socketThreads().homeOf(number);
-            if (!Objects.equals(home, thread) && queue.bytes() == 0) {
+            // Some frame is always on its way to a busy peer, whose frames may overtake each other.
+            if (!Objects.equals(home, thread) && (toPeer ? !queue.isWriting() : queue.bytes() == 0)) {
                 moveTo(home);
             }
         }
@@ -295,12 +313,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean refusesToParse(long id, long bytes) {
-        if (traffic.coordinatorRoom.getAndUpdate(room -> room >= bytes ? room - bytes : room) >= bytes) {
+        // Only a thin client sends so much to a coordinator, and it names no loop.
+        LoopNetwork loop = network.of(network.addressee(Frame.getDefaultInstance(), number));
+        if (loop.coordinatorRoom.getAndUpdate(room -> room >= bytes ? room - bytes : room) >= bytes) {
             return false;
         }
         Refusal refusal =
                 new Refusal(Reason.COORDINATOR, "the node has no room to coordinate so large a commit just now");
-        send(Frame.newBuilder().addResponses(traffic.refuse(id, refusal)).build());
+        write(Frame.newBuilder().addResponses(traffic.refuse(id, refusal)).build());
         return true;
     }
 
@@ -315,7 +335,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         if (cause instanceof CorruptedFrameException && !toPeer) {
             // This carries the preamble, from which another version of the client can name the mismatch.
-            send(KEEP_ALIVE);
+            write(KEEP_ALIVE);
         }
         fail(cause);
     }

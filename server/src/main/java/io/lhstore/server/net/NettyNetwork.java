@@ -1,7 +1,6 @@
 package io.lhstore.server.net;
 
-import io.lhstore.core.io.Network;
-import io.lhstore.core.io.Surroundings.Segments;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.loop.NodeLoop;
@@ -15,64 +14,83 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.netty.util.concurrent.PromiseCombiner;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A node's sockets, from the node's own thread. */
-public final class NettyNetwork implements Network {
+/**
+ * A process's sockets, which its loops share, each through a {@link LoopNetwork}. They belong to one thread, which lends
+ * them to {@link SocketThread}s under load. That is the loop itself if there is only one. Else it runs no node, so that
+ * no loop's traffic waits for another loop.
+ */
+public final class NettyNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
     final Resends resends = new Resends();
     private final NodeLoop loop;
     private final NetworkConfig config;
+    private final String self;
     private final ObjLongConsumer<Request.OperationCase> requestNanos;
     private final Traffic traffic;
     private final Seats seats;
     private final Handshakes handshakes;
-    private final LongObjectMap<Connection> connections = new LongObjectHashMap<>();
-    private final Map<String, Peer> peers = new HashMap<>();
+    private final Map<Long, Connection> connections = new ConcurrentHashMap<>();
+    private final Map<String, Peer> peers = new ConcurrentHashMap<>();
+    private final List<LoopNetwork> loops;
+    private final IntPredicate isFit;
+    private final Arrivals arrivals;
     private final SocketThreads socketThreads;
-    private Consumer<String> peerLost = address -> {};
-    private ObjLongConsumer<Frame> receiver = (frame, connection) -> {};
     private long lastNumber;
     private @Nullable Channel port;
     private @Nullable CompletableFuture<Void> hungUp;
 
-    public NettyNetwork(NodeLoop loop, NetworkConfig config, ObjLongConsumer<Request.OperationCase> requestNanos) {
-        this.loop = loop;
+    public NettyNetwork(
+            List<NodeLoop> nodes, NetworkConfig config, ObjLongConsumer<Request.OperationCase> requestNanos) {
+        this.loop = nodes.size() == 1 ? nodes.getFirst() : new NodeLoop("lhstore-sockets");
         this.config = config;
+        this.self = config.advertise().toString();
         this.requestNanos = requestNanos;
         this.traffic = new Traffic(config.bufferBytes());
         this.seats = new Seats(config.maxConnections(), Seats.openFileLimit(), traffic);
         this.handshakes = new Handshakes(config.bufferBytes() / 2, traffic);
-        loop.countClientsWith(seats::clients);
-        socketThreads = new SocketThreads(
-                loop,
-                (frame, connection) -> deliver(connection, frame),
-                Runtime.getRuntime().availableProcessors());
+        List<Inbox> inboxes = nodes.stream()
+                .map(node -> new Inbox(node, traffic, nodes.size()))
+                .toList();
+        arrivals = Arrivals.fromSockets(inboxes);
+        socketThreads = new SocketThreads(loop, inboxes, Runtime.getRuntime().availableProcessors());
+        loops = IntStream.range(0, nodes.size())
+                .mapToObj(index -> new LoopNetwork(this, traffic, inboxes, index))
+                .toList();
+        isFit = index -> of(index).isFit();
+        nodes.forEach(node -> node.countClientsWith(seats::clients));
+        if (isShared()) {
+            loop.countClientsWith(seats::clients);
+            loop.endTurnsWith(arrivals::flush, nanos -> {});
+        }
     }
 
-    /** The listener is told the address of a peer whose last connection has closed, or that could not be reached. */
-    public void whenPeerLost(Consumer<String> listener) {
-        peerLost = listener;
+    /** The thread that the sockets belong to. It alone may listen, hang up, dial and read the metrics. */
+    public NodeLoop loop() {
+        return loop;
+    }
+
+    public LoopNetwork of(int index) {
+        return loops.get(index);
     }
 
     /** Opens the port. A connection that turns out to be HTTP is handed to {@code http}. */
     @SuppressWarnings("FutureReturnValueIgnored") // The sweep runs until the loop ends, and its failures stop the node.
-    public ChannelFuture listen(ObjLongConsumer<Frame> receiver, Consumer<ChannelPipeline> http) {
-        this.receiver = receiver;
+    public ChannelFuture listen(Consumer<ChannelPipeline> http) {
         loop.scheduleWithFixedDelay(() -> loop.guard(this::sweep), 1, 1, TimeUnit.SECONDS);
         loop.scheduleWithFixedDelay(
                 () -> socketThreads.review(seats.clients()), 0, SocketThreads.REVIEW_MILLIS, TimeUnit.MILLISECONDS);
@@ -95,75 +113,15 @@ public final class NettyNetwork implements Network {
     public CompletableFuture<Void> hangUp() {
         if (hungUp == null) {
             hungUp = new CompletableFuture<>();
-            var _ = Objects.requireNonNull(port).close();
+            if (port != null) {
+                var _ = port.close();
+            }
             var closed = new PromiseCombiner(loop);
             List.copyOf(connections.values()).forEach(connection -> closed.add(connection.closing()));
             CompletableFuture<Void> all = hungUp;
             closed.finish(loop.<Void>newPromise().addListener(done -> all.complete(null)));
         }
         return hungUp;
-    }
-
-    @Override
-    public void send(String address, Frame frame) {
-        if (hungUp == null) {
-            peer(address).send(frame);
-        }
-    }
-
-    @Override
-    public void reply(long connection, Frame frame) {
-        Connection open = connections.get(connection);
-        if (open != null) {
-            open.write(frame);
-        }
-    }
-
-    @Override
-    public long queuedFor(String address) {
-        Peer peer = peers.get(address);
-        return peer == null ? 0 : peer.queuedBytes();
-    }
-
-    @Override
-    public long queuedFor(long connection) {
-        Connection open = connections.get(connection);
-        return open == null ? 0 : open.queuedBytes();
-    }
-
-    /** The other half is for small answers. */
-    @Override
-    public long room() {
-        return traffic.limitBytes / 2 - traffic.queuedForClients.sum();
-    }
-
-    @Override
-    public void admitCommits(long bytes) {
-        traffic.coordinatorRoom.set(bytes);
-    }
-
-    /** Ends a turn: hands the socket threads their frames. */
-    public void flush() {
-        socketThreads.sendReplies();
-    }
-
-    /** The address of the client on that connection. */
-    public String caller(long connection) {
-        Connection open = connections.get(connection);
-        return open == null ? "a client that has gone" : open.remoteAddress();
-    }
-
-    public long socketQueueMillis() {
-        return TimeUnit.NANOSECONDS.toMillis(socketThreads.queueNanos(System.nanoTime()));
-    }
-
-    public int clients() {
-        return seats.clients();
-    }
-
-    /** Of this node's sockets, since the last call. */
-    public Segments segments() {
-        return resends.take();
     }
 
     public Map<String, Long> metrics() {
@@ -173,7 +131,7 @@ public final class NettyNetwork implements Network {
 
     private void accept(Channel channel, Consumer<ChannelPipeline> http) {
         seats.arrived(channel);
-        channel.closeFuture().addListener(closed -> later(() -> seats.left(channel)));
+        channel.closeFuture().addListener(closed -> loop.later(() -> seats.left(channel)));
         Transport.tune(channel);
         if (config.tls() != null) {
             handshakes.begin(channel, config.tls());
@@ -204,9 +162,7 @@ public final class NettyNetwork implements Network {
                 .addListener(dial -> loop.execute(() -> loop.guard(() -> {
                     if (dial.isSuccess()) {
                         connection.joinPeer();
-                        connection.write(Frame.newBuilder()
-                                .setCaller(config.advertise().toString())
-                                .build());
+                        connection.write(Frame.newBuilder().setCaller(self).build());
                         ended.accept(connection);
                     } else {
                         LOG.debug("cannot reach {}", address, dial.cause());
@@ -232,17 +188,63 @@ public final class NettyNetwork implements Network {
         return config.advertise() + " " + seats.whyFull();
     }
 
-    /** Any call through the guard makes a turn. */
+    boolean isShared() {
+        return loops.size() > 1;
+    }
+
+    boolean hasSiblingsAt(String process) {
+        return isShared() && process.equals(self);
+    }
+
+    @Nullable
+    Connection connection(long number) {
+        return connections.get(number);
+    }
+
+    @Nullable
+    Connection connectionTo(String process) {
+        Peer peer = peers.get(process);
+        return peer == null ? null : peer.best();
+    }
+
+    void sendOnceConnected(String process, Frame frame) {
+        if (!loop.inEventLoop()) {
+            loop.later(() -> loop.guard(() -> sendOnceConnected(process, frame)));
+        } else if (hungUp == null) {
+            peer(process).send(frame);
+        }
+    }
+
+    long queuedFor(String process) {
+        Peer peer = peers.get(process);
+        return peer == null ? 0 : peer.queuedBytes();
+    }
+
+    long socketQueueMillis() {
+        return TimeUnit.NANOSECONDS.toMillis(socketThreads.queueNanos(System.nanoTime()));
+    }
+
+    int clients() {
+        return seats.clients();
+    }
+
+    /** See {@link Loops#addressee}. */
+    int addressee(Frame frame, long connection) {
+        return Loops.addressee(frame, connection, loops.size(), isFit);
+    }
+
     void drained() {
-        later(() -> loop.guard(() -> {}));
+        loops.forEach(LoopNetwork::wake);
     }
 
-    void deliver(long connection, Frame frame) {
-        loop.guard(() -> receiver.accept(frame, connection));
+    /** From the sockets' own thread. */
+    void arrived(int addressee, long connection, Frame frame, int bytes) {
+        loop.beginTurn();
+        arrivals.add(addressee, connection, frame, bytes);
     }
 
-    NodeLoop loop() {
-        return loop;
+    void flushArrivals() {
+        arrivals.flush();
     }
 
     SocketThreads socketThreads() {
@@ -251,9 +253,9 @@ public final class NettyNetwork implements Network {
 
     /** In a later task, since a connection may close while the node is sending on it. */
     void checkOn(Peer peer, String address) {
-        later(() -> loop.guard(() -> {
+        loop.later(() -> loop.guard(() -> {
             if (!peer.isConnected()) {
-                peerLost.accept(address);
+                loops.forEach(each -> each.lost(address));
             }
         }));
     }
@@ -263,14 +265,7 @@ public final class NettyNetwork implements Network {
     }
 
     void closed(Connection connection) {
-        later(() -> connections.remove(connection.number));
-    }
-
-    /** From any thread. Socket threads outlive the node's loop by a moment. */
-    private void later(Runnable task) {
-        if (!loop.isShuttingDown()) {
-            loop.execute(task);
-        }
+        loop.later(() -> connections.remove(connection.number));
     }
 
     private Connection newConnection(Role role) {
@@ -280,7 +275,7 @@ public final class NettyNetwork implements Network {
     private Peer peer(String address) {
         Peer peer = peers.get(address);
         if (peer == null) {
-            peer = new Peer(config.advertise().toString(), address, this, traffic);
+            peer = new Peer(self, address, this, traffic);
             peers.put(address, peer);
         }
         return peer;

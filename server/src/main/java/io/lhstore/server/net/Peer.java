@@ -8,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way to one other node. Either of the two may open the connection, and both send on it, so acknowledgements ride
+ * The way to one other process. Either of the two may open the connection, and both send on it, so acknowledgements ride
  * with data. If both open one, both use that of the lower address, and the other falls idle and is closed.
  */
 final class Peer {
@@ -19,9 +19,9 @@ final class Peer {
     private final NettyNetwork network;
     private final Traffic traffic;
     private final List<Frame> waiting = new ArrayList<>();
-    private long waitingBytes;
-    private @Nullable Connection dialed;
-    private @Nullable Connection accepted;
+    private volatile long waitingBytes;
+    private volatile @Nullable Connection dialed;
+    private volatile @Nullable Connection accepted;
     private boolean dialing;
     private long lastDial = System.nanoTime() - REDIAL_NANOS;
 
@@ -32,6 +32,7 @@ final class Peer {
         this.traffic = traffic;
     }
 
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Other threads only read.
     void send(Frame frame) {
         Connection connection = best();
         if (connection != null) {
@@ -43,7 +44,7 @@ final class Peer {
             waiting.add(frame);
             waitingBytes += frame.getSerializedSize();
         } else {
-            traffic.framesDropped++;
+            traffic.framesDropped.increment();
         }
         if (dial) {
             dialing = true;
@@ -54,14 +55,16 @@ final class Peer {
 
     /** A node calls again only once it has lost its earlier connection, which may still look open from here. */
     void accept(Connection connection) {
-        if (accepted != null && accepted.number != connection.number) {
-            accepted.close();
+        Connection earlier = accepted;
+        if (earlier != null && earlier.number != connection.number) {
+            earlier.close();
         }
         accepted = connection;
         connection.whenClosed(this::check);
         sendWaiting();
     }
 
+    /** From any thread. */
     long queuedBytes() {
         Connection connection = best();
         return connection == null ? waitingBytes : connection.queuedBytes();
@@ -93,7 +96,7 @@ final class Peer {
     private void sendWaiting() {
         Connection connection = best();
         if (connection == null) {
-            traffic.framesDropped += waiting.size();
+            traffic.framesDropped.add(waiting.size());
         } else {
             waiting.forEach(connection::write);
         }
@@ -101,7 +104,9 @@ final class Peer {
         waitingBytes = 0;
     }
 
-    private @Nullable Connection best() {
+    /** From any thread. */
+    @Nullable
+    Connection best() {
         Connection first = prefersDialed ? dialed : accepted;
         if (first != null && first.isOpen()) {
             return first;

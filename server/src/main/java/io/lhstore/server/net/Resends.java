@@ -15,14 +15,30 @@ final class Resends {
     private final LongAdder resent = new LongAdder();
     private volatile int period;
 
-    /** Since the last call. From the node's loop. */
-    @SuppressWarnings("NonAtomicVolatileUpdate") // No other thread writes it.
-    Segments take() {
-        period++;
-        return new Segments(sent.sumThenReset(), resent.sumThenReset());
+    /** For one loop. */
+    final class Reader {
+        private final boolean setsPeriods;
+        private Segments before = new Segments(0, 0);
+
+        /** @param setsPeriods true for one of the loops */
+        Reader(boolean setsPeriods) {
+            this.setsPeriods = setsPeriods;
+        }
+
+        /** Since the last call. */
+        @SuppressWarnings("NonAtomicVolatileUpdate") // No other thread writes it.
+        Segments take() {
+            if (setsPeriods) {
+                period++;
+            }
+            Segments now = new Segments(sent.sum(), resent.sum());
+            Segments since = new Segments(now.sent() - before.sent(), now.resent() - before.resent());
+            before = now;
+            return since;
+        }
     }
 
-    /** For one connection, on its thread. It asks the kernel at most once between two calls of {@link #take}. */
+    /** For one connection, on its thread. It asks the kernel at most once in a period. */
     final class Meter {
         private int readIn = -1;
         private long frames;

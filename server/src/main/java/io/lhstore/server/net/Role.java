@@ -26,17 +26,17 @@ public enum Role {
                 .findFirst();
     }
 
-    /** Only a node may send more than the cluster's id and requests that nobody has forwarded. */
+    /** Only a node may send more than the cluster's id, a loop and requests that nobody has forwarded. */
     boolean maySend(Frame frame) {
         if (this == NODE) {
             return true;
         }
         // Comparing sizes also covers every field that is added to a frame later.
-        Frame plain = Frame.newBuilder()
-                .setCluster(frame.getCluster())
-                .addAllRequests(frame.getRequestsList())
-                .build();
-        return plain.getSerializedSize() == frame.getSerializedSize()
+        Frame.Builder plain = Frame.newBuilder().setCluster(frame.getCluster()).addAllRequests(frame.getRequestsList());
+        if (frame.hasToLoop()) {
+            plain.setToLoop(frame.getToLoop());
+        }
+        return plain.build().getSerializedSize() == frame.getSerializedSize()
                 && frame.getRequestsList().stream().allMatch(request -> request.getForwards() == 0);
     }
 

@@ -3,10 +3,10 @@ package io.lhstore.server.net;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Shares out the process's file descriptors. Clients get half at most, and an eighth is for strangers: connections that
@@ -21,7 +21,7 @@ final class Seats {
     private final String remedy;
     private final Traffic traffic;
     private final SequencedSet<Channel> strangers = new LinkedHashSet<>();
-    private final Set<Channel> clients = new HashSet<>();
+    private final Set<Channel> clients = ConcurrentHashMap.newKeySet();
 
     Seats(int maxConnections, long descriptors, Traffic traffic) {
         this.traffic = traffic;
@@ -54,6 +54,7 @@ final class Seats {
         clients.remove(channel);
     }
 
+    /** From any thread. */
     int clients() {
         return clients.size();
     }

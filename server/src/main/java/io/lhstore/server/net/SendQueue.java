@@ -11,13 +11,14 @@ final class SendQueue {
     /** Above the window for large answers, so that a client that is fetching those can still commit. */
     private static final int STOP_READING_BYTES = 4 * Limits.FRAME_TARGET_BYTES;
     /** Once a frame of this size has left, answers that were held back may have room. */
-    private static final int LARGE_FRAME_BYTES = 64 << 10;
+    static final int LARGE_FRAME_BYTES = 64 << 10;
 
     private final Channel channel;
     private final Traffic traffic;
     private final Runnable drained;
     private final Consumer<Throwable> failed;
     private final AtomicLong bytes = new AtomicLong();
+    private int unwritten;
 
     SendQueue(Channel channel, Traffic traffic, Runnable drained, Consumer<Throwable> failed) {
         this.channel = channel;
@@ -28,6 +29,11 @@ final class SendQueue {
 
     long bytes() {
         return bytes.get();
+    }
+
+    /** From the socket's thread. Frames that are on their way to that thread don't count. */
+    boolean isWriting() {
+        return unwritten > 0;
     }
 
     /** Only frames for a peer are ever dropped, and an empty queue takes one of any size. */
@@ -44,7 +50,9 @@ final class SendQueue {
     /** From the socket's thread, for a frame that has been counted. It leaves at the next {@link #flush}. */
     void add(Frame frame, boolean forPeer) {
         int size = frame.getSerializedSize();
+        unwritten++;
         channel.write(frame).addListener(written -> {
+            unwritten--;
             count(-size, forPeer);
             reviewReading(forPeer);
             if (!written.isSuccess()) {

@@ -1,18 +1,17 @@
 package io.lhstore.server.net;
 
-import io.lhstore.protocol.wire.Frame;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.transport.FlushPolicy;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which thread serves each client's socket. A hand-off costs a wake-up, so the node's loop keeps them all until
- * a crowd of clients keeps it busy, and then as few {@link SocketThread}s take over as can keep up.
+ * a crowd of clients keeps it busy, and then as few {@link SocketThread}s take over as can keep up. Where
+ * several loops share the sockets, the thread that owns those keeps a share of them, and peers' sockets are spread too.
  */
 final class SocketThreads {
     static final int REVIEW_MILLIS = 100;
@@ -24,8 +23,8 @@ final class SocketThreads {
     private static final int CALM_REVIEWS = 20;
     private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
-    private final NodeLoop loop;
-    private final ObjLongConsumer<Frame> receiver;
+    private final List<Inbox> inboxes;
+    private final boolean shared;
     private final int most;
     private final List<SocketThread> started = new ArrayList<>();
     private volatile List<SocketThread> inUse = List.of();
@@ -34,18 +33,19 @@ final class SocketThreads {
     private long threadNanos;
     private int calmReviews;
 
-    SocketThreads(NodeLoop loop, ObjLongConsumer<Frame> receiver, int cores) {
-        this.loop = loop;
-        this.receiver = receiver;
+    SocketThreads(NodeLoop loop, List<Inbox> inboxes, int cores) {
+        this.inboxes = inboxes;
+        shared = inboxes.size() > 1;
         most = cores <= 2 ? 0 : cores / 2;
         loop.terminationFuture().addListener(ended -> started.forEach(SocketThread::stop));
     }
 
-    /** From any thread. Null stands for the node's loop. */
+    /** From any thread. Null stands for the thread that owns the sockets. */
     @Nullable
     SocketThread homeOf(long connection) {
         List<SocketThread> threads = inUse;
-        return threads.isEmpty() ? null : threads.get((int) (connection % threads.size()));
+        int place = threads.isEmpty() ? 0 : (int) (connection % (threads.size() + (shared ? 1 : 0)));
+        return place < threads.size() ? threads.get(place) : null;
     }
 
     int inUse() {
@@ -57,11 +57,7 @@ final class SocketThreads {
         return inUse.stream().mapToLong(thread -> thread.queueNanos(now)).max().orElse(0);
     }
 
-    void sendReplies() {
-        started.forEach(SocketThread::sendReplies);
-    }
-
-    /** From the node's loop. */
+    /** From the thread that owns the sockets. */
     void review(int clients) {
         long now = System.nanoTime();
         long loopBefore = loopNanos;
@@ -76,10 +72,18 @@ final class SocketThreads {
     /** One thread more at once, or one fewer after a calm spell. The loads are in cores. */
     void adjust(int clients, double loopLoad, double threadLoad) {
         int count = inUse.size();
-        boolean busy = count == 0 ? loopLoad > LOOP_BUSY : threadLoad > THREAD_BUSY * count;
-        boolean calm = count == 1 ? loopLoad + threadLoad < EASY : threadLoad < EASY * (count - 1);
-        calmReviews = count > 0 && (calm || clients < FlushPolicy.CROWD) ? calmReviews + 1 : 0;
-        if (busy && clients >= FlushPolicy.CROWD && count < most) {
+        boolean busy;
+        boolean calm;
+        if (shared) {
+            busy = loopLoad + threadLoad > THREAD_BUSY * (count + 1);
+            calm = loopLoad + threadLoad < EASY * count;
+        } else {
+            boolean crowd = clients >= FlushPolicy.CROWD;
+            busy = crowd && (count == 0 ? loopLoad > LOOP_BUSY : threadLoad > THREAD_BUSY * count);
+            calm = !crowd || (count == 1 ? loopLoad + threadLoad < EASY : threadLoad < EASY * (count - 1));
+        }
+        calmReviews = count > 0 && calm ? calmReviews + 1 : 0;
+        if (busy && count < most) {
             use(count + 1);
         } else if (calmReviews >= CALM_REVIEWS) {
             use(count - 1);
@@ -88,7 +92,7 @@ final class SocketThreads {
 
     void use(int count) {
         while (started.size() < count) {
-            started.add(new SocketThread(loop, receiver));
+            started.add(new SocketThread(inboxes));
         }
         inUse = List.copyOf(started.subList(0, count));
         calmReviews = 0;

@@ -23,12 +23,9 @@ final class Traffic {
     /** The unfinished frame of one client, which counts apart, since a small node's limit is less than a frame's. */
     final AtomicLong longFrameBytes = new AtomicLong();
 
-    /** What the heap can still take of long requests to the coordinator. */
-    final AtomicLong coordinatorRoom = new AtomicLong(Long.MAX_VALUE);
-
     final LongAdder queuedForPeers = new LongAdder();
     final LongAdder queuedForClients = new LongAdder();
-    long framesDropped;
+    final LongAdder framesDropped = new LongAdder();
     private long connectionsRefused;
     private final Map<String, Long> refusals = new HashMap<>();
     private int warnings;
@@ -57,13 +54,20 @@ final class Traffic {
 
     synchronized Map<String, Long> metrics(long connections, long socketThreads, double flushPressure) {
         Map<String, Long> figures = new HashMap<>(Map.of(
-                "connections", connections,
-                "socket_threads", socketThreads,
-                "flush_pressure_percent", Math.round(100 * flushPressure),
-                "connections_refused_total", connectionsRefused,
-                "frames_dropped_total", framesDropped,
-                "network_queued_bytes", queuedForPeers.sum() + queuedForClients.sum(),
-                "network_unfinished_bytes", unfinishedBytes.get() + longFrameBytes.get()));
+                "connections",
+                connections,
+                "socket_threads",
+                socketThreads,
+                "flush_pressure_percent",
+                Math.round(100 * flushPressure),
+                "connections_refused_total",
+                connectionsRefused,
+                "frames_dropped_total",
+                framesDropped.sum(),
+                "network_queued_bytes",
+                queuedForPeers.sum() + queuedForClients.sum(),
+                "network_unfinished_bytes",
+                unfinishedBytes.get() + longFrameBytes.get()));
         figures.putAll(refusals);
         return figures;
     }

@@ -6,12 +6,17 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A node's network without the node: it keeps what arrives, and answers each request with that request's key. */
 @SuppressWarnings("FutureReturnValueIgnored") // The constructor waits for the port.
@@ -23,26 +28,46 @@ final class Endpoint implements AutoCloseable {
 
     final BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
     final Address address;
-    private final NodeLoop loop = new NodeLoop();
+    private final List<NodeLoop> loops;
+    private final NodeLoop loop;
     private final NettyNetwork network;
+
+    /** The indexes of the loops that got the frames. */
+    final BlockingQueue<Integer> receivers = new LinkedBlockingQueue<>();
+
+    final BlockingQueue<String> lost = new LinkedBlockingQueue<>();
 
     Endpoint(Tls tls) throws IOException {
         this(freeAddress(), tls, 100);
     }
 
     Endpoint(Address address, Tls tls, int maxConnections) {
+        this(address, tls, maxConnections, 1);
+    }
+
+    Endpoint(Address address, Tls tls, int maxConnections, int count) {
         this.address = address;
+        loops = Stream.generate(NodeLoop::new).limit(count).toList();
         network = new NettyNetwork(
-                loop,
+                loops,
                 new NetworkConfig(address, address.resolve(), address, tls, maxConnections, BUFFER_BYTES),
                 (operation, nanos) -> {});
-        loop.submit(() -> {
-                    loop.endTurnsWith(network::flush, nanos -> {});
-                    return network.listen(this::receive, http -> http.close());
-                })
+        loop = network.loop();
+        IntStream.range(0, count)
+                .forEach(index -> on(index, own -> {
+                            loops.get(index).endTurnsWith(own::flush, nanos -> {});
+                            own.setMember(true);
+                            own.receiveWith((frame, connection) -> receive(index, frame, connection), lost::add);
+                        })
+                        .syncUninterruptibly());
+        loop.submit(() -> network.listen(http -> http.close()))
                 .syncUninterruptibly()
                 .getNow()
                 .syncUninterruptibly();
+    }
+
+    Future<?> on(int index, Consumer<LoopNetwork> task) {
+        return loops.get(index).submit(() -> loops.get(index).guard(() -> task.accept(network.of(index))));
     }
 
     static Address freeAddress() throws IOException {
@@ -51,20 +76,26 @@ final class Endpoint implements AutoCloseable {
         }
     }
 
-    private void receive(Frame frame, long connection) {
+    private void receive(int index, Frame frame, long connection) {
+        receivers.add(index);
         received.add(frame);
         for (Request request : frame.getRequestsList()) {
             if (request.getId() == IGNORED) {
                 continue;
             }
             Response.Builder echo = Response.newBuilder().setId(request.getId()).setValue(request.getKey());
-            network.reply(connection, Frame.newBuilder().addResponses(echo).build());
+            network.of(index)
+                    .reply(
+                            connection,
+                            Frame.newBuilder()
+                                    .setFromLoop(index)
+                                    .addResponses(echo)
+                                    .build());
         }
     }
 
     void send(Object address, Frame frame) {
-        loop.submit(() -> loop.guard(() -> network.send(address.toString(), frame)))
-                .syncUninterruptibly();
+        on(0, own -> own.send(address.toString(), frame)).syncUninterruptibly();
     }
 
     void useSocketThreads(int count) {
@@ -83,7 +114,9 @@ final class Endpoint implements AutoCloseable {
 
     @Override
     public void close() {
-        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
-        loop.stopped().getNow(null);
+        Stream.concat(Stream.of(loop), loops.stream()).forEach(each -> {
+            each.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+            each.stopped().getNow(null);
+        });
     }
 }

@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ResendsTest {
     private final Resends resends = new Resends();
+    private final Resends.Reader reader = resends.new Reader(true);
     private final EmbeddedChannel channel = new EmbeddedChannel();
 
     @Test
@@ -15,12 +16,12 @@ class ResendsTest {
         Resends.Meter meter = resends.new Meter();
         meter.sending(channel, 100_000);
         meter.note(5, 1000);
-        assertThat(resends.take()).isEqualTo(new Segments(100, 5));
+        assertThat(reader.take()).isEqualTo(new Segments(100, 5));
 
         meter.sending(channel, 10);
         meter.sending(channel, 10);
         meter.note(6, 1000);
-        assertThat(resends.take()).isEqualTo(new Segments(2, 1));
+        assertThat(reader.take()).isEqualTo(new Segments(2, 1));
     }
 
     @Test
@@ -29,6 +30,6 @@ class ResendsTest {
         unreachable.sending(channel, 10);
         unreachable.note(15, 1000);
 
-        assertThat(resends.take().resent()).isEqualTo(1);
+        assertThat(reader.take().resent()).isEqualTo(1);
     }
 }

@@ -3,7 +3,10 @@ package io.lhstore.server.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.server.loop.NodeLoop;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,8 +35,19 @@ class SocketThreadsTest {
     }
 
     @Test
+    void theSocketsOfSeveralLoopsGetThreadsByTheirLoadAlone() {
+        SocketThreads threads = onCores(16, 8);
+        assertThat(settle(threads, 2, 0.6, 0)).isZero();
+        assertThat(settle(threads, 2, 0.6, 1.3)).isEqualTo(2);
+        assertThat(LongStream.range(0, 3).mapToObj(threads::homeOf))
+                .doesNotHaveDuplicates()
+                .containsNull();
+        assertThat(settle(threads, 2000, 0.2, 0.2)).isZero();
+    }
+
+    @Test
     void aThreadsLongTurnCountsAsAQueueUntilItHasBeenIdleForLonger() {
-        SocketThread thread = new SocketThread(loop, (frame, connection) -> {});
+        SocketThread thread = new SocketThread(List.of());
         long turn = TimeUnit.MINUTES.toNanos(1);
         long before = System.nanoTime();
         thread.turnTook(turn);
@@ -43,7 +57,11 @@ class SocketThreadsTest {
     }
 
     private SocketThreads onCores(int cores) {
-        return new SocketThreads(loop, (frame, connection) -> {}, cores);
+        return onCores(cores, 1);
+    }
+
+    private SocketThreads onCores(int cores, int loops) {
+        return new SocketThreads(loop, Collections.nCopies(loops, new Inbox(loop, new Traffic(1 << 20), loops)), cores);
     }
 
     private static int settle(SocketThreads threads, int clients, double loopLoad, double threadLoad) {

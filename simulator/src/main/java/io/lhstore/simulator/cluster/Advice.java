@@ -30,7 +30,7 @@ public final class Advice {
         TRUST.matcher(String.join(
                         "\n", status.problems().stream().filter(heeded).toList()))
                 .results()
-                .map(advice -> cluster.host(Integer.parseInt(advice.group(1))))
+                .flatMap(advice -> cluster.host(Integer.parseInt(advice.group(1))).loops().stream())
                 .distinct()
                 .filter(current)
                 .forEach(host -> {

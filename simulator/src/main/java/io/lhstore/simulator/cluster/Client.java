@@ -7,6 +7,7 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.calls.Transport;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Dice;
@@ -35,6 +36,7 @@ public final class Client implements Wires.Endpoint, Transport {
     /** A dead process refuses connections; a machine without power says nothing. */
     private final boolean seesRefusals;
 
+    private boolean knowsLoops = true;
     private long alarm = Long.MAX_VALUE;
 
     /** How many hosts there were when it began, or last heard from one. It can't know of any later one. */
@@ -47,12 +49,24 @@ public final class Client implements Wires.Endpoint, Transport {
         this.world = cluster.world;
         this.promise = new SnapshotPromise(world);
         Dice dice = world.newDice();
-        this.engine = new Engine(new KnownCluster(cluster.addresses()), options, dice.nextLong(), this);
+        this.engine = new Engine(
+                new KnownCluster(cluster.processes().stream()
+                        .map(host -> host.self().getAddress())
+                        .toList()),
+                options,
+                dice.nextLong(),
+                this);
         this.loop = new Loop(world, dice, Latency.steady(20), this::flush);
         this.port = cluster.wires.attach(name, this);
         this.sockets = new Sockets(loop, cluster.wires, port);
         this.seesRefusals = dice.nextBoolean();
         this.knowableHosts = cluster.hosts().size();
+    }
+
+    /** From now on it takes each process for one node, as a client of the previous release does. */
+    public Client ignoringLoops() {
+        knowsLoops = false;
+        return this;
     }
 
     /** Whether every node that it could know of is gone for good. */
@@ -97,7 +111,8 @@ public final class Client implements Wires.Endpoint, Transport {
     @Override
     public void send(String address, Frame frame) {
         promise.sent(frame);
-        sockets.send(address, frame);
+        sockets.send(
+                address, knowsLoops ? frame : frame.toBuilder().clearToLoop().build());
         if (seesRefusals && !cluster.host(address).isUp()) {
             world.after(MILLI, () -> submit(() -> engine.disconnected(address, "connection refused")));
         }
@@ -123,8 +138,9 @@ public final class Client implements Wires.Endpoint, Transport {
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());
         }
+        String process = Loops.process(((Host) from.endpoint()).self());
         loop.submit(
-                timed(() -> engine.receive(((Host) from.endpoint()).self().getAddress(), frame)),
+                timed(() -> engine.receive(Loops.address(process, knowsLoops ? frame.getFromLoop() : 0), frame)),
                 Processor.toReceive(frame));
     }
 }

@@ -8,26 +8,33 @@ import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Table;
 import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The machines of one run, as an operator sees them. */
 public final class Cluster {
@@ -47,6 +54,7 @@ public final class Cluster {
     private final Settings settings;
     private final Supplier<Hardware> hardware;
     private final List<Host> hosts = new ArrayList<>();
+    private final Map<String, Host> byAddress = new HashMap<>();
     private final int nodesPerMachine;
     private final int zones;
     private final Durability durability = new Durability();
@@ -56,6 +64,9 @@ public final class Cluster {
 
     /** How many clients each node is told that it has. */
     public int crowd;
+
+    /** How many loops each storage node has that is added from now on. */
+    public int loops = 1;
 
     public Cluster(World world, Settings settings, Supplier<Hardware> hardware, int nodesPerMachine, int zones) {
         this.world = world;
@@ -75,16 +86,30 @@ public final class Cluster {
     }
 
     public Host add(Member.Role role, int featureLevel) {
-        int number = hosts.size() + 1;
+        int number = processes().size() + 1;
+        int count = role == Member.Role.ANY ? loops : 1;
         Member self = Member.newBuilder()
                 .setAddress(address(number))
                 .setMachine("machine-" + number / nodesPerMachine)
                 .setZone("zone-" + number / nodesPerMachine % zones)
                 .setRole(role)
                 .setFeatureLevel(featureLevel)
+                .setLoops(count == 1 ? 0 : count)
                 .build();
+        List<Host> process = IntStream.range(0, count)
+                .mapToObj(loop -> addLoop(self.toBuilder()
+                        .setAddress(Loops.address(self.getAddress(), loop))
+                        .build()))
+                .toList();
+        Host.joinAsProcess(process);
+        process.getFirst().start();
+        return process.getFirst();
+    }
+
+    private Host addLoop(Member self) {
         Host host = new Host(world, wires, self, this::seeds, settings, hardware.get());
         hosts.add(host);
+        byAddress.put(self.getAddress(), host);
         host.setRowWitness(change -> rowWitness.accept(change));
         host.setWitness(batch -> durability.synced(host.port(), batch));
         host.setSurroundings(new Surroundings() {
@@ -103,7 +128,6 @@ public final class Cluster {
                 carrier.accept(host, job);
             }
         });
-        host.start();
         return host;
     }
 
@@ -127,7 +151,7 @@ public final class Cluster {
 
     /** The operator keeps the list to join current. */
     private List<String> seeds() {
-        return hosts.stream()
+        return processes().stream()
                 .filter(host -> !host.isDestroyed())
                 .map(host -> host.self().getAddress())
                 .limit(SEEDS)
@@ -169,8 +193,21 @@ public final class Cluster {
                 dice.pick(hosts),
                 Request.newBuilder()
                         .setFetchTable(Request.FetchTable.newBuilder().setSince(layout.version())),
-                response -> layout.apply(response.getTable()));
+                response -> follow(response.getTable()));
         world.after(POLL, this::followTable);
+    }
+
+    private void follow(Table table) {
+        if (!layout.apply(table)) {
+            return;
+        }
+        for (Placement placement : table.getPlacementsList()) {
+            List<Integer> ordered =
+                    placement.getVersion() == 1 ? placement.getReplicasList() : placement.getTargetList();
+            Violation.unless(
+                    ordered.stream().map(id -> host(id).loops()).distinct().count() == ordered.size(),
+                    () -> "two replicas were ordered into one process: " + FrameText.of(placement));
+        }
     }
 
     /** A rebuilt group acknowledges writes while it has only one replica. */
@@ -184,11 +221,12 @@ public final class Cluster {
 
     /** Counts the host as gone, unless too few would then be left to hold every replica. */
     public boolean spare(Host host) {
-        long others = hosts.stream()
-                .filter(other -> other.self().getRole() == Member.Role.ANY && !other.equals(host))
+        long others = processes().stream()
+                .filter(other -> other.self().getRole() == Member.Role.ANY
+                        && !host.loops().contains(other))
                 .filter(other -> !spared.contains(other))
                 .count();
-        return others >= layout.parameters().getReplicas() && spared.add(host);
+        return others >= layout.parameters().getReplicas() && spared.addAll(host.loops());
     }
 
     public boolean isSpared(Host host) {
@@ -197,6 +235,11 @@ public final class Cluster {
 
     public List<Host> hosts() {
         return List.copyOf(hosts);
+    }
+
+    /** The first loop of each. */
+    public List<Host> processes() {
+        return hosts.stream().filter(Host::isFirstLoop).toList();
     }
 
     public List<Host> running() {
@@ -212,7 +255,7 @@ public final class Cluster {
     }
 
     public Host host(String address) {
-        return hosts.get(Integer.parseInt(address.substring(1, address.indexOf(':'))) - 1);
+        return Objects.requireNonNull(byAddress.get(address), address);
     }
 
     /** The table's entry for the host, once it has joined. */

@@ -3,15 +3,18 @@ package io.lhstore.simulator.cluster;
 import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The faults in which nodes forget, kept within the guarantee: one strike at a time, until they are proven again. */
@@ -22,7 +25,7 @@ public final class DiskLoss {
     private final Cluster cluster;
     private final Dice dice;
     private final Rotting rotting;
-    private final Map<String, List<Disk>> copies = new HashMap<>();
+    private final Map<String, List<List<Disk>>> copies = new HashMap<>();
     private final List<Host> suspects;
     private @Nullable Host forgetful;
     private boolean severalEmptied;
@@ -40,9 +43,9 @@ public final class DiskLoss {
     }
 
     void copy(Host host) {
-        if (!host.isDamaged() && !rotting.isLeftOn(host)) {
-            copies.computeIfAbsent(host.name(), name -> new ArrayList<>())
-                    .add(host.disk().copy());
+        if (host.loops().stream().noneMatch(loop -> loop.isDamaged() || rotting.isLeftOn(loop))) {
+            copies.computeIfAbsent(host.loops().getFirst().name(), name -> new ArrayList<>())
+                    .add(host.loops().stream().map(loop -> loop.disk().copy()).toList());
         }
     }
 
@@ -50,15 +53,17 @@ public final class DiskLoss {
     public boolean strike(Fault fault, Host host) {
         if (fault == Fault.ROT) {
             return ((forgetful != null && forgetful.isDestroyed()) || hasRecovered()) && rotting.strike(host);
-        } else if (rotting.isAnyLeft() || (!host.equals(forgetful) && !hasRecovered())) {
+        } else if (rotting.isAnyLeft()
+                || ((forgetful == null || !host.loops().contains(forgetful)) && !hasRecovered())
+                || isMovingWithin(host)) {
             return false;
         }
-        List<Disk> old = copies.getOrDefault(host.name(), List.of());
+        List<List<Disk>> old = copies.getOrDefault(host.loops().getFirst().name(), List.of());
         if ((fault == Fault.OLD_DISK && old.isEmpty()) || (fault == Fault.DESTRUCTION && !cluster.spare(host))) {
             return false;
         }
         forgetful = host;
-        suspects.add(host);
+        suspects.addAll(host.loops());
         if (fault == Fault.BIT_FLIP) {
             host.damageLog();
             return true;
@@ -67,11 +72,27 @@ public final class DiskLoss {
         if (fault == Fault.DESTRUCTION) {
             host.destroy();
         } else if (fault == Fault.EMPTY_DISK) {
-            host.replaceDisk(Disk.empty());
+            // Damage empties one loop's folder, and a new disk those of all.
+            (host.isFirstLoop() ? host.loops() : List.of(host)).forEach(loop -> loop.replaceDisk(Disk.empty()));
         } else {
-            host.replaceDisk((dice.nextBoolean() ? old.getLast() : dice.pick(old)).copy());
+            Iterator<Disk> disks = (dice.nextBoolean() ? old.getLast() : dice.pick(old)).iterator();
+            host.loops().forEach(loop -> loop.replaceDisk(disks.next().copy()));
         }
         return true;
+    }
+
+    /** For a moment of such a move, the process has two of a group's four voters. */
+    private boolean isMovingWithin(Host host) {
+        return host.loops().size() > 1
+                && cluster.running().stream()
+                        .flatMap(any -> any.inspect().getReplicasList().stream())
+                        .map(NodeInfo.Replica::getConfiguration)
+                        .anyMatch(members ->
+                                Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
+                                                .filter(id -> cluster.layout.member(id) == null
+                                                        || host.loops().contains(cluster.host(id)))
+                                                .count()
+                                        > 1);
     }
 
     /** Returns the nodes, which are stopped. There are none if another loss is still being made good. */
@@ -110,7 +131,8 @@ public final class DiskLoss {
         if (forgetful != null && forgetful.isDestroyed()) {
             Advice.trust(cluster, cluster.running());
         } else if (!suspects.isEmpty() && (forgetful != null || severalEmptied)) {
-            Advice.trustBesideEmptied(cluster, host -> !host.equals(forgetful));
+            Advice.trustBesideEmptied(
+                    cluster, host -> forgetful == null || !forgetful.loops().contains(host));
         }
     }
 

@@ -117,6 +117,9 @@ public final class Health {
                 && placed.size() != layout.parameters().getReplicas()) {
             return "has the wrong number of replicas";
         }
+        if (placed.stream().map(id -> cluster.host(id).loops()).distinct().count() < placed.size()) {
+            return "has two replicas in one process";
+        }
         if (placed.stream()
                 .map(layout::member)
                 .anyMatch(m -> Objects.requireNonNull(m).getState() != Member.State.UP)) {

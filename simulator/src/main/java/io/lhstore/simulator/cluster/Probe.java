@@ -1,5 +1,6 @@
 package io.lhstore.simulator.cluster;
 
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -28,7 +29,10 @@ public final class Probe implements Wires.Endpoint {
         wires.inject(
                 port,
                 host.port(),
-                Frame.newBuilder().addRequests(request.setId(lastId)).build());
+                Frame.newBuilder()
+                        .setToLoop(Loops.index(host.self().getAddress()))
+                        .addRequests(request.setId(lastId))
+                        .build());
     }
 
     @Override

@@ -217,7 +217,7 @@ public final class Observing {
     }
 
     public void hire() {
-        Client worker = client();
+        Client worker = names % 3 == 0 ? client().ignoringLoops() : client();
         workers.add(worker);
         for (String observer : List.of(WATCH, ECHO)) {
             worker.submit(() -> new Feed(

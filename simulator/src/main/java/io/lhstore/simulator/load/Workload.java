@@ -96,7 +96,8 @@ public final class Workload {
                 dice.chance(0.8),
                 dice.oneOf(2, 100, 100),
                 dice.pick(List.of(Options.Path.values())));
-        workers.add(new Worker(new Client(cluster, history, "client" + ++names, options), faults));
+        Client client = new Client(cluster, history, "client" + ++names, options);
+        workers.add(new Worker(names % 3 == 0 ? client.ignoringLoops() : client, faults));
         if (!restoring && !scenario.disastrous()) {
             workers.getLast().client.promise.make(scenario);
         }

@@ -13,6 +13,7 @@ import io.lhstore.core.node.Refill;
 import io.lhstore.core.node.RestartException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.Member;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A machine that runs the production {@link Node}. Like a service manager, it starts the node again after a failed
  * write, and on an empty disk after damage. Any other exception from the node ends the run.
+ *
+ * <p>A process with several loops is several hosts. Each has a thread and a disk, and they start and stop together.
  */
 public final class Host implements Wires.Endpoint {
     private static final long LEAVE_PATIENCE = 8 * World.SECOND;
@@ -42,6 +45,7 @@ public final class Host implements Wires.Endpoint {
     private final Supplier<List<String>> seeds;
     private final Settings settings;
     private Hardware hardware;
+    private final String name;
     private final Port port;
     private final Clock clock;
     private Disk disk = Disk.empty();
@@ -55,6 +59,7 @@ public final class Host implements Wires.Endpoint {
     /** Only the process has ended, so the machine refuses what is sent to it. */
     private boolean refusing;
 
+    private List<Host> loops = List.of(this);
     private @Nullable Boot boot;
     private @Nullable Processor processor;
 
@@ -67,8 +72,23 @@ public final class Host implements Wires.Endpoint {
         this.seeds = seeds;
         this.settings = settings;
         this.hardware = hardware;
+        this.name = self.getAddress().replaceFirst(":[0-9]*", "");
         this.port = wires.attach(self.getAddress(), this);
         this.clock = new Clock(world);
+    }
+
+    /** Before their first start, and in the order of their indexes. */
+    public static void joinAsProcess(List<Host> loops) {
+        loops.forEach(loop -> loop.loops = loops);
+    }
+
+    /** Of its process, itself included. */
+    public List<Host> loops() {
+        return loops;
+    }
+
+    public boolean isFirstLoop() {
+        return loops.getFirst().equals(this);
     }
 
     /** It is told of each log batch that reaches any disk of this machine. */
@@ -107,6 +127,10 @@ public final class Host implements Wires.Endpoint {
 
     /** Does nothing if the node is running, or the machine was destroyed. */
     public void start() {
+        loops.forEach(Host::startLoop);
+    }
+
+    private void startLoop() {
         wanted = true;
         refusing = false;
         if (boot == null && !destroyed) {
@@ -115,13 +139,17 @@ public final class Host implements Wires.Endpoint {
                 boot = new Boot();
             } catch (DamagedException e) {
                 discardDamagedDisk(e);
-                start();
+                startLoop();
             }
         }
     }
 
     /** The power goes, and stays off until {@link #start}. */
     public void crash() {
+        loops.forEach(Host::crashLoop);
+    }
+
+    private void crashLoop() {
         wanted = false;
         if (boot != null) {
             world.note(name(), "crashes");
@@ -132,16 +160,23 @@ public final class Host implements Wires.Endpoint {
     /** The process ends and the machine stays, so that its connections are reset. */
     public void kill() {
         crash();
-        refusing = true;
-        wires.reset(self.getAddress());
+        loops.forEach(loop -> loop.refusing = true);
+        resetConnections();
+    }
+
+    private void resetConnections() {
+        loops.forEach(loop -> wires.reset(loop.self.getAddress()));
     }
 
     /** SIGTERM: the process ends once it has handed over. Unless {@link #start} is called meanwhile, it stays down. */
     public void terminate() {
         Boot leaving = boot;
         if (leaving != null) {
-            wanted = false;
-            leaving.loop.submit(leaving.node::leave);
+            for (Host loop : loops) {
+                Boot each = Objects.requireNonNull(loop.boot);
+                loop.wanted = false;
+                each.loop.submit(each.node::leave);
+            }
             endOnceLeft(leaving, world.now() + LEAVE_PATIENCE);
         }
     }
@@ -150,9 +185,13 @@ public final class Host implements Wires.Endpoint {
         world.after(
                 10 * World.MILLI,
                 () -> leaving.loop.submit(() -> {
-                    if (leaving.node.hasLeft() || world.now() > deadline) {
+                    if (loops.stream()
+                                    .allMatch(loop -> Objects.requireNonNull(loop.boot)
+                                            .node
+                                            .hasLeft())
+                            || world.now() > deadline) {
                         stopAndRestart();
-                        wires.reset(self.getAddress());
+                        resetConnections();
                     } else {
                         endOnceLeft(leaving, deadline);
                     }
@@ -161,7 +200,7 @@ public final class Host implements Wires.Endpoint {
 
     public void destroy() {
         crash();
-        destroyed = true;
+        loops.forEach(loop -> loop.destroyed = true);
     }
 
     /** From the next start on, the node is of a release that supports this level. */
@@ -264,7 +303,7 @@ public final class Host implements Wires.Endpoint {
 
     @Override
     public String name() {
-        return self.getAddress().substring(0, self.getAddress().indexOf(':'));
+        return name;
     }
 
     @Override
@@ -274,6 +313,18 @@ public final class Host implements Wires.Endpoint {
 
     @Override
     public void arrive(Port from, Frame frame) {
+        int loop = Loops.addressee(
+                frame, from.number(), loops.size(), index -> loops.get(index).isMember());
+        if (loop >= 0) {
+            loops.get(loop).receive(from, frame);
+        }
+    }
+
+    private boolean isMember() {
+        return boot != null && boot.node.isMember();
+    }
+
+    private void receive(Port from, Frame frame) {
         Boot receiver = boot;
         if (receiver != null) {
             if (frame.getFrom() == 0 && frame.getRequestsCount() > 0) {
@@ -289,9 +340,13 @@ public final class Host implements Wires.Endpoint {
     @Override
     public void reset(String address) {
         Boot receiver = boot;
-        if (receiver != null) {
-            receiver.loop.submit(() -> receiver.node.lost(address));
+        if (receiver != null && !isSiblingAt(address)) {
+            receiver.loop.submit(() -> receiver.node.lost(Loops.process(address)));
         }
+    }
+
+    private boolean isSiblingAt(String address) {
+        return loops.size() > 1 && Loops.process(address).equals(Loops.process(self));
     }
 
     private void exitIfRemoved(Runnable input) {
@@ -311,8 +366,8 @@ public final class Host implements Wires.Endpoint {
                 throw e;
             }
             world.note(name(), "removed nodes that stopped");
-            retire();
-            destroyed = true;
+            loops.forEach(Host::retire);
+            loops.forEach(loop -> loop.destroyed = true);
         }
     }
 
@@ -325,7 +380,7 @@ public final class Host implements Wires.Endpoint {
     }
 
     private void stopAndRestart() {
-        stop();
+        loops.forEach(Host::stop);
         world.after(RESTART_DELAY, () -> {
             if (wanted) {
                 start();
@@ -381,7 +436,11 @@ public final class Host implements Wires.Endpoint {
 
         @Override
         public void send(String address, Frame frame) {
-            sockets.send(address, frame);
+            if (isSiblingAt(address)) {
+                wires.pass(port, address, frame);
+            } else {
+                sockets.send(address, frame);
+            }
         }
 
         @Override

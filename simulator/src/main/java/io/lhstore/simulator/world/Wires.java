@@ -55,6 +55,8 @@ public final class Wires {
 
     private record Delay(Port from, long micros, double chance, Map<Integer, Long> dueByPort) {}
 
+    private static final long PASS_MICROS = 10;
+
     private final World world;
     private final Dice dice;
     private final List<Port> ports = new ArrayList<>();
@@ -164,12 +166,25 @@ public final class Wires {
         to.endpoint.arrive(from, frame);
     }
 
-    void send(Port from, Port to, Frame whole) {
+    void send(Port from, Port to, Frame frame) {
+        transmit(from, to, tapped(from, to, frame));
+    }
+
+    /** Between two loops of a process, where there is no network. */
+    void pass(Port from, String address, Frame whole) {
+        Port to = at(address);
+        if (to != null) {
+            Frame frame = tapped(from, to, whole);
+            world.after(PASS_MICROS, () -> inject(from, to, frame));
+        }
+    }
+
+    private Frame tapped(Port from, Port to, Frame whole) {
         Frame frame = whole;
         for (Tap tap : taps) {
             frame = tap.pass(from, to, frame);
         }
-        transmit(from, to, frame);
+        return frame;
     }
 
     private void transmit(Port from, Port to, Frame frame) {

@@ -38,6 +38,7 @@ public class Disk {
     private final Path folder;
     private final FileStore store;
     private final long reserveBytes;
+    private final int sharers;
     private volatile boolean closing;
     private volatile long fullUntilNanos = System.nanoTime();
 
@@ -46,6 +47,12 @@ public class Disk {
     }
 
     public Disk(Path folder, long reserveBytes) throws IOException {
+        this(folder, reserveBytes, 1);
+    }
+
+    /** So many folders share the file system. Each counts on its part of the free space only, so all may use theirs at once. */
+    public Disk(Path folder, long reserveBytes, int sharers) throws IOException {
+        this.sharers = sharers;
         this.reserveBytes = reserveBytes;
         this.folder = folder;
         this.store = Files.getFileStore(folder);
@@ -73,14 +80,14 @@ public class Disk {
 
     public long freeBytes() {
         try {
-            return store.getUsableSpace();
+            return store.getUsableSpace() / sharers;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     public long totalBytes() throws IOException {
-        return store.getTotalSpace();
+        return store.getTotalSpace() / sharers;
     }
 
     /** What is free beyond the reserve, below which the node refuses new writes. It may be negative. */

@@ -125,7 +125,7 @@ public final class Tuning implements AutoCloseable {
                 max_manifest_space_amp_pct=%d
                 max_manifest_file_size=%d
                 """.formatted(FLUSHES, COMPACTIONS, MANIFEST_GROWTH_PERCENT, MIN_MANIFEST_BYTES))));
-        startThreads();
+        startThreads(1);
         files = new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 2, DELETED_BYTES_PER_STEP);
         database.setSstFileManager(files);
         // Format 1 has tables in all of 16 levels. RocksDB merges them down, a few tables at a time.
@@ -157,13 +157,16 @@ public final class Tuning implements AutoCloseable {
         }
     }
 
-    /** RocksDB can lower its threads' priority only all the way, but they inherit that of the one that starts them. */
-    private static void startThreads() {
+    /**
+     * Enough for so many databases, since all of a process share them. RocksDB can lower its threads' priority only all
+     * the way, but they inherit that of the one that starts them.
+     */
+    public static void startThreads(int databases) {
         try (ExecutorService starter =
                 Executors.newSingleThreadExecutor(ThreadPriority.BACKGROUND.threads("rows-start"))) {
             starter.execute(() -> Env.getDefault()
-                    .setBackgroundThreads(FLUSHES, Priority.HIGH)
-                    .setBackgroundThreads(COMPACTIONS, Priority.LOW));
+                    .incBackgroundThreadsIfNeeded(databases * FLUSHES, Priority.HIGH)
+                    .incBackgroundThreadsIfNeeded(databases * COMPACTIONS, Priority.LOW));
         }
     }
 

@@ -41,7 +41,7 @@ public final class Call {
     long sentAt;
     /** When this copy was last seen to advance towards its node. */
     long movedAt = Long.MIN_VALUE;
-    /** In {@link Peer#queuedBytes}, what had still to arrive when it was sent, up to its own last byte. */
+    /** In {@link Line#queuedBytes}, what had still to arrive when it was sent, up to its own last byte. */
     long wayStart;
 
     long wayEnd;
@@ -89,13 +89,13 @@ public final class Call {
 
     /** Since when the node could have had it. A copy of what is still on its way would only slow a slow link further. */
     long leftAt(Peer receiver, long now) {
-        if (bytes >= HEAVY_BYTES && receiver.arrivedBytes < wayEnd) {
+        if (bytes >= HEAVY_BYTES && receiver.line.arrivedBytes < wayEnd) {
             double timeUsed = (double) (now - sentAt) / (deadline - sentAt);
-            double arrived = (double) (receiver.arrivedBytes - wayStart) / (wayEnd - wayStart);
+            double arrived = (double) (receiver.line.arrivedBytes - wayStart) / (wayEnd - wayStart);
             if (timeUsed >= Math.max(SENDING_SHARE, arrived)) {
                 return sentAt;
             }
-            if (receiver.draining) {
+            if (receiver.line.draining) {
                 movedAt = now;
             }
         }

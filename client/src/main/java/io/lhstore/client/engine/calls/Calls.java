@@ -170,10 +170,10 @@ public final class Calls {
         call.informant = null;
         call.sentAt = timers.now();
         call.bytes = request.getSerializedSize();
-        peer.waitingBytes += call.bytes;
-        peer.queuedBytes += call.bytes;
-        call.wayStart = peer.arrivedBytes;
-        call.wayEnd = peer.queuedBytes;
+        peer.line.waitingBytes += call.bytes;
+        peer.line.queuedBytes += call.bytes;
+        call.wayStart = peer.line.arrivedBytes;
+        call.wayEnd = peer.line.queuedBytes;
         if (peer.waiting++ == peer.parked) {
             peer.quietSince = timers.now();
         }
@@ -185,7 +185,7 @@ public final class Calls {
         if (call.peer != null) {
             call.peer.waiting--;
             call.peer.parked -= call.isParked() ? 1 : 0;
-            call.peer.waitingBytes -= call.bytes;
+            call.peer.line.waitingBytes -= call.bytes;
             call.peer = null;
         }
     }
@@ -393,7 +393,7 @@ public final class Calls {
         if (peer.suspect && waited >= HELD_MILLIS && !router.choose(call).suspect) {
             leaveSuspect(call, peer, true);
         } else if (waited
-                >= LOST_MILLIS + peers.lag.allowanceMillis() + peer.waitingBytes / Peers.SLOWEST_BYTES_PER_MILLI) {
+                >= LOST_MILLIS + peers.lag.allowanceMillis() + peer.line.waitingBytes / Peers.SLOWEST_BYTES_PER_MILLI) {
             call.rotation++;
             retry(call, true);
         }

@@ -1,13 +1,16 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One address: what waits to be sent there, and how it has been answering. */
+/** One loop's address: what waits to be sent there, and how it has been answering. */
 public final class Peer {
     final String address;
+    final int loop;
+    final Line line;
     final List<Request> outbox = new ArrayList<>();
     /** The calls that were last sent here and have no answer yet. */
     int waiting;
@@ -15,13 +18,6 @@ public final class Peer {
     /** Those of them that wait for work, and so are owed no answer yet. */
     int parked;
 
-    long waitingBytes;
-    /** Of all the calls that were ever sent here, and how many of those bytes are known to have arrived or been lost. */
-    long queuedBytes;
-
-    long arrivedBytes;
-    /** More had arrived at the last look than at the one before, and the rest is on its way. */
-    boolean draining;
     /** When it was last heard, or began to owe an answer. */
     long quietSince;
 
@@ -34,8 +30,6 @@ public final class Peer {
     private long streamingSince;
 
     private long streamingUntil = Long.MIN_VALUE;
-    /** Until when its connection may have much data queued. A call that ends or is resent leaves its data there. */
-    long crowdedUntil = Long.MIN_VALUE;
     /** When to try another address of its name if it stays silent, or 0, and how many have been tried. */
     long passOverAt;
 
@@ -64,8 +58,10 @@ public final class Peer {
 
     boolean urgent;
 
-    Peer(String address) {
+    Peer(String address, Line line) {
         this.address = address;
+        this.loop = Loops.index(address);
+        this.line = line;
     }
 
     void asksForDelay(int millis, long until) {

@@ -1,11 +1,13 @@
 package io.lhstore.client.engine.calls;
 
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.Request;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +57,7 @@ public final class Peers {
     private final Transport transport;
     private final Tally tally;
     private final Map<String, Peer> byAddress = new LinkedHashMap<>();
+    private final Map<String, Line> lines = new HashMap<>();
     private final Set<Peer> open = new LinkedHashSet<>();
     private final List<Peer> urgent = new ArrayList<>();
 
@@ -74,7 +77,12 @@ public final class Peers {
     }
 
     public Peer at(String address) {
-        return byAddress.computeIfAbsent(address, Peer::new);
+        return byAddress.computeIfAbsent(address, unknown -> {
+            Line line = lines.computeIfAbsent(Loops.process(unknown), process -> new Line());
+            Peer peer = new Peer(unknown, line);
+            line.peers.add(peer);
+            return peer;
+        });
     }
 
     List<Peer> unconfirmed() {
@@ -144,10 +152,10 @@ public final class Peers {
 
     /** On a slow link they would wait behind prewrites for longer than a lock lasts. */
     private void sendRenewalsAside(Peer peer, long cluster) {
-        if (peer.waitingBytes > CROWD_BYTES) {
-            peer.crowdedUntil = timers.now() + CROWD_MILLIS;
+        if (peer.line.waitingBytes > CROWD_BYTES) {
+            peer.line.crowdedUntil = timers.now() + CROWD_MILLIS;
         }
-        if (timers.now() >= peer.crowdedUntil) {
+        if (timers.now() >= peer.line.crowdedUntil) {
             return;
         }
         List<Request> renewals = peer.outbox.stream().filter(Request::hasRenew).toList();
@@ -175,6 +183,7 @@ public final class Peers {
         tally.requests += end - first;
         return Frame.newBuilder()
                 .setCluster(cluster)
+                .setToLoop(peer.loop)
                 .addAllRequests(requests.subList(first, end))
                 .build();
     }
@@ -201,7 +210,7 @@ public final class Peers {
     void heardForeigner(Peer peer, String reason) {
         peer.hungUp(reason);
         peer.foreign = true;
-        transport.close(peer.address);
+        peer.line.peers.forEach(loop -> transport.close(loop.address));
     }
 
     /** Whether to send to this peer. Wanting a suspect one is what gets it tried again. */
@@ -224,13 +233,15 @@ public final class Peers {
     /** @param ownPause how long this process has just been held up, which is not the peers' fault */
     void watchSilence(long ownPause) {
         for (Peer peer : open) {
-            watchBacklog(peer);
+            if (peer.line.watchedAt != timers.now()) {
+                watchBacklog(peer.line, peer.address);
+            }
             peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
             long silence = peer.waiting > peer.parked ? timers.now() - peer.quietSince - allowance(peer) : 0;
             if (silence >= PING_MILLIS) {
                 pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
             }
-            if (silence >= SUSPECT_MILLIS + peer.waitingBytes / SLOW_BYTES_PER_MILLI) {
+            if (silence >= SUSPECT_MILLIS + peer.line.waitingBytes / SLOW_BYTES_PER_MILLI) {
                 peer.fellSilent();
                 passOverInTime(peer);
             }
@@ -238,21 +249,29 @@ public final class Peers {
     }
 
     /** Only a crowded connection is worth a system call. That it drains is no sign of life: a paused node's does too. */
-    private void watchBacklog(Peer peer) {
-        long backlog = timers.now() < peer.crowdedUntil && peer.waiting > 0 ? transport.backlogBytes(peer.address) : 0;
-        long unflushed =
-                peer.outbox.stream().mapToLong(Request::getSerializedSize).sum();
-        long arrived = peer.queuedBytes - backlog - unflushed;
-        peer.draining = backlog > 0 && arrived > peer.arrivedBytes;
-        peer.arrivedBytes = Math.max(peer.arrivedBytes, arrived);
+    private void watchBacklog(Line line, String address) {
+        int waiting = 0;
+        long unflushed = 0;
+        for (Peer peer : line.peers) {
+            waiting += peer.waiting;
+            unflushed +=
+                    peer.outbox.stream().mapToLong(Request::getSerializedSize).sum();
+        }
+        long backlog = timers.now() < line.crowdedUntil && waiting > 0 ? transport.backlogBytes(address) : 0;
+        long arrived = line.queuedBytes - backlog - unflushed;
+        line.draining = backlog > 0 && arrived > line.arrivedBytes;
+        line.arrivedBytes = Math.max(line.arrivedBytes, arrived);
+        line.watchedAt = timers.now();
     }
 
     /** A paused node keeps its connections open. The wait doubles, in case every address is only slow. */
     private void passOverInTime(Peer peer) {
-        if (peer.passOverAt == 0 || peer.draining) {
+        boolean siblingAnswers = peer.line.peers.stream()
+                .anyMatch(other -> other != peer && other.heardAt > timers.now() - PASS_OVER_MILLIS);
+        if (peer.passOverAt == 0 || peer.line.draining || siblingAnswers) {
             peer.passOverAt = timers.now()
                     + (PASS_OVER_MILLIS << Math.min(peer.passedOver, MOST_DOUBLINGS))
-                    + peer.waitingBytes / SLOWEST_BYTES_PER_MILLI;
+                    + peer.line.waitingBytes / SLOWEST_BYTES_PER_MILLI;
         } else if (timers.now() >= peer.passOverAt) {
             peer.passOverAt = 0;
             peer.passedOver++;

@@ -2,12 +2,15 @@ package io.lhstore.core.control.members;
 
 import io.lhstore.core.runtime.Health;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,9 @@ public final class NodeLoad {
     private static final int COMMITS_PER_MOVE = 12;
 
     public final int id;
+    /** The address that it shares with the other loops of its process. */
+    public final String process;
+
     public Member member;
 
     long heardAt;
@@ -76,6 +82,7 @@ public final class NodeLoad {
 
     NodeLoad(Member member, Settings settings) {
         this.id = member.getId();
+        this.process = Loops.process(member);
         this.member = member;
         absences = new Absences(settings, member.getImpairment() == Impairment.FLAPPING);
         switch (member.getImpairment()) {
@@ -138,6 +145,22 @@ public final class NodeLoad {
 
     public boolean takesBuckets() {
         return keepsBuckets() && live && diskTrouble == Impairment.UNIMPAIRED && !diskTight && !absences.isFlapping();
+    }
+
+    /** Whether it is one of them, or a sibling of one. A group never comes to rest with two replicas in one process. */
+    public boolean sharesProcessWith(List<NodeLoad> others) {
+        for (NodeLoad other : others) {
+            if (process.equals(other.process)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The first of each process. */
+    public static List<NodeLoad> onePerProcess(Stream<NodeLoad> hosts) {
+        Set<String> processes = new HashSet<>();
+        return hosts.filter(host -> processes.add(host.process)).toList();
     }
 
     public boolean sharesMachine(NodeLoad other) {

@@ -2,6 +2,7 @@ package io.lhstore.core.control.members;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
@@ -78,12 +79,28 @@ public final class Roster {
         return found;
     }
 
+    /** All loops of its process that have not been removed. A removed one is alone. */
+    public List<NodeLoad> loopsOf(NodeLoad host) {
+        return host.removed()
+                ? List.of(host)
+                : hosts.stream()
+                        .filter(other -> !other.removed() && other.process.equals(host.process))
+                        .toList();
+    }
+
     /** Returns whether the report comes from a member that knows its id. */
     public boolean hear(Report report, long now) {
         Member sender = report.getMember();
         NodeLoad host = byAddress.get(sender.getAddress());
-        if (host == null && sender.getId() == 0 && !sender.getAddress().isEmpty()) {
-            host = add(sender.toBuilder().setId(hosts.size() + 1).clearState().build());
+        NodeLoad first = byAddress.get(Loops.process(sender));
+        boolean isFirst = Loops.index(sender.getAddress()) == 0;
+        if (host == null && sender.getId() == 0 && !sender.getAddress().isEmpty() && (isFirst || first != null)) {
+            Member.Builder joiner = sender.toBuilder().setId(hosts.size() + 1).clearState();
+            if (first != null && first.retired()) {
+                // The operator's order was for the whole process.
+                joiner.setState(Member.State.DRAINING).setLeaving(first.member.getLeaving());
+            }
+            host = add(joiner.build());
             host.heardAt = now;
             host.soundAt = now;
             edit(host, host.member);
@@ -108,6 +125,7 @@ public final class Roster {
                 .setZone(sender.getZone())
                 .setFeatureLevel(sender.getFeatureLevel())
                 .setRelease(sender.getRelease())
+                .setLoops(sender.getLoops())
                 .setRoleValue(sender.getRoleValue())
                 .build();
         if (!described.equals(host.member)) {

@@ -82,7 +82,7 @@ public final class Balancer {
                 if (gain <= bestGain) {
                     break;
                 }
-                if (!others.contains(taker) && placer.flaws(taker, others, Ring.REACH) <= flaws) {
+                if (!taker.sharesProcessWith(others) && placer.flaws(taker, others, Ring.REACH) <= flaws) {
                     others.add(taker);
                     best = placement;
                     bestTarget = others;

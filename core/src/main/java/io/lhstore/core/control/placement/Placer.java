@@ -93,7 +93,7 @@ public final class Placer {
         int start = random.nextInt(Math.max(1, candidates.size()));
         for (int i = 0; i < candidates.size(); i++) {
             NodeLoad host = candidates.get((start + i) % candidates.size());
-            if (!host.takesBuckets() || kept.contains(host) || !allowed.test(host)) {
+            if (!host.takesBuckets() || host.sharesProcessWith(kept) || !allowed.test(host)) {
                 continue;
             }
             int rank = 2 * flaws(host, kept, Ring.REACH) + (canReceive(host) ? 0 : 1);

@@ -102,10 +102,10 @@ public final class Repair {
         }
         int replicas = plan.parameters().getReplicas();
         // The old holders may still have the data, so going back to them is the cheapest way out.
-        List<NodeLoad> kept = Stream.concat(
+        List<NodeLoad> kept = NodeLoad.onePerProcess(Stream.concat(
                         target.stream().filter(sound),
-                        roster.get(placement.getReplicasList()).stream().filter(NodeLoad::keepsBuckets))
-                .distinct()
+                        roster.get(placement.getReplicasList()).stream().filter(NodeLoad::keepsBuckets)))
+                .stream()
                 .limit(replicas)
                 .toList();
         List<NodeLoad> next = placer.complete(kept, host -> !target.contains(host));

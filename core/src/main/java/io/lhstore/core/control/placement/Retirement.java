@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** An operator's drain, undrain and remove, and the reasons to refuse them. */
+/** An operator's drain, undrain and remove, and the reasons to refuse them. Each is for all loops of a process. */
 public final class Retirement {
     private final Plan plan;
     private final Roster roster;
@@ -41,21 +41,22 @@ public final class Retirement {
         if (host.removed() || host.member.getLeaving()) {
             return request.hasRemove() ? null : "node " + id + " has been removed";
         }
+        List<NodeLoad> loops = roster.loopsOf(host);
         if (request.hasUndrain()) {
-            roster.setState(host, host.live ? Member.State.UP : Member.State.DOWN);
+            loops.forEach(loop -> roster.setState(loop, loop.live ? Member.State.UP : Member.State.DOWN));
             return null;
         }
         if (request.hasDrain() && host.retired()) {
             return null;
         }
-        String objection = shortage(host);
+        String objection = shortage(host, loops);
         if (objection == null && request.hasRemove()) {
-            objection = needed(host);
+            objection = needed(host, loops);
         }
         if (objection == null && request.hasDrain()) {
-            roster.setState(host, Member.State.DRAINING);
+            loops.forEach(loop -> roster.setState(loop, Member.State.DRAINING));
         } else if (objection == null) {
-            roster.setLeaving(host);
+            loops.forEach(roster::setLeaving);
         }
         return objection;
     }
@@ -65,6 +66,7 @@ public final class Retirement {
      * disk. So the only proof that a group can do without a node is that it has committed a configuration without it.
      */
     public void removeEmptied() {
+        List<NodeLoad> emptied = new ArrayList<>();
         for (NodeLoad host : roster.all()) {
             if (!host.member.getLeaving()
                     || host.removed()
@@ -76,23 +78,30 @@ public final class Retirement {
             Set<Integer> groups = unsettled.computeIfAbsent(host.id, _ -> changingGroups());
             groups.removeIf(group -> plan.settled(plan.get(group)));
             if (groups.isEmpty()) {
-                roster.setState(host, Member.State.REMOVED);
+                emptied.add(host);
             }
         }
+        // A process ends as soon as one of its loops is removed.
+        emptied.stream()
+                .filter(host -> emptied.containsAll(roster.loopsOf(host)))
+                .toList()
+                .forEach(host -> roster.setState(host, Member.State.REMOVED));
     }
 
-    private @Nullable String shortage(NodeLoad leaving) {
-        List<Placement> held = new ArrayList<>(held(leaving));
+    private @Nullable String shortage(NodeLoad leaving, List<NodeLoad> loops) {
+        List<Placement> held = new ArrayList<>(held(loops));
         if (!leaving.retired()) {
             // Even if it is empty, or down for now, the drains under way count on it.
             roster.all().stream()
                     .filter(host -> host.retired() && !host.removed())
                     .forEach(host -> held.addAll(held(host)));
         }
-        List<NodeLoad> rest = NodeLoad.without(roster.all(), leaving).stream()
-                .filter(host -> host.live && SystemGroups.mayHost(host))
+        List<NodeLoad> rest = roster.all().stream()
+                .filter(host -> host.live && SystemGroups.mayHost(host) && !loops.contains(host))
                 .toList();
-        long storage = rest.stream().filter(NodeLoad::keepsBuckets).count();
+        int left = NodeLoad.onePerProcess(rest.stream()).size();
+        int storage = NodeLoad.onePerProcess(rest.stream().filter(NodeLoad::keepsBuckets))
+                .size();
         int replicas = plan.parameters().getReplicas();
         if (storage < replicas && held.stream().anyMatch(placement -> Groups.isBucket(placement.getGroup()))) {
             return "without node %d, only %d live storage nodes would be left for %d replicas; add a node first"
@@ -101,16 +110,16 @@ public final class Retirement {
         // A group that is growing will not shrink again.
         Placement control = plan.get(Groups.CONTROL);
         int voters = Math.min(3, Math.max(control.getReplicasCount(), control.getTargetCount()));
-        if (rest.size() < voters && !held.isEmpty()) {
+        if (left < voters && !held.isEmpty()) {
             return "without node %d, only %d live nodes would be left for a control group of %d; add a node first"
-                    .formatted(leaving.id, rest.size(), voters);
+                    .formatted(leaving.id, left, voters);
         }
         return null;
     }
 
-    private @Nullable String needed(NodeLoad host) {
-        List<Placement> held = held(host);
-        if (host.live && !held.isEmpty()) {
+    private @Nullable String needed(NodeLoad host, List<NodeLoad> loops) {
+        List<Placement> held = held(loops);
+        if (loops.stream().anyMatch(loop -> loop.live) && !held.isEmpty()) {
             return "node %d is alive and holds %d replicas; drain it first, or stop it".formatted(host.id, held.size());
         }
         for (Placement placement : held) {
@@ -127,6 +136,10 @@ public final class Retirement {
         groups.add(Groups.CONTROL);
         groups.add(Groups.ORACLE);
         return groups;
+    }
+
+    private List<Placement> held(List<NodeLoad> loops) {
+        return loops.stream().flatMap(loop -> held(loop).stream()).toList();
     }
 
     private List<Placement> held(NodeLoad host) {

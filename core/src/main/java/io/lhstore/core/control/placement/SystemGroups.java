@@ -48,10 +48,13 @@ public final class SystemGroups {
     public static List<NodeLoad> choose(List<NodeLoad> all, List<NodeLoad> fixed, List<NodeLoad> current) {
         List<NodeLoad> candidates =
                 new ArrayList<>(all.stream().filter(SystemGroups::mayHost).toList());
-        long dedicated = candidates.stream().filter(SystemGroups::dedicated).count();
-        long available = dedicated >= SMALL ? dedicated : candidates.size();
+        long dedicated = NodeLoad.onePerProcess(candidates.stream().filter(SystemGroups::dedicated))
+                .size();
+        long available = dedicated >= SMALL
+                ? dedicated
+                : NodeLoad.onePerProcess(candidates.stream()).size();
         long size = available >= LARGE ? LARGE : Math.min(SMALL, available);
-        candidates.removeIf(host -> fixed.contains(host) || !(current.contains(host) || host.welcoming()));
+        candidates.removeIf(host -> host.sharesProcessWith(fixed) || !(current.contains(host) || host.welcoming()));
         return Collections.min(
                 List.of(
                         pick(size, candidates, fixed, current, true),
@@ -79,8 +82,8 @@ public final class SystemGroups {
                 .thenComparingInt(host -> current.indexOf(host));
         while (chosen.size() < size && !candidates.isEmpty()) {
             NodeLoad best = Collections.min(candidates, preference);
-            candidates.remove(best);
             chosen.add(best);
+            candidates.removeIf(host -> host.process.equals(best.process));
         }
         return chosen;
     }

@@ -1,0 +1,142 @@
+package io.lhstore.server;
+
+import io.lhstore.backup.NodeErrands;
+import io.lhstore.client.engine.coordinator.EngineCoordinator;
+import io.lhstore.core.io.Environment;
+import io.lhstore.core.node.Node;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.server.loop.NodeLoop;
+import io.lhstore.server.loop.ThreadWorkers;
+import io.lhstore.server.monitor.LiveProcess;
+import io.lhstore.server.monitor.Metrics;
+import io.lhstore.server.monitor.Readings;
+import io.lhstore.server.net.LoopNetwork;
+import io.lhstore.storage.DataFolder;
+import io.lhstore.storage.os.ThreadPriority;
+import io.lhstore.storage.spill.SpillFiles;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Joins one loop's {@link Node} to its thread, its folder, the clock and the process's network. */
+final class LoopServer implements AutoCloseable {
+    private static final int LEAVE_POLL_MILLIS = 10;
+
+    final Path path;
+    final NodeLoop loop;
+    private final NodeConfig config;
+    private final Member self;
+    private final DataFolder folder;
+    private final LoopNetwork network;
+    private final ThreadWorkers workers;
+    private final DamagedDataWatch damagedData;
+    private final LiveProcess process;
+
+    @SuppressWarnings("NullAway.Init") // Set by the first task of the loop.
+    private Node node;
+
+    LoopServer(NodeConfig config, int index, DataFolder folder, NodeLoop loop, LoopNetwork network, Metrics metrics) {
+        this.config = config;
+        this.self = config.member(index);
+        this.path = config.folders().of(index);
+        this.folder = folder;
+        this.loop = loop;
+        this.network = network;
+        workers = new ThreadWorkers(loop, config.memory().readThreads(), metrics::workTook);
+        damagedData = new DamagedDataWatch(folder, config.settings().get(Setting.ERASE_MILLIS));
+        process = new LiveProcess(metrics, network, index == 0);
+    }
+
+    /** Builds the node from its folder, and leaves it at that. */
+    Node replay() {
+        Settings settings = folder.wasEmpty() ? config.settings().with(Setting.TRUST_DISK, 0) : config.settings();
+        SplittableRandom random = new SplittableRandom(new SecureRandom().nextLong());
+        return new Node(
+                self,
+                config.seeds(),
+                settings,
+                new Environment(
+                        network, workers, folder.log(), folder.rows(), new SpillFiles(path.resolve("spill")), random));
+    }
+
+    /** Completes once the node runs. A failure stops the loop instead. */
+    CompletableFuture<Void> boot() {
+        CompletableFuture<Void> booted = new CompletableFuture<>();
+        loop.execute(() -> loop.guard(() -> {
+            start();
+            booted.complete(null);
+        }));
+        return booted;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // Timers run until the loop ends.
+    private void start() {
+        node = replay();
+        loop.endTurnsWith(
+                () -> {
+                    node.flush();
+                    network.flush();
+                },
+                process::turnTook);
+        long origin = System.nanoTime();
+        Runnable tick = () -> {
+            node.tick((System.nanoTime() - origin) / 1_000_000, System.currentTimeMillis());
+            network.setMember(node.isMember());
+        };
+        tick.run();
+        long period = config.settings().get(Setting.TICK_MILLIS);
+        every(period, period, tick);
+        every(0, Math.min(config.settings().get(Setting.ERASE_MILLIS) / 8 + 1, 1000), () -> {
+            node.observeDamagedAge(damagedData.ageMillis());
+            damagedData.review(node.refill());
+        });
+        loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
+
+        NodeErrands errands =
+                new NodeErrands(self.getAddress(), config::client, ThreadPriority.BACKGROUND.threads("lhstore-errand"));
+        loop.scheduleWithFixedDelay(errands::sweep, 1, 1, TimeUnit.SECONDS);
+        node.surroundWith(new ProcessSurroundings(
+                process, errands, damagedData, config.network().tls()));
+        node.coordinateWith(EngineCoordinator::new);
+        network.receiveWith((frame, connection) -> node.receive(connection, frame), node::lost);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // It runs until the loop ends, and its failures stop the node.
+    private void every(long firstMillis, long millis, Runnable task) {
+        loop.scheduleWithFixedDelay(() -> loop.guard(task), firstMillis, millis, TimeUnit.MILLISECONDS);
+    }
+
+    /** Completes once all that the node leads has been handed over. */
+    CompletableFuture<Void> leave() {
+        CompletableFuture<Void> left = new CompletableFuture<>();
+        loop.later(() -> loop.guard(() -> {
+            node.leave();
+            every(0, LEAVE_POLL_MILLIS, () -> {
+                if (node.hasLeft()) {
+                    left.complete(null);
+                }
+            });
+        }));
+        return left;
+    }
+
+    /** Asks the loop now. The result waits for its answer, and is for any other thread. */
+    Supplier<Readings> read() {
+        var info = loop.ask(() -> node.inspect(Request.Inspect.getDefaultInstance()));
+        return () -> new Readings(info.join(), folder.metrics());
+    }
+
+    /** Once the loop has ended. It waits for the disk. */
+    @Override
+    public void close() {
+        damagedData.close();
+        folder.close();
+        workers.close();
+    }
+}
