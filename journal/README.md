@@ -93,6 +93,7 @@ the [manual](../README.md#manual) describes the product.
 - [Serving 2,000 separate clients](crowd.md). Partly superseded by admission.md and flush-policy.md.
 - [Holding large answers back](answer-flow.md)
 - [Threads and sockets of a node](threads.md)
+- [The codec and the sockets of a commit](wire.md)
 - [The speed of the crawl, step by step](speed.md)
 - [The crawl's tail](tail.md)
 - [Scale: what grows with the cluster, and what stopped us](scale.md). Partly superseded by flush-policy.md and full-size.md.
@@ -139,3 +140,4 @@ the [manual](../README.md#manual) describes the product.
 | [tail-idle.patch](tail-idle.patch) | `d91bff0` |
 | [tail-pretouch.patch](tail-pretouch.patch) | `37bfffd` |
 | [threads.patch](threads.patch) | `dc02c45` |
+| [wire-generated.patch](wire-generated.patch) | `229f31c` |
