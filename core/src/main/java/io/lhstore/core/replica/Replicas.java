@@ -25,11 +25,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -66,7 +63,7 @@ public final class Replicas {
 
     private final List<Replica> all = new ArrayList<>();
     private final Int2ObjectMap<Replica> byGroup = new Int2ObjectOpenHashMap<>();
-    private final NavigableMap<Long, Replica> byFirstPosition = new TreeMap<>(Long::compareUnsigned);
+    private final Claims claims = new Claims();
     private final Queue<Replica> awake = new ArrayDeque<>();
     private final Queue<Replica> reshaped = new ArrayDeque<>();
 
@@ -345,28 +342,11 @@ public final class Replicas {
     /** A replica other than {@code except} whose claim overlaps the range. */
     @Nullable
     Replica claiming(Range range, @Nullable Replica except) {
-        Map.Entry<Long, Replica> nearest = byFirstPosition.floorEntry(range.last());
-        if (nearest != null && nearest.getValue() == except) {
-            nearest = byFirstPosition.lowerEntry(nearest.getKey());
-        }
-        if (nearest == null) {
-            return null;
-        }
-        Range claimed = nearest.getValue().range();
-        return claimed != null && claimed.overlaps(range) ? nearest.getValue() : null;
+        return claims.overlapping(range, except);
     }
 
     void claimChanged(Replica replica, @Nullable Range before) {
-        if (before != null) {
-            byFirstPosition.remove(before.first());
-        }
-        Range range = replica.range();
-        if (range != null) {
-            if (claiming(range, null) != null) {
-                throw new IllegalStateException(Groups.name(replica.group()) + " overlaps another replica");
-            }
-            byFirstPosition.put(range.first(), replica);
-        }
+        claims.changed(replica, before);
     }
 
     boolean isBusy(Replica replica) {
