@@ -7,6 +7,7 @@ import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
+import io.lhstore.protocol.wire.CommandOrBuilder;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.RestoreStep;
@@ -66,9 +67,9 @@ public sealed interface BucketCommand {
     /** That sweep is over. */
     record Swept(long job) implements BucketCommand {}
 
-    static BucketCommand decode(Command command) {
+    static BucketCommand decode(CommandOrBuilder command) {
         return switch (command.getKind()) {
-            case LOCK -> new Lock(command);
+            case LOCK -> new Lock(command instanceof Command.Builder builder ? builder.build() : (Command) command);
             case COMMIT -> new Commit(command.getLock(), command.getCommit(), command.getExcusal());
             case ROLLBACK -> new Rollback(command.getKey(), command.getStart(), command.getLock());
             case UNLOCK -> new Unlock(command.getStart(), command.getLock());

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An unbroken stretch of leading, over one key range. A new term, a hand-over or a split ends it, and then none of its
@@ -20,11 +21,14 @@ import java.util.function.ToLongFunction;
 public final class Tenure {
     private record Waiter(long number, Runnable action) {}
 
+    private record Shortcut(long index, Consumer<Replica> apply) {}
+
     private final Replica replica;
     private final Leader leader;
     private final Context context;
     private final Queue<Waiter> unconfirmed = new ArrayDeque<>();
     private final Queue<Waiter> unapplied = new ArrayDeque<>();
+    private final Queue<Shortcut> shortcuts = new ArrayDeque<>();
     private boolean over;
 
     Tenure(Replica replica, Leader leader, Context context) {
@@ -87,13 +91,21 @@ public final class Tenure {
     }
 
     public void propose(ByteString command, Runnable applied) {
-        proposeUnhurried(command, applied);
+        proposeUnhurried(command, null, applied);
         hurry();
     }
 
-    /** The entry may take a heartbeat or two to commit, unless {@link #hurry} is called. */
-    public void proposeUnhurried(ByteString command, Runnable applied) {
-        unapplied.add(new Waiter(leader.proposeUnhurried(command), applied));
+    /**
+     * The entry may take a heartbeat or two to commit, unless {@link #hurry} is called.
+     *
+     * @param shortcut does what {@link Machine#apply} would, with no decoding. It is used only if the tenure lasts.
+     */
+    public void proposeUnhurried(ByteString command, @Nullable Consumer<Replica> shortcut, Runnable applied) {
+        long index = leader.proposeUnhurried(command);
+        if (shortcut != null) {
+            shortcuts.add(new Shortcut(index, shortcut));
+        }
+        unapplied.add(new Waiter(index, applied));
         wake();
     }
 
@@ -133,6 +145,15 @@ public final class Tenure {
         };
     }
 
+    /** Applies the entry if it has a shortcut. A leader replaces no entry, so it is still the one that was proposed. */
+    boolean appliesItself(long index) {
+        if (shortcuts.isEmpty() || shortcuts.element().index != index) {
+            return false;
+        }
+        shortcuts.remove().apply.accept(replica);
+        return true;
+    }
+
     void advance() {
         runThrough(unapplied, this::applied);
         runThrough(unconfirmed, leader::confirmedRound);
@@ -141,6 +162,7 @@ public final class Tenure {
     /** The next tenure waits for all that this one proposed. */
     void end() {
         over = true;
+        shortcuts.clear();
         leader.hurry();
     }
 

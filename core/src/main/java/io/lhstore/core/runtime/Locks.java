@@ -1,7 +1,5 @@
 package io.lhstore.core.runtime;
 
-import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 
@@ -25,22 +23,5 @@ public final class Locks {
                 + prewrite.getKey().size()
                 + prewrite.getPrewrite().getPrimary().size()
                 + prewrite.getPrewrite().getValue().size();
-    }
-
-    /**
-     * A lock that shares the bytes of its log entry would keep all of them alive, and nobody counts those.
-     *
-     * @param primary that of an earlier lock, which is shared if it is the same
-     */
-    public static Command detach(Command lock, int entryBytes, ByteString primary) {
-        Command.Builder own = lock.toBuilder()
-                .setKey(copy(lock.getKey()))
-                .setPrimary(primary.equals(lock.getPrimary()) ? primary : copy(lock.getPrimary()));
-        boolean fillsEntry = lock.getValue().size() >= entryBytes - entryBytes / 8;
-        return (lock.hasValue() && !fillsEntry ? own.setValue(copy(lock.getValue())) : own).build();
-    }
-
-    private static ByteString copy(ByteString shared) {
-        return UnsafeByteOperations.unsafeWrap(shared.toByteArray());
     }
 }

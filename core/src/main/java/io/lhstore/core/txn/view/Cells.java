@@ -3,6 +3,7 @@ package io.lhstore.core.txn.view;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.bucket.LastPrimary;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
@@ -30,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * the log, in the same order, so replicas that apply them need check nothing.
  */
 public final class Cells {
-    /** Below this much in locks, a second copy of them costs less than getting rid of it. */
-    private static final int MANY_LOCK_BYTES = 64 << 10;
-
     /** How exactly a recovery can tell from when on writes are in doubt. */
     private static final int STAMP_MILLIS = 100;
 
@@ -46,6 +44,7 @@ public final class Cells {
     private final Tenure tenure;
     private final Context context;
     private final KeyBounds recentWrites;
+    private final LastPrimary lastPrimary = new LastPrimary();
     private final Map<ByteString, Cell> byKey = new LinkedHashMap<>();
 
     /** Bounds what earlier tenures wrote, which {@link #recentWrites} may not have seen. */
@@ -64,7 +63,7 @@ public final class Cells {
         this.tenure = tenure;
         this.recentWrites = recentWrites;
         context = tenure.context();
-        proposals = new Proposals(tenure, this::shareBytes, this::tidy);
+        proposals = new Proposals(bucket, tenure, this::shareBytes, this::tidy);
         turns = new Turns(context, this::want, this::tidy);
         inherited = bucket.newest();
         fence = bucket.fence();
@@ -189,16 +188,18 @@ public final class Cells {
             stampedMillis = context.clock.witnessed();
             command.setMillis(stampedMillis);
         }
-        Command lock = command.setLock(++lastLockNumber).build();
+        Command lock = command.setLock(++lastLockNumber)
+                .setPrimary(lastPrimary.share(command.getPrimary()))
+                .build();
         cell.lock = lock;
         cell.lockedAt = context.now();
         cell.lockBatch = proposals.add(new BucketCommand.Lock(lock), cell);
         return cell.lockBatch;
     }
 
-    /** The log entry has a copy of the request's bytes, and the node's limit on locks counts only one. */
+    /** The bucket has a copy of the request's bytes, and the node's limit on locks counts only one. */
     private void shareBytes(Cell cell) {
-        if (cell.lock != null && cell.lockBatch.applied && bucket.lockBytes() >= MANY_LOCK_BYTES) {
+        if (cell.lock != null && cell.lockBatch.applied) {
             cell.lock = Objects.requireNonNullElse(bucket.findLock(cell.lock.getLock()), cell.lock);
             byKey.remove(cell.key);
             cell.key = cell.lock.getKey();

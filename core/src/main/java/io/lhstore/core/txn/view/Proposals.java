@@ -1,6 +1,9 @@
 package io.lhstore.core.txn.view;
 
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.bucket.EntryReader;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
@@ -18,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 public final class Proposals {
     private static final Commands.Builder SPENT = Commands.newBuilder();
 
+    private final Bucket bucket;
     private final Tenure tenure;
-    private final Consumer<Cell> onApplied;
+    private final Consumer<Cell> onDecoded;
     private final Consumer<Cell> onWritten;
     private final long batchBytes;
     private @Nullable Batch open;
@@ -28,8 +32,10 @@ public final class Proposals {
     private long opened;
     private long written;
 
-    Proposals(Tenure tenure, Consumer<Cell> onApplied, Consumer<Cell> onWritten) {
-        this.onApplied = onApplied;
+    /** @param onDecoded told of the cells of a large entry, which the bucket has applied from the log's bytes */
+    Proposals(Bucket bucket, Tenure tenure, Consumer<Cell> onDecoded, Consumer<Cell> onWritten) {
+        this.bucket = bucket;
+        this.onDecoded = onDecoded;
         this.tenure = tenure;
         this.onWritten = onWritten;
         batchBytes = tenure.context().settings.get(Setting.BATCH_BYTES);
@@ -95,7 +101,7 @@ public final class Proposals {
     public void flush(boolean all) {
         Batch batch = open;
         if (batch != null && (all || hurried || !batch.untilApplied.isEmpty())) {
-            tenure.proposeUnhurried(batch.commands.build().toByteString(), () -> applied(batch));
+            propose(batch);
             if (hurried || batch.bytes >= Limits.WORTH_SENDING_BYTES || !batch.untilApplied.isEmpty()) {
                 tenure.hurry();
             }
@@ -106,7 +112,16 @@ public final class Proposals {
         }
     }
 
-    private void applied(Batch batch) {
+    /** The commands of a large entry are not kept beside its bytes. */
+    private void propose(Batch batch) {
+        Commands commands = batch.commands.build();
+        ByteString entry = commands.toByteString();
+        boolean isLarge = entry.size() >= EntryReader.LARGE_BYTES;
+        tenure.proposeUnhurried(
+                entry, isLarge ? null : replica -> bucket.apply(commands, replica), () -> applied(batch, isLarge));
+    }
+
+    private void applied(Batch batch, boolean wasDecoded) {
         batch.applied = true;
         unappliedBytes -= batch.bytes;
         tenure.afterWritten(() -> {
@@ -116,7 +131,9 @@ public final class Proposals {
             batch.cells = List.of();
             batch.untilWritten.release();
         });
-        batch.cells.forEach(onApplied);
+        if (wasDecoded) {
+            batch.cells.forEach(onDecoded);
+        }
         batch.untilApplied.release();
     }
 }
