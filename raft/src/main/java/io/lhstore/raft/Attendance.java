@@ -58,8 +58,10 @@ final class Attendance {
         for (Progress voter : voters) {
             Reach reach = reaches.apply(voter);
             best = higherIfAgreed(reaches, best, reach.counted);
-            best = higherIfAgreed(reaches, best, reach.intact);
-            best = higherIfAgreed(reaches, best, reach.proven);
+            if (reach.proven < reach.counted) {
+                best = higherIfAgreed(reaches, best, reach.intact);
+                best = higherIfAgreed(reaches, best, reach.proven);
+            }
         }
         return best;
     }
