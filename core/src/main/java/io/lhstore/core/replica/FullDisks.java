@@ -1,7 +1,7 @@
 package io.lhstore.core.replica;
 
-import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;

@@ -1,7 +1,7 @@
 package io.lhstore.core.replica;
 
-import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.runtime.Health;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -260,7 +260,7 @@ final class Mover {
         Service service = replica.service();
         if (service != null) {
             service.split();
-            replica.pause();
+            replica.leadership.pause();
         }
     }
 
@@ -288,7 +288,7 @@ final class Mover {
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);
             replica.note(Kind.HAND_OVERS, () -> "handing over to node " + successor);
-            replica.pause();
+            replica.leadership.pause();
             leader.handOver(successor, patienceMillis);
         }
     }

@@ -148,7 +148,7 @@ public final class Rebuilder {
     /** What the survivor has acknowledged may have been committed without its hearing so, a split included. */
     private void catchUp(int group, int level) {
         Replica replica = replicas.encounter(group);
-        replica.pause();
+        replica.leadership.pause();
         replica.salvageLog();
         Machine machine = replica.machine();
         for (int split = level; machine != null && split < machine.level(); split++) {

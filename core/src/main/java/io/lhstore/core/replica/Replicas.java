@@ -3,6 +3,7 @@ package io.lhstore.core.replica;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.EventLog;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
@@ -124,20 +125,20 @@ public final class Replicas {
         Replica replica = find(group);
         if (replica == null) {
             replica = obtain(group);
-            if (anyAncestor(group, Replica::forkedInThisBoot)) {
+            if (anyAncestor(group, Forks::forkedInThisBoot)) {
                 replica.raft().trust();
-            } else if (!anyAncestor(group, Replica::forkedOnThisDisk)) {
-                replica.setEmptied(true);
+            } else if (!anyAncestor(group, Forks::forkedOnThisDisk)) {
+                replica.forks.setEmptied(true);
             }
         }
         return replica;
     }
 
     /** The test is also given the ancestor's child that leads to the group. */
-    private boolean anyAncestor(int group, BiPredicate<Replica, Integer> test) {
+    private boolean anyAncestor(int group, BiPredicate<Forks, Integer> test) {
         for (int child = group; child > 0; child = Lh.parent(child)) {
             Replica parent = find(Lh.parent(child));
-            if (parent != null && test.test(parent, child)) {
+            if (parent != null && test.test(parent.forks, child)) {
                 return true;
             }
         }
@@ -326,7 +327,7 @@ public final class Replicas {
             case ROWS -> RowChunks.changes(record.getRows()).forEach(context.rows::receive);
             case INSTALLED -> replica.install(record.getInstalled());
             case DISCARD -> replica.discard();
-            case EMPTIED -> replica.setEmptied(record.getEmptied());
+            case EMPTIED -> replica.forks.setEmptied(record.getEmptied());
             case SALVAGE -> replica.salvageLog();
             case CHANGE_NOT_SET -> {}
             case TABLE, SAFE_POINT, LINEAGE, START, HIGH_WATER ->

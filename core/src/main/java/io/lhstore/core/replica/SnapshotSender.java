@@ -2,10 +2,10 @@ package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Span;
-import io.lhstore.core.replica.EventLog.Kind;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.RowFeed;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;

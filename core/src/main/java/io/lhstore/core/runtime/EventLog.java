@@ -1,4 +1,4 @@
-package io.lhstore.core.replica;
+package io.lhstore.core.runtime;
 
 import io.lhstore.protocol.Groups;
 import java.util.EnumMap;
@@ -13,11 +13,11 @@ import java.util.function.Supplier;
  * of elections, so each kind has a few lines in a period, and the rest are counted. Lines about the control group and
  * the oracle have an allowance of their own.
  */
-final class EventLog {
+public final class EventLog {
     static final int LINES_PER_PERIOD = 20;
     static final long PERIOD_MILLIS = 10_000;
 
-    enum Kind {
+    public enum Kind {
         ELECTIONS,
         HAND_OVERS,
         SPLITS,
@@ -31,19 +31,19 @@ final class EventLog {
     private final Map<Kind, Integer> aboutOthers = new EnumMap<>(Kind.class);
     private long periodEnd = PERIOD_MILLIS;
 
-    EventLog(LongSupplier clock, Consumer<String> out) {
+    public EventLog(LongSupplier clock, Consumer<String> out) {
         this.clock = clock;
         this.out = out;
     }
 
-    void note(Kind kind, int group, Supplier<String> what) {
+    public void note(Kind kind, int group, Supplier<String> what) {
         Map<Kind, Integer> lines = Groups.isBucket(group) ? aboutBuckets : aboutOthers;
         if (lines.merge(kind, 1, Integer::sum) <= LINES_PER_PERIOD) {
             out.accept(Groups.name(group) + ": " + what.get());
         }
     }
 
-    void tick() {
+    public void tick() {
         if (clock.getAsLong() < periodEnd) {
             return;
         }

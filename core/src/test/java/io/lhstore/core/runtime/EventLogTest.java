@@ -1,8 +1,8 @@
-package io.lhstore.core.replica;
+package io.lhstore.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.replica.EventLog.Kind;
+import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.protocol.Groups;
 import java.util.ArrayList;
 import java.util.List;
