@@ -11,6 +11,7 @@ import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.memory.CommitBounds;
 import io.lhstore.storage.memory.LookAhead;
 import io.lhstore.storage.memory.SizeSample;
 import io.lhstore.storage.record.FlatKey;
@@ -23,7 +24,6 @@ import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -42,9 +42,6 @@ public final class RowWriter {
     /** RocksDB as of a stamp, once the changes up to it have been drained. */
     record Pinned(long stamp, HoleLedger.Moment holes, CompletableFuture<Snapshot> snapshot) {}
 
-    /** Seconds of writes, even on a small node: commits arrive that far out of order just when it is overloaded. */
-    private static final int COMMIT_BOUNDS = 1 << 18;
-
     private static final int TRIES_BETWEEN_DRAINS = 3;
 
     private final Database database;
@@ -58,9 +55,7 @@ public final class RowWriter {
 
     private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
 
-    /** By a key's hash, a commit that no stored version of it exceeds. It spares nearly every write a lookup. */
-    private final long[] commitBounds = new long[COMMIT_BOUNDS];
-
+    private final CommitBounds bounds;
     private final LookAhead ahead;
     private final AtomicLong drainedStamp = new AtomicLong();
     private final AtomicLong flushedStamp = new AtomicLong();
@@ -107,19 +102,19 @@ public final class RowWriter {
         this.reader = reader;
         this.clears = clears;
         this.sample = sample;
-        ahead = new LookAhead(List.of(
-                this::touchBounds,
-                (keys, count) -> staging.active().touch(keys, count),
-                reader::touch,
-                sample::touch,
-                (keys, count) -> staging.active().touchLast(keys, count),
-                reader::touchEntries));
         ByteBuffer progress = State.PROGRESS.read(database);
         sequence = progress.hasRemaining() ? progress.getLong() : 0;
         stamp = progress.hasRemaining() ? progress.getLong() : 0;
         newestStart = progress.hasRemaining() ? progress.getLong() : 0;
         sequenceAtStart = sequence == 0 ? -1 : sequence;
-        Arrays.fill(commitBounds, stamp);
+        bounds = new CommitBounds(stamp);
+        ahead = new LookAhead(List.of(
+                bounds::touch,
+                (keys, count) -> staging.active().touch(keys, count),
+                reader::touch,
+                sample::touch,
+                (keys, count) -> staging.active().touchLast(keys, count),
+                reader::touchEntries));
         lastDeletionStamp = stamp;
         drainedStamp.set(stamp);
         flushedStamp.set(stamp);
@@ -239,22 +234,9 @@ public final class RowWriter {
         return newest != null && newest.commit() >= version.commit();
     }
 
-    private long touchBounds(FlatKey[] keys, int count) {
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += commitBounds[boundOf(keys[i])];
-        }
-        return sum;
-    }
-
-    private int boundOf(FlatKey key) {
-        return (int) key.hash & (commitBounds.length - 1);
-    }
-
     private void write(FlatKey key, Version version, boolean knownStored) throws RocksDBException {
         sample.record(key, version.value() == null ? 0 : Stored.bytesOf(version));
-        long bound = commitBounds[boundOf(key)];
-        commitBounds[boundOf(key)] = Math.max(bound, version.commit());
+        long bound = bounds.raise(key, version.commit());
         // A version that is written again must not hide the later ones that are already there.
         // One at the bound has no later one, which spares a lookup to the keys of a restore, who share their commit.
         boolean mayHide = version.commit() < bound || (version.commit() == bound && version.value() == null);
