@@ -69,6 +69,7 @@ the [manual](../README.md#manual) describes the product.
 - [Damage to what only one node has](damaged-logs.md)
 - [The layout of versions: stamps, a stage, and a value log](storage-layout.md)
 - [Halving what storage costs a commit](storage-cost.md)
+- [The rows' part of the flat path](flat-rows.md)
 - [Storage for a real server's share](storage-at-size.md)
 - [Storage, measured again](storage-measured-again.md)
 - [A tight disk](tight-disk.md)
