@@ -96,6 +96,7 @@ the [manual](../README.md#manual) describes the product.
 - [Threads and sockets of a node](threads.md)
 - [The codec and the sockets of a commit](wire.md)
 - [The speed of the crawl, step by step](speed.md)
+- [From a bucket's request to its log entry, and on to the rows](bucket-path.md)
 - [The crawl's tail](tail.md)
 - [Scale: what grows with the cluster, and what stopped us](scale.md). Partly superseded by flush-policy.md and full-size.md.
 - [The baseline](baseline.md)
@@ -132,6 +133,7 @@ the [manual](../README.md#manual) describes the product.
 |---|---|
 | [admission-refusals.patch](admission-refusals.patch) | `d0c0d8d` |
 | [backup-packed-pages.patch](backup-packed-pages.patch) | `5bde250` |
+| [bucket-path-ring.patch](bucket-path-ring.patch) | `c396c31` |
 | [coordinator-variants.patch](coordinator-variants.patch) | `6fb4e82` |
 | [scale-pace.patch](scale-pace.patch) | `d1c0f9a` |
 | [scale-stalls.patch](scale-stalls.patch) | `bda95fc` |
