@@ -425,8 +425,7 @@ public final class Admin {
 
                     @Override
                     public Response ask(@Nullable String address, Request request) {
-                        return Driver.join(
-                                driver.submit(engine -> engine.call(address, request, driver.timeoutMillis())));
+                        return Driver.join(driver.call(address, request, driver.timeoutMillis()));
                     }
 
                     @Override

@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 
 /**
  * Compares every replica with its leader at one snapshot, page by page. The nodes send digests, and only a page whose
@@ -76,9 +75,13 @@ final class Verifier {
                 verify(bucket);
             }
         };
-        Driver.join(CompletableFuture.allOf(Stream.generate(() -> CompletableFuture.runAsync(worker, Threads.BLOCKING))
-                .limit(Math.max(BUCKETS_AT_ONCE, layout.members().size()))
-                .toArray(CompletableFuture<?>[]::new)));
+        try {
+            int atOnce = Math.max(BUCKETS_AT_ONCE, layout.members().size());
+            Threads.runAll(Math.min(atOnce, buckets.size()), worker);
+        } finally {
+            // If only some could be started, they must not go on alone.
+            queue.clear();
+        }
         return new Verification(buckets.size(), keys.sum(), List.copyOf(problems.values()));
     }
 

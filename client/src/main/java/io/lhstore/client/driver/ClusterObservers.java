@@ -126,7 +126,7 @@ public final class ClusterObservers implements Observers {
             Predicate<List<ObserverDefinition>> stands,
             Predicate<List<BucketBacklog>> followed,
             String complaint) {
-        driver.await(engine -> new Orders(engine, driver.timeoutMillis()).give(order, new SecureRandom()));
+        driver.awaitInTime(engine -> new Orders(engine, driver.timeoutMillis()).give(order, new SecureRandom()));
         ObserverSet ordered = confirmed();
         await(
                 driver.timeoutMillis(),
@@ -143,7 +143,7 @@ public final class ClusterObservers implements Observers {
     }
 
     private ObserverSet confirmed() {
-        return driver.await(engine -> new Orders(engine, driver.timeoutMillis()).header())
+        return driver.awaitInTime(engine -> new Orders(engine, driver.timeoutMillis()).header())
                 .getObservers();
     }
 
@@ -190,19 +190,19 @@ public final class ClusterObservers implements Observers {
                     .forEach(part -> byName.computeIfAbsent(part.getDefinition().getName(), name -> new ArrayList<>())
                             .add(part));
         }
-        long now = driver.await(Engine::timestamp);
+        long now = driver.awaitInTime(Engine::timestamp);
         return byName.values().stream().map(parts -> status(parts, now)).toList();
     }
 
     @Override
     public int workers(String name) {
         String observer = checked(name);
-        return driver.await(engine -> Headcount.of(engine, observer));
+        return driver.awaitInTime(engine -> Headcount.of(engine, observer));
     }
 
     @Override
     public List<Definition> definitions() {
-        return driver.await(engine -> Backlogs.of(engine, 0, 0)).getObserversList().stream()
+        return driver.awaitInTime(engine -> Backlogs.of(engine, 0, 0)).getObserversList().stream()
                 .map(observer -> definition(observer.getDefinition()))
                 .toList();
     }
@@ -283,7 +283,7 @@ public final class ClusterObservers implements Observers {
     }
 
     private Response ask(Request.Builder request) {
-        return driver.await(engine -> engine.call(null, request.build(), driver.timeoutMillis()));
+        return Driver.join(driver.call(null, request.build(), driver.timeoutMillis()));
     }
 
     /** It asks for at most a fifth of the time, since each asking may involve every bucket. */

@@ -1,13 +1,19 @@
 package io.lhstore.client.driver;
 
 import io.lhstore.client.engine.Engine;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs calls on an engine's thread, for any other thread. If that engine is lost, they fail as unavailable. */
 public abstract sealed class Driver permits Lane, Session {
+    /** More than the engine gives a page that is still coming down a slow link. */
+    private static final int TIMEOUTS_PER_PAGE = 20;
+
     /** The addresses that the user gave. */
     public abstract List<String> addresses();
 
@@ -27,9 +33,19 @@ public abstract sealed class Driver permits Lane, Session {
 
     /** Starts the call on the engine's thread. */
     public final <T> CompletableFuture<T> submit(Function<Engine, CompletableFuture<T>> call) {
+        return submit(call, Errand.UNWATCHED);
+    }
+
+    /** See {@link Engine#call(String, Request, long)}. It ends even if the engine has dropped it. */
+    public final CompletableFuture<Response> call(@Nullable String address, Request request, long timeoutMillis) {
+        int timeouts = request.hasScan() || request.hasChanges() ? TIMEOUTS_PER_PAGE : 1;
+        return submit(engine -> engine.call(address, request, timeoutMillis), timeouts * timeoutMillis);
+    }
+
+    final <T> CompletableFuture<T> submit(Function<Engine, CompletableFuture<T>> call, long limitMillis) {
         Session session = session();
         session.checkOpen();
-        Errand.Promised<T> errand = new Errand.Promised<>(session, call);
+        Errand.Promised<T> errand = new Errand.Promised<>(session, call, limitMillis);
         session.post(errand);
         return errand.answer;
     }

@@ -141,8 +141,8 @@ abstract sealed class Errand<T> implements Consumer<Engine>, BiConsumer<T, @Null
     static final class Promised<T> extends Errand<T> {
         final Answer<T> answer;
 
-        Promised(Session session, Function<Engine, CompletableFuture<T>> call) {
-            super(session, call, UNWATCHED);
+        Promised(Session session, Function<Engine, CompletableFuture<T>> call, long limitMillis) {
+            super(session, call, limitMillis);
             answer = new Answer<>(session);
         }
 

@@ -57,7 +57,7 @@ final class PendingNotices extends Spliterators.AbstractSpliterator<ByteString> 
 
     private void nextPage() {
         long timestamp = snapshot.timestamp();
-        BucketBacklog page = driver.await(engine -> Backlogs.page(engine, from, timestamp));
+        BucketBacklog page = driver.awaitInTime(engine -> Backlogs.page(engine, from, timestamp));
         notices = unlisted(page.getNoticesList());
         listed = new HashSet<>(page.getNoticesList());
         from = page.getResume();

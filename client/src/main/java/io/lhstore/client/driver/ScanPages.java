@@ -164,12 +164,11 @@ public final class ScanPages implements Pager.Pages {
     }
 
     private CompletableFuture<Response> ask(Request.Builder request) {
-        return driver.submit(engine -> engine.call(null, request.build(), driver.timeoutMillis()))
-                .thenApply(response -> {
-                    if (response.getCode() != Response.Code.OK) {
-                        throw Engine.failure(response);
-                    }
-                    return response;
-                });
+        return driver.call(null, request.build(), driver.timeoutMillis()).thenApply(response -> {
+            if (response.getCode() != Response.Code.OK) {
+                throw Engine.failure(response);
+            }
+            return response;
+        });
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The threads for callers' functions and their deadlines, which all stores in this JVM share. They are daemons, start when
@@ -70,6 +71,50 @@ public final class Threads {
     public static void expire(CompletableFuture<Boolean> inTime, long millis) {
         Future<?> expiry = TIMER.schedule(() -> inTime.complete(false), millis, TimeUnit.MILLISECONDS);
         inTime.whenComplete((ended, failure) -> expiry.cancel(false));
+    }
+
+    /**
+     * Runs the work on that many threads, and throws what one of them threw. It waits for the threads themselves, since a
+     * future that finds no memory for its failure never completes.
+     */
+    public static void runAll(int count, Runnable work) {
+        Helper[] helpers = new Helper[count];
+        for (int i = 0; i < count; i++) {
+            helpers[i] = new Helper(work);
+            helpers[i].start();
+        }
+        for (Helper helper : helpers) {
+            while (helper.isAlive()) {
+                pause(SHORTAGE_MILLIS);
+            }
+        }
+        for (Helper helper : helpers) {
+            if (helper.failure instanceof Error error) {
+                throw error;
+            } else if (helper.failure != null) {
+                throw Driver.forCaller(helper.failure);
+            }
+        }
+    }
+
+    private static final class Helper extends Thread {
+        private final Runnable work;
+        private volatile @Nullable Throwable failure;
+
+        Helper(Runnable work) {
+            super("lhstore-helper");
+            this.work = work;
+            setDaemon(true);
+        }
+
+        @Override
+        public void run() {
+            try {
+                work.run();
+            } catch (Throwable thrown) {
+                failure = thrown;
+            }
+        }
     }
 
     /** Like every wait of a store, this one ignores interrupts and leaves them set. It needs no memory. */

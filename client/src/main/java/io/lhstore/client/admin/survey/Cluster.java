@@ -72,18 +72,18 @@ public final class Cluster {
     }
 
     public CompletableFuture<Response> ask(@Nullable String address, Request request, long timeoutMillis) {
-        return driver.submit(engine -> engine.call(address, request, timeoutMillis))
-                .thenApply(response -> {
-                    if (response.getCode() != Response.Code.OK) {
-                        throw Engine.failure(response);
-                    }
-                    return response;
-                });
+        return driver.call(address, request, timeoutMillis).thenApply(response -> {
+            if (response.getCode() != Response.Code.OK) {
+                throw Engine.failure(response);
+            }
+            return response;
+        });
     }
 
     /** See {@link Orders#give}. */
     public Orders.Answer order(AdminRequest.Builder order) {
-        return driver.await(engine -> new Orders(engine, timeoutMillis()).give(order.build(), new SecureRandom()));
+        return driver.awaitInTime(
+                engine -> new Orders(engine, timeoutMillis()).give(order.build(), new SecureRandom()));
     }
 
     public Answers inspect(List<String> addresses, Request.Inspect inspect) {
@@ -185,6 +185,12 @@ public final class Cluster {
                     } else {
                         first.completeExceptionally(new UnavailableException(
                                 Engine.cause(failure).getMessage() + "; and " + NO_CLUSTER + advice.get()));
+                    }
+                })
+                // In case the stage above found no memory.
+                .whenComplete((done, failure) -> {
+                    if (failure != null) {
+                        first.completeExceptionally(failure);
                     }
                 });
         return Driver.join(first);
