@@ -52,8 +52,8 @@ The message names the earlier memory, which is known to be enough. The least tha
 |---|---|
 | Run the JVM as a child, and translate its code | `SIGKILL` and `SIGSTOP` would reach only the shell. |
 | Try the JVM only if options were given | Limits on memory and threads need no option. |
-| `java --dry-run` first | 97 ms. It also loads the main class. |
-| **`java -version` first** | `lhstore --version` took 498, 478 and 442 ms, against 473, 386 and 419: means of ten, in turns, on three cores of a busy machine. |
+| **`java --dry-run` first** | 97 ms. It also loads the main class. On an overloaded machine `lhstore --version` took 992, 919 and 910 ms, against 824, 750 and 799 with the next option. `Main` must load no other class before it has its handler. |
+| `java -version` first | The first choice, but a corrupt jar then gave 1. `lhstore --version` took 498, 478 and 442 ms, against 473, 386 and 419: means of ten, in turns, on three cores of a busy machine. |
 
 `JAVA_TOOL_OPTIONS`, `JDK_JAVA_OPTIONS` and `_JAVA_OPTIONS` are set for a whole image or account. A heap size there breaks a node's budget, a second collector stops the JVM, and each adds a "Picked up" line to an error that should be one line.
 Ignoring them whole would drop the proxies and trust stores that backups need. So their properties are passed on, in an argument file, since `ps` would show a password on the command line.

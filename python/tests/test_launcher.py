@@ -2,6 +2,7 @@ import os
 import re
 import shutil
 import subprocess
+import zipfile
 from pathlib import Path
 
 import pytest
@@ -54,6 +55,25 @@ def test_nor_is_a_broken_install(missing: str, tmp_path: Path) -> None:
     run = launch("get", "row", root=tmp_path)
     assert run.returncode == 5
     assert missing in run.stderr
+
+
+@pytest.mark.parametrize("damage", ["cut short", "Main.class", "DemoCommand.class"])
+def test_nor_is_a_corrupt_jar(damage: str, tmp_path: Path) -> None:
+    shutil.copytree(ROOT / "bin", tmp_path / "bin")
+    assert launch("--version").returncode == 0
+    shutil.copytree(ROOT / "build/current", tmp_path / "lib", copy_function=os.symlink)
+    jar = tmp_path / "lib/lhstore.jar"
+    content = bytearray(jar.read_bytes())
+    if damage == "cut short":
+        del content[len(content) // 2 :]
+    else:
+        with zipfile.ZipFile(jar) as archive:
+            (entry,) = (e for e in archive.infolist() if re.fullmatch(f"io/lhstore/cli/(.*/)?{damage}", e.filename))
+        content[entry.header_offset + 100 : entry.header_offset + 200] = bytes(100)
+    jar.unlink()
+    jar.write_bytes(content)
+    run = launch("--version", root=tmp_path)
+    assert (run.returncode, run.stdout) == (5, "")
 
 
 def test_nor_is_a_full_heap(tmp_path: Path) -> None:

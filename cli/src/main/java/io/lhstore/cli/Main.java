@@ -58,42 +58,6 @@ import picocli.CommandLine.UnmatchedArgumentException;
                     + " outcome unknown."
         })
 public final class Main {
-    private static final List<Class<?>> COMMANDS = List.of(
-            DemoCommand.class,
-            ClusterCommand.class,
-            NodeCommand.class,
-            AdminCommands.Init.class,
-            KeyCommands.Get.class,
-            KeyCommands.Put.class,
-            KeyCommands.Delete.class,
-            ListingCommand.Row.class,
-            ListingCommand.Scan.class,
-            ChangesCommand.class,
-            TxnCommand.class,
-            KeyCommands.Outcome.class,
-            StatusCommand.class,
-            ObserversCommand.class,
-            TopCommand.class,
-            AdminCommands.Locate.class,
-            AdminCommands.Locks.class,
-            AdminCommands.Verify.class,
-            RecoverCommand.class,
-            UpkeepCommands.Maintenance.class,
-            UpkeepCommands.Configure.class,
-            BulkCommands.Export.class,
-            BulkCommands.Import.class,
-            HoldCommands.class,
-            SweepCommands.Rewind.class,
-            ExpireCommands.class,
-            SweepCommands.Show.class,
-            BackupCommands.Save.class,
-            RestoreCommand.class,
-            CertsCommand.class,
-            BenchCommand.class,
-            ChaosCommand.class,
-            Completion.class,
-            HelpCommand.class);
-
     @Option(
             names = {"-V", "--version"},
             versionHelp = true,
@@ -173,14 +137,53 @@ public final class Main {
         return new CommandLine.RunLast().execute(parsed);
     }
 
+    /** Not a constant: a class that fails to load before {@link #main} has begun would end the JVM with 1. */
+    private static List<Class<?>> commands() {
+        return List.of(
+                DemoCommand.class,
+                ClusterCommand.class,
+                NodeCommand.class,
+                AdminCommands.Init.class,
+                KeyCommands.Get.class,
+                KeyCommands.Put.class,
+                KeyCommands.Delete.class,
+                ListingCommand.Row.class,
+                ListingCommand.Scan.class,
+                ChangesCommand.class,
+                TxnCommand.class,
+                KeyCommands.Outcome.class,
+                StatusCommand.class,
+                ObserversCommand.class,
+                TopCommand.class,
+                AdminCommands.Locate.class,
+                AdminCommands.Locks.class,
+                AdminCommands.Verify.class,
+                RecoverCommand.class,
+                UpkeepCommands.Maintenance.class,
+                UpkeepCommands.Configure.class,
+                BulkCommands.Export.class,
+                BulkCommands.Import.class,
+                HoldCommands.class,
+                SweepCommands.Rewind.class,
+                ExpireCommands.class,
+                SweepCommands.Show.class,
+                BackupCommands.Save.class,
+                RestoreCommand.class,
+                CertsCommand.class,
+                BenchCommand.class,
+                ChaosCommand.class,
+                Completion.class,
+                HelpCommand.class);
+    }
+
     /** Reading the options of every command would be a large part of a short one's time. */
     private static List<Class<?>> neededFor(String name) {
-        return COMMANDS.stream()
+        return commands().stream()
                 .filter(command -> command != HelpCommand.class && command != Completion.class)
                 .filter(command -> command.getAnnotation(Command.class).name().equals(name))
                 .findAny()
                 .map(List::<Class<?>>of)
-                .orElse(COMMANDS);
+                .orElseGet(Main::commands);
     }
 
     private static void styleHelp(CommandLine command) {
