@@ -23,9 +23,16 @@ public record MemoryBudget(long bytes) {
 
     /** For one of this many nodes on this machine or in this container: half is left to the page cache and others. */
     static MemoryBudget shareOfMachine(int nodes) {
-        long machine =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return new MemoryBudget(Math.clamp(machine / 2 / Math.max(2, nodes), MINIMUM, 8208 * MIB));
+        return new MemoryBudget(Math.clamp(machineBytes() / 2 / Math.max(2, nodes), MINIMUM, 8208 * MIB));
+    }
+
+    /** No more than this machine or container has, since the kernel would kill the node without a word. */
+    MemoryBudget withinMachine() {
+        return new MemoryBudget(Math.clamp(machineBytes(), MINIMUM, bytes));
+    }
+
+    private static long machineBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     }
 
     long mebibytes() {

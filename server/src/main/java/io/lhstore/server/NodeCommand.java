@@ -162,7 +162,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (data == null) {
             throw new IllegalArgumentException("a node needs --data DIR");
         }
-        MemoryBudget budget = memory == null ? MemoryBudget.shareOfMachine(1) : new MemoryBudget(memory);
+        MemoryBudget budget = memory == null ? MemoryBudget.shareOfMachine(1) : usable(new MemoryBudget(memory));
         NetworkConfig network = network(budget);
         int count = loops(new LoopFolders(data), budget);
         Member self = Member.newBuilder()
@@ -197,6 +197,15 @@ public final class NodeCommand implements Callable<Integer> {
         }
         budget.requireRoomFor(count);
         return count;
+    }
+
+    private static MemoryBudget usable(MemoryBudget given) {
+        MemoryBudget usable = given.withinMachine();
+        if (!usable.equals(given)) {
+            LoggerFactory.getLogger(NodeCommand.class)
+                    .warn("--memory is more than this machine or container has: using {} MiB", usable.mebibytes());
+        }
+        return usable;
     }
 
     private NetworkConfig network(MemoryBudget budget) {

@@ -69,7 +69,8 @@ final class NodeProcess {
         }
         arguments.addAll(moreArguments);
         arguments.addAll(launch.arguments());
-        ProcessBuilder builder = NodeJvm.process(new MemoryBudget(launch.memory()), launch.jvmOptions(), arguments)
+        ProcessBuilder builder = NodeJvm.process(
+                        new MemoryBudget(launch.memory()).withinMachine(), launch.jvmOptions(), arguments)
                 .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
                 .redirectOutput(Redirect.appendTo(log().toFile()));
         if (!launch.cpus().isEmpty()) {

@@ -81,7 +81,7 @@ class FullHeapTest {
         cluster.up(withMemory(4096).nodes(1).replicas(1).set(Map.of("lock-expiry-millis", "600000")));
         cluster.kill(1);
         cluster.up(withMemory(512));
-        assertThat(cluster.data(1).resolve("memory")).hasContent("512");
+        assertThat(cluster.data(1).resolve("memory")).content().matches("512 \\d+\n");
         cluster.kill(1);
         cluster.up(withMemory(4096));
         for (String prefix : List.of("a", "b", "c")) {
@@ -90,6 +90,13 @@ class FullHeapTest {
         cluster.kill(1);
 
         assertThatThrownBy(() -> cluster.up(withMemory(512))).hasMessageContaining("start it with --memory 4096MiB");
+        assertThatThrownBy(() -> cluster.up(withMemory(4096).jvmOptions(node -> List.of("-Xmx200m"))))
+                .hasMessageContaining("4096 MiB of memory with a heap of 200 MiB can't hold");
+        Path mark = cluster.data(1).resolve("memory");
+        Path aside = Files.move(mark, folder.resolve("mark"));
+        assertThatThrownBy(() -> cluster.up(withMemory(512).jvmOptions(node -> List.of("-Xmx150m"))))
+                .hasMessageContaining("start it with the memory that it had before");
+        Files.move(aside, mark);
 
         cluster.up(withMemory(2048));
         patiently().until(() -> locks(1) == 3L * Limits.TRANSACTION_KEYS);

@@ -126,8 +126,9 @@ class LoopsTest {
 
         String data = "--data=" + folder.resolve("data");
         assertThat(config(data, "--memory=64GiB").loops())
-                .isEqualTo(
-                        new MemoryBudget(64 * GIB).loopsFor(Runtime.getRuntime().availableProcessors()));
+                .isEqualTo(new MemoryBudget(64 * GIB)
+                        .withinMachine()
+                        .loopsFor(Runtime.getRuntime().availableProcessors()));
         assertThat(config(data, "--memory=64GiB", "--role=control").loops()).isOne();
         Files.createDirectories(folder.resolve("data/current"));
         assertThat(config(data, "--memory=64GiB").loops()).isOne();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
@@ -17,6 +18,7 @@ import io.netty.channel.epoll.EpollDomainDatagramChannel;
 import io.netty.channel.unix.DomainDatagramPacket;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +65,13 @@ class StartTest {
     })
     void badOptionsAreNamed(String arguments, String message) {
         assertThatThrownBy(() -> config(arguments)).hasMessageContaining(message);
+    }
+
+    @Test
+    void aNodeTakesNoMoreMemoryThanItsMachineOrContainerHas() {
+        long machine =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        assertThat(config("--memory " + 2 * machine).memory().bytes()).isEqualTo(machine);
     }
 
     @Test
