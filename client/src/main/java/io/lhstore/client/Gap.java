@@ -19,7 +19,7 @@ public record Gap(long first, long last, @Nullable Key key) {
     @Override
     public String toString() {
         return key != null
-                ? "the key " + key + ", whose lock is undecided"
+                ? "the key " + key + ", which has an undecided lock or no sound copy"
                 : String.format(
                         "the hash range %016x-%016x (%.3g%% of the rows)",
                         first, last, 100 * Math.scalb(((last - first) >>> 1) + 0.5, -63));
