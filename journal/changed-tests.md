@@ -149,3 +149,27 @@ Others read the changes since 4dba787b.
 | `IncrementalBackupTest`, a refill | It checks the exact count. | Stricter. |
 | The plant `restore-submitted-twice` | It follows the code. | The same bug. |
 | `test_turns.py` | It expects fewer conflicts, since the allowance grows faster. | Stricter. |
+
+## For 0.5.0
+
+A model that had written none of them read the changes from b658f7cd to 297634f3. It read the differences, and did not run the old forms.
+
+| test | change | verdict |
+|---|---|---|
+| `HeadroomTest`, relief within ten seconds | The expected failure takes up to 20 runs, and needs only one to miss. | The limit and the load are the same, so a fix must do more than before. As an expected failure it is easier to satisfy, and does not say how many runs miss. |
+| `OvertakenSweepTest` | It lost its mark, and has one timeout of 2 s. | As strict about retries that never end. **Weaker** about how soon: the stand-in gives way after 30 s, where it did 1 s after the timeout. Any other cause of "unavailable" passes too. |
+| `CommitTest`, `RerunTest`, `LinksTest`, `LargeCommitsTest`, `BusyNodesTest` | They follow today's commit, whose timestamp is asked for beside the prewrites. | As strict: each still names every message, but for requests for room, which the script answers unseen. In the test of a large commit, the first rollback's key is no longer checked. |
+| `WholeOrNothingTest`, imported additions | It demanded a refusal while workers run. Now they may run, and must fold nothing before `--finish`. | Stricter: the same sum, with workers that start early and late, and the listener is checked too. |
+| `SegmentedLogTest` | One bit in every batch must cost nothing. Two bits in any batch must be damage. | Stricter for one bit. The damage is now at fixed offsets, and not random ones. |
+| `SpoiledFilesTest` | A hole counts as a right outcome for tables and value files. The last batch loses 4 KiB, and not a bit. | As strict: no answer may be wrong, and other files may give no hole. |
+| `DataFolderTest` | Holes count as noticed. Two tests delete the parity first, so that they still reach their case. | As strict, but **narrower** for a retired value file: it is cut to 5,000 bytes and not by one, and the loss need show only at a read. The old log's case is stricter. |
+| `ErasureTest` | Two cases lost their marks. Late erasure is now shown on a full disk, since it is no longer late with room. | Stricter. |
+| `Nemesis` of `chaos` | Three more faults. Nothing comes on top of two damaged nodes, and a scrub follows each flip. | The older faults are unchanged, but each gets fewer rounds. The exception was made for [a loss](bugs/snapshot-replaces-last-sound-copy.md) that it had found, and outlived its first fix. So `chaos` can't find [what was left of it](bugs/offer-clears-last-sound-copy.md). |
+| `MendFaultsTest`, `MemoryRows` | New. | Every scripted case scrubbed the rot at once, and the seeds rot a key on one disk only. That hid the same loss. |
+| `DiskFaultsTest`, `DiskLoss` | Damaged rows no longer empty a node, so that case went to `MendFaultsTest`. | As strict. `Health` now demands that no damage is left. |
+| `SweepCheck` | It checks the count of every ended sweep, and allows a short one that says so. | Stricter. |
+| `RaftSimulation` | A quarter of the seeds have a straggler. | Stricter. |
+| `ShelfFaultsTest`, `LostSweepsFaultsTest`, `OrderFaultsTest`, `SweepCountFaultsTest`, `S3FaultsTest`, `ReserveTest` | They lost marks and gained cases. | Stricter. |
+| `ServingTest` | It waits for the log's line. | As strict: the log is now written by another thread. |
+| `OldNodesTest`, `OldReleaseTest`, `FormerMembersFaultsTest`, `BackfillTest` and others | Cases that needed a node older than 0.4.0 are gone. | Justified. But no test is left in which an order that an older node passes on waits for its level, or a client asks again while a node has yet to hear of a level. |
+| `damaged-outlives-erasure.sh`, `last-byte-keeps-damaged.sh`, `early-worker-loses-additions.sh` | Deleted for `DamagedDataWatchTest`, `ReserveTest` and `WholeOrNothingTest`. | **Narrower**: no test fills a real disk beside `damaged/`. |
