@@ -99,6 +99,12 @@ public final class Leader {
         return progress != null && members.isMissed(progress);
     }
 
+    /** Whether that node is a voter that has not been emptied. */
+    public boolean isIntactVoter(int node) {
+        Progress progress = members.progress(node);
+        return progress != null && progress.voter && progress.standing.isIntact();
+    }
+
     /** Whether a majority is healthy and has room on its disks. */
     public boolean hasRoom() {
         return members.hasRoom();

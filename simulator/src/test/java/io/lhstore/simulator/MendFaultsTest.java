@@ -9,8 +9,10 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 /** Rows that rot. {@code DamagedRowsTest} has the real files. */
 class MendFaultsTest extends Script {
     private static final Span EVERYTHING = Span.of(Range.ALL);
+    private static final String STAYS = "the last sound copy stays";
 
     private static void rot(Host host, String key) {
         rot(host, Span.of(Recorded.encode(key)));
@@ -170,6 +173,58 @@ class MendFaultsTest extends Script {
         seconds(10);
         assertIsLost();
         put("a/", "again");
+    }
+
+    @Test
+    void norDoesItIfNobodyHasMetTheDamageYet() {
+        Host behind = leaveOneBehind("a/");
+        assertItKeepsTheLastSoundCopy(behind, "a/");
+    }
+
+    @KnownIssue(STAYS)
+    void norIfTheKeyHasGoneToAnotherBucketMeanwhile() {
+        String key = keyIn(1, 2, "a");
+        Host behind = leaveOneBehind(key);
+        growTo(2);
+        writeAWhile();
+        assertItKeepsTheLastSoundCopy(behind, key);
+    }
+
+    /** Nodes of the previous release give no answer to a request for rows. */
+    @KnownIssue("the key is served")
+    void aDamagedLeaderGivesWayToSoundReplicasThatCannotMendIt() {
+        featureLevel = FeatureLevel.OLDEST;
+        startWith(3, "a/");
+        Hold<PeerMessage> requests = hold(PeerMessage.class, PeerMessage::hasMendRequest);
+        rot(leader(0), "a/");
+        boolean isServed = await(read(client(impatient(30_000)), "a/").handle((_, failure) -> failure == null));
+
+        requests.release();
+        assertThat(get("a/")).isEqualTo("kept");
+        assertThat(isServed).as("the key is served").isTrue();
+    }
+
+    private Host leaveOneBehind(String key) {
+        settings = settings.with(Setting.TAIL_BYTES, 1024).with(Setting.TAIL_DISK_BYTES, 1);
+        retentionMillis = 5000;
+        controlNodes = 3;
+        startWith(3, key);
+        Host behind = followers(0).getLast();
+        behind.crash();
+        writeAWhile();
+        return behind;
+    }
+
+    private void assertItKeepsTheLastSoundCopy(Host behind, String key) {
+        holders().stream()
+                .filter(host -> !host.equals(behind))
+                .forEach(host -> host.disk().rows().rot(Span.of(Recorded.encode(key)), 1));
+        behind.start();
+        seconds(30);
+        boolean stays = isSound(behind) && behind.disk().rows().read(Recorded.encode(key), Long.MAX_VALUE) != null;
+
+        put(key, "again");
+        assertThat(stays).as(STAYS).isTrue();
     }
 
     private void writeAWhile() {

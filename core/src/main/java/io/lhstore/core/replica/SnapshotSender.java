@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.replica.chunks.RowCheck;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.RowFeed;
 import io.lhstore.core.runtime.Context;
@@ -32,6 +33,7 @@ final class SnapshotSender {
     private record Destination(int group, int node) {}
 
     private final Context context;
+    private final RowCheck check;
     private final int partBytes;
     private final long bytesPerSecond;
     private final long resendMillis;
@@ -51,6 +53,7 @@ final class SnapshotSender {
 
     SnapshotSender(Context context) {
         this.context = context;
+        check = new RowCheck(context);
         partBytes = context.settings.getInt(Setting.BATCH_BYTES);
         bytesPerSecond = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
         resendMillis = context.settings.get(Setting.ELECTION_MILLIS);
@@ -65,7 +68,9 @@ final class SnapshotSender {
                 && !restingUntil.containsKey(destination)
                 && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))
                 && !awaitsMend(replica)
-                && takeTurn(destination)) {
+                && hasTurn(destination)
+                && isChecked(replica.range(), leader, node)) {
+            waiting.remove(destination);
             leader.snapshotOffered(node);
             Transfer transfer = new Transfer(replica, leader, destination, new UnsentState(machine));
             transfers.add(transfer);
@@ -82,11 +87,15 @@ final class SnapshotSender {
     /** * Groups ask in the same order at every heartbeat. Without a queue, a few whose offers are refused until their parent
      * has had its snapshot could keep the parent out for ever.
      */
-    private boolean takeTurn(Destination destination) {
+    private boolean hasTurn(Destination destination) {
         waiting.put(destination, context.now());
         long room = context.settings.get(Setting.SNAPSHOTS_AT_ONCE) - transfers.size();
-        return waiting.keySet().stream().limit(room).anyMatch(destination::equals)
-                && waiting.remove(destination) != null;
+        return waiting.keySet().stream().limit(room).anyMatch(destination::equals);
+    }
+
+    /** Only a voter that has kept its disk has rows to lose. */
+    private boolean isChecked(@Nullable Range range, Leader leader, int node) {
+        return range == null || !leader.isIntactVoter(node) || check.isRecent(range);
     }
 
     /** Whether a snapshot is on its way or has just arrived. Without the entries after it, another would be needed. */
