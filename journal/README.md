@@ -94,6 +94,7 @@ the [manual](../README.md#manual) describes the product.
 - [Serving 2,000 separate clients](crowd.md). Partly superseded by admission.md and flush-policy.md.
 - [Holding large answers back](answer-flow.md)
 - [Threads and sockets of a node](threads.md)
+- [Several loops in one process](loops.md)
 - [The codec and the sockets of a commit](wire.md)
 - [The speed of the crawl, step by step](speed.md)
 - [From a bucket's request to its log entry, and on to the rows](bucket-path.md)

@@ -91,7 +91,7 @@ public final class NodeCommand implements Callable<Integer> {
             paramLabel = "N",
             description =
                     "How many threads share the node's buckets. It can be raised later, but not lowered. Default: as"
-                            + " before; for a new folder, one for every two cores, and one for each GiB of --memory at most.")
+                            + " before; for a new folder, one for every four cores, and one for each GiB of --memory at most.")
     private @Nullable Integer loops;
 
     @Option(names = "--max-connections", paramLabel = "N", description = "Default: 20000.")

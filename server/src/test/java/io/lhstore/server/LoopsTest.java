@@ -10,7 +10,6 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Status;
-import io.lhstore.protocol.table.Layout;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,11 +90,7 @@ class LoopsTest {
             fill(store);
             cluster.stop(1);
             cluster.up(small(2));
-            await().atMost(PATIENCE).until(() -> {
-                Layout layout = new Layout();
-                layout.apply(store.admin().table());
-                return layout.bucketsOn(2) > 0;
-            });
+            await().atMost(PATIENCE).until(() -> store.admin().table().getMembersCount() == 2);
             assertAllAreThere(store);
             await().atMost(PATIENCE)
                     .untilAsserted(() -> assertThat(
@@ -121,7 +116,7 @@ class LoopsTest {
     @Test
     void onlyANewFolderGetsLoopsByItsCoresAndMemory() throws IOException {
         assertThat(new MemoryBudget(GIB).loopsFor(64)).isOne();
-        assertThat(new MemoryBudget(8 * GIB).loopsFor(2)).isOne();
+        assertThat(new MemoryBudget(8 * GIB).loopsFor(7)).isOne();
         assertThat(new MemoryBudget(8 * GIB).loopsFor(64)).isEqualTo(8);
 
         String data = "--data=" + folder.resolve("data");

@@ -50,6 +50,15 @@ class LoopsFaultsTest extends Script {
     }
 
     @Test
+    void noReplicaMovesBetweenTheLoopsOfAProcess() {
+        start(3, 1);
+        growTo(BUCKETS);
+        seconds(20);
+
+        assertThat(counter("snapshots_installed")).isZero();
+    }
+
+    @Test
     void anOrderAboutOneLoopIsForItsProcess() {
         start(3, BUCKETS);
         writeEverywhere(someone);

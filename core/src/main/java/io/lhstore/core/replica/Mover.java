@@ -9,7 +9,9 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
@@ -178,11 +180,15 @@ final class Mover {
         if (!missing.equals(learners)) {
             reconfigure(replica, leader, placement, voters, missing);
         } else if (!missing.isEmpty()) {
-            missing.stream().filter(leader::isHealthy).findFirst().ifPresent(caughtUp -> {
-                List<Integer> promoted = new ArrayList<>(voters);
-                promoted.add(caughtUp);
-                reconfigure(replica, leader, placement, promoted, without(missing, promoted));
-            });
+            missing.stream()
+                    .filter(leader::isHealthy)
+                    .filter(learner -> !hasSiblingAmong(learner, voters))
+                    .findFirst()
+                    .ifPresent(caughtUp -> {
+                        List<Integer> promoted = new ArrayList<>(voters);
+                        promoted.add(caughtUp);
+                        reconfigure(replica, leader, placement, promoted, without(missing, promoted));
+                    });
         } else if (voters.size() > wanted.size()) {
             shrink(replica, leader, placement, wanted);
         } else if (isSplitOrdered(replica, placement)) {
@@ -193,6 +199,13 @@ final class Mover {
                 handOver(replica, leader, placement, preferred);
             }
         }
+    }
+
+    /** No process gets two votes. The control group orders no such move, but does not know the voters that an abandoned one left. */
+    private boolean hasSiblingAmong(int node, List<Integer> voters) {
+        Member member = context.layout.member(node);
+        return member != null
+                && Loops.of(member, context.layout).stream().anyMatch(loop -> voters.contains(loop.getId()));
     }
 
     /** Groups in use leave a fit node one at a time, so that the successor can say when it has enough to do. */

@@ -11,10 +11,13 @@ import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
@@ -78,6 +81,7 @@ public final class Cluster {
         this.zones = zones;
         this.hardware = hardware;
         wires.tap(durability::sent);
+        wires.tap((from, to, frame) -> loops == 1 ? frame : checkVoters(frame));
     }
 
     /** Starts a node, which joins by itself if the cluster exists. */
@@ -195,6 +199,25 @@ public final class Cluster {
                         .setFetchTable(Request.FetchTable.newBuilder().setSince(layout.version())),
                 response -> follow(response.getTable()));
         world.after(POLL, this::followTable);
+    }
+
+    private Frame checkVoters(Frame frame) {
+        for (RaftMessage message : frame.getRaftList()) {
+            for (LogEntry entry : message.getEntriesList()) {
+                List<Host> voters = entry.getConfiguration().getVotersList().stream()
+                        .map(layout::member)
+                        .filter(member -> member != null && member.getState() != Member.State.REMOVED)
+                        .map(member -> host(member.getAddress()))
+                        .distinct()
+                        .toList();
+                // A recovery may give an id out again.
+                Violation.unless(
+                        layout.recovery().hasLineage()
+                                || voters.stream().map(Host::loops).distinct().count() == voters.size(),
+                        () -> "one process has two votes: " + FrameText.of(message));
+            }
+        }
+        return frame;
     }
 
     private void follow(Table table) {

@@ -3,7 +3,6 @@ package io.lhstore.simulator.cluster;
 import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
@@ -14,7 +13,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The faults in which nodes forget, kept within the guarantee: one strike at a time, until they are proven again. */
@@ -54,8 +52,7 @@ public final class DiskLoss {
         if (fault == Fault.ROT) {
             return ((forgetful != null && forgetful.isDestroyed()) || hasRecovered()) && rotting.strike(host);
         } else if (rotting.isAnyLeft()
-                || ((forgetful == null || !host.loops().contains(forgetful)) && !hasRecovered())
-                || isMovingWithin(host)) {
+                || ((forgetful == null || !host.loops().contains(forgetful)) && !hasRecovered())) {
             return false;
         }
         List<List<Disk>> old = copies.getOrDefault(host.loops().getFirst().name(), List.of());
@@ -79,20 +76,6 @@ public final class DiskLoss {
             host.loops().forEach(loop -> loop.replaceDisk(disks.next().copy()));
         }
         return true;
-    }
-
-    /** For a moment of such a move, the process has two of a group's four voters. */
-    private boolean isMovingWithin(Host host) {
-        return host.loops().size() > 1
-                && cluster.running().stream()
-                        .flatMap(any -> any.inspect().getReplicasList().stream())
-                        .map(NodeInfo.Replica::getConfiguration)
-                        .anyMatch(members ->
-                                Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
-                                                .filter(id -> cluster.layout.member(id) == null
-                                                        || host.loops().contains(cluster.host(id)))
-                                                .count()
-                                        > 1);
     }
 
     /** Returns the nodes, which are stopped. There are none if another loss is still being made good. */

@@ -82,7 +82,9 @@ public final class Balancer {
                 if (gain <= bestGain) {
                     break;
                 }
-                if (!taker.sharesProcessWith(others) && placer.flaws(taker, others, Ring.REACH) <= flaws) {
+                if (!taker.sharesProcessWith(others)
+                        && !taker.process.equals(giver.process)
+                        && placer.flaws(taker, others, Ring.REACH) <= flaws) {
                     others.add(taker);
                     best = placement;
                     bestTarget = others;
@@ -106,6 +108,7 @@ public final class Balancer {
         for (Placement placement : movable(giver)) {
             List<NodeLoad> holders = plan.hosts(placement);
             if (target.size() == holders.size()
+                    && target.stream().allMatch(plan.mayReceive(placement))
                     && load(holders) - load(target) > MARGIN * placer.weight(placement) * holders.size()
                     && placer.flaws(target, Ring.REACH) <= placer.flaws(holders, Ring.STRETCH)) {
                 placer.move(placement, target);

@@ -70,7 +70,7 @@ public final class Repair {
                 .sorted(Comparator.comparing(host -> !host.live))
                 .limit(replicas)
                 .toList();
-        List<NodeLoad> target = placer.complete(kept, host -> true);
+        List<NodeLoad> target = placer.complete(kept, plan.mayReceive(placement));
         // With too few nodes for a full set, one more copy is still better than none.
         if ((target.size() == replicas || target.size() > holders.size())
                 && target.subList(kept.size(), target.size()).stream().allMatch(placer::canReceive)) {
@@ -108,10 +108,10 @@ public final class Repair {
                 .stream()
                 .limit(replicas)
                 .toList();
-        List<NodeLoad> next = placer.complete(kept, host -> !target.contains(host));
+        List<NodeLoad> next = placer.complete(kept, plan.mayReceive(placement).and(host -> !target.contains(host)));
         if (next.size() < replicas) {
             // A host that was only waiting for a lost one gets another try.
-            next = placer.complete(next, host -> true);
+            next = placer.complete(next, plan.mayReceive(placement));
         }
         // A move that only added one more copy may go back to its holders.
         int least = target.size() < replicas ? Math.min(placement.getReplicasCount(), target.size()) : replicas;
