@@ -78,6 +78,7 @@ the [manual](../README.md#manual) describes the product.
 - [Damaged rows are holes, and are mended key by key](mending.md)
 - [Deleted means gone](erasure.md)
 - [The scrub](scrub.md)
+- [Damage and upgrades, tested by another hand](damage-tested.md)
 - [Clean-up after a commit from the future](far-commits.md)
 - [The shared log: recycled segments, direct writes, and no names to sync](shared-log.md)
 - [Large values on a small node](large-values.md)
