@@ -52,7 +52,15 @@ A loop that only applies entries (48 buckets, 20 locks and 20 commits an entry, 
 | A follower, with the ring | 442, 475, 433 | 639 to 673 |
 | A leader | not meaningful: its commands were made long before, and were cold | 112 |
 
-The whole commit was not timed on a quiet machine.
+**The whole commit costs about 2% less.** The code before and after ran at the same time on one quiet machine, on six server cores each, and
+changed sides between runs (`crawl`, 100,000 pages, 2,000 clients, one loop a node, 15 s after 20 s of warm-up, no wrong answer):
+
+| pair | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Before, µs of server CPU | 369 | 341 | 362 | 362 | 341 | 320 |
+| After | 365 | 336 | 353 | 346 | 335 | 322 |
+
+The mean gain is 1.8%, in one pair it is a loss, and the runs differ from each other by far more. Half the garbage of applying bought little time.
 
 ## What lost
 
