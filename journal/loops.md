@@ -43,6 +43,7 @@ under half busy, so they should pay where a process has eight cores or more. Tha
 - **That a move between siblings is as harmless as one within a zone.** It passes through the voters A1, A2, B and C, so one process's death stops the bucket, and one lost disk
   takes a recovery. We saw that, exempted it from the simulator's faults, and meant to document it. A model tester hit it on real processes at the first try. No order of single steps
   avoids it, so such moves are no longer made. The price: with as many processes as replicas, loops that are added later stay empty. Joint consensus would lift that.
+  So a replaced disk that gets more loops by default than its node had leaves all buckets with a fraction of the memory. That is open: the manual says to give `--loops`.
 - **That different machines as a preference would do.** With three processes, a dead one's replicas would be rebuilt beside the others. Siblings are excluded outright.
 - **That later loops only follow the first.** Two of 400 seeds emptied every first loop that a client knew, and those never joined though their siblings were members. They are now invited.
 - **That a later loop may be refused while its process drains.** After an `undrain` nothing was wrong, but during one it never joined (one seed of 1,000). It now joins as draining.
@@ -50,6 +51,6 @@ under half busy, so they should pay where a process has eight cores or more. Tha
 ## Clients that know no loops
 
 0.4.0's observer workers ask each address once, so one loop would have had all their requests. That loop asks its siblings too, and keeps the offers that come second for the next request.
-0.4.0's `status` and `recover` would take later loops for lost, so their full inspection is refused with a message.
+0.4.0's `status` and `recover` would take later loops for lost, so their full inspection is refused with a message. Its `verify` and `node ready` still say, wrongly, that such a node is down.
 
 Each loop sees its part of the free disk space, since the reserve's rules give out shares of what is free, and all loops may take theirs at once. No full disk was tried with several loops.
