@@ -212,18 +212,10 @@ public final class Commit {
         return result;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
     private void sendPrewrites(int keys, Runnable next) {
-        Batch prewrites = new Batch(engine.calls, keys, deadline, this::prewrite, this::judgePrewrite);
         engine.renewals.start(this);
         early = askOracle();
-        prewrites.run().whenComplete((locked, failure) -> {
-            if (failure != null) {
-                abort(prewrites.sent(), failure);
-            } else {
-                next.run();
-            }
-        });
+        new Prewrites(keys, next).start();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -235,31 +227,51 @@ public final class Commit {
         deadline = engine.deadline();
     }
 
-    private Request.Builder prewrite(int index) {
-        Request.Prewrite.Builder prewrite =
-                Request.Prewrite.newBuilder().setPrimary(key(0)).setTurn(turns.ticketFor(key(index)));
-        writes.get(index).getValue().ifPresent(prewrite::setValue);
-        return Calls.request(key(index), start).setPrewrite(prewrite);
-    }
+    private final class Prewrites extends Batch {
+        private final Runnable next;
 
-    private @Nullable StoreException judgePrewrite(int index, Response response) {
-        return switch (response.getCode()) {
-            case OK -> {
-                // A leader that can't tell says nothing.
-                highestRead =
-                        Math.max(highestRead, response.getTimestamp() == 0 ? Long.MAX_VALUE : response.getTimestamp());
-                excusal = Math.min(excusal, response.getExcusal());
-                mayLinger.set(index, response.getMayLinger());
-                yield null;
+        Prewrites(int keys, Runnable next) {
+            super(engine.calls, keys, deadline);
+            this.next = next;
+        }
+
+        @Override
+        protected Request.Builder request(int index) {
+            Request.Prewrite.Builder prewrite =
+                    Request.Prewrite.newBuilder().setPrimary(key(0)).setTurn(turns.ticketFor(key(index)));
+            writes.get(index).getValue().ifPresent(prewrite::setValue);
+            return Calls.request(key(index), start).setPrewrite(prewrite);
+        }
+
+        @Override
+        protected @Nullable StoreException judge(int index, Response response) {
+            return switch (response.getCode()) {
+                case OK -> {
+                    // A leader that can't tell says nothing.
+                    highestRead = Math.max(
+                            highestRead, response.getTimestamp() == 0 ? Long.MAX_VALUE : response.getTimestamp());
+                    excusal = Math.min(excusal, response.getExcusal());
+                    mayLinger.set(index, response.getMayLinger());
+                    yield null;
+                }
+                case CONFLICT, ROLLED_BACK -> {
+                    refused = index;
+                    yield response.getReason().isEmpty()
+                            ? conflictOn(key(index))
+                            : new ConflictException(response.getDetail(), response.getReason());
+                }
+                default -> Engine.failure(response);
+            };
+        }
+
+        @Override
+        protected void ended(@Nullable StoreException failure) {
+            if (failure != null) {
+                abort(sent(), failure);
+            } else {
+                next.run();
             }
-            case CONFLICT, ROLLED_BACK -> {
-                refused = index;
-                yield response.getReason().isEmpty()
-                        ? conflictOn(key(index))
-                        : new ConflictException(response.getDetail(), response.getReason());
-            }
-            default -> Engine.failure(response);
-        };
+        }
     }
 
     static ConflictException conflictOn(ByteString key) {
@@ -382,7 +394,7 @@ public final class Commit {
 
     private void cleanUp(int count, IntFunction<Request.Builder> requests) {
         long until = engine.timers.now() + CLEAN_UP_MILLIS + count / CLEAN_UP_KEYS_PER_MILLI;
-        cleanUp = new Batch(engine.calls, count, until, requests, (index, response) -> null).run();
+        cleanUp = Batch.run(engine.calls, count, until, requests, (index, response) -> null);
     }
 
     private ByteString key(int index) {

@@ -9,10 +9,12 @@ import io.lhstore.client.engine.calls.Backoff;
 import io.lhstore.client.engine.calls.BusyNodes;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.HostedCalls;
 import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.calls.Peer;
 import io.lhstore.client.engine.calls.Peers;
+import io.lhstore.client.engine.calls.RemoteCalls;
 import io.lhstore.client.engine.calls.Router;
 import io.lhstore.client.engine.calls.Tally;
 import io.lhstore.client.engine.calls.Timers;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,14 +57,26 @@ public final class Engine {
 
     private final Peers peers;
     private final Router router;
+    private final RemoteCalls remote;
 
     public Engine(KnownCluster cluster, Options options, long seed, Transport transport) {
+        this(cluster, options, seed, transport, null);
+    }
+
+    /** An engine that runs on a node, and leaves all routing and sending to it. Its calls are {@link HostedCalls}. */
+    public static Engine onNode(long seed, Consumer<Request> node) {
+        return new Engine(new KnownCluster(List.of()), Options.DEFAULT, seed, Transport.NONE, node);
+    }
+
+    private Engine(
+            KnownCluster cluster, Options options, long seed, Transport transport, @Nullable Consumer<Request> node) {
         Random random = new Random(seed);
         this.options = options;
         this.backoff = new Backoff(random);
         this.peers = new Peers(timers, transport, tally);
         this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003));
-        this.calls = new Calls(timers, peers, router, backoff, tally);
+        this.remote = new RemoteCalls(timers, peers, router, backoff, tally);
+        this.calls = node == null ? remote : new HostedCalls(timers, backoff, tally, node);
         this.oracle = new Oracle(timers, calls, cluster);
         this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
         this.renewals = new Renewals(timers, calls, busyNodes);
@@ -87,7 +102,7 @@ public final class Engine {
         peer.receivedWhole(timers.now());
         busyNodes.heard(peer, frame.getStartDelayMillis());
         delegation.heard(frame.getInvitesCoordination());
-        calls.receive(peer, frame);
+        remote.receive(peer, frame);
     }
 
     /** Part of a frame has come, so the node is alive however long the rest takes. */
@@ -99,7 +114,7 @@ public final class Engine {
 
     /** The connection broke, or could not be made. What was sent on it may or may not have arrived. */
     public void disconnected(String address, String reason) {
-        calls.disconnected(peers.at(address), reason);
+        remote.disconnected(peers.at(address), reason);
     }
 
     /** Sends what has gathered: as a rule one frame for each node. */
@@ -261,11 +276,6 @@ public final class Engine {
         call.addressee = addressee;
         calls.start(call);
         return answer;
-    }
-
-    /** For an engine that runs on a node. */
-    public void leaveRoutingTo(String address) {
-        router.leaveTo(peers.at(address));
     }
 
     /** The table as far as this client has fetched it. */

@@ -173,7 +173,7 @@ public final class Txn {
             Engine engine, List<ByteString> keys, long timestamp, long deadline, Batch.Judge judge) {
         IntFunction<Request.Builder> requests =
                 i -> Calls.request(keys.get(i), timestamp).setGet(Request.Get.getDefaultInstance());
-        return new Batch(engine.calls, keys.size(), deadline, requests, judge).run();
+        return Batch.run(engine.calls, keys.size(), deadline, requests, judge);
     }
 
     /** One page of the keys that start with {@code prefix}. {@code from} holds at least a position. */

@@ -8,7 +8,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Numbered calls, sent in order through a window. The first failure ends them all. */
-public final class Batch {
+public abstract class Batch implements Call.Caller {
     private static final int WINDOW_CALLS = 1024;
     private static final int WINDOW_BYTES = 8 << 20;
 
@@ -20,63 +20,102 @@ public final class Batch {
 
     private final Calls calls;
     private final long deadline;
-    private final IntFunction<Request.Builder> requests;
-    private final Judge judge;
     private final @Nullable Call[] inFlight;
-    private final CompletableFuture<Void> done = new CompletableFuture<>();
     private int sent;
     private int answered;
     private long bytes;
+    private boolean ended;
 
-    public Batch(Calls calls, int size, long deadline, IntFunction<Request.Builder> requests, Judge judge) {
+    protected Batch(Calls calls, int size, long deadline) {
         this.calls = calls;
         this.deadline = deadline;
-        this.requests = requests;
-        this.judge = judge;
         this.inFlight = new Call[size];
     }
 
-    public CompletableFuture<Void> run() {
-        fillWindow();
+    /** Starts a batch that is made of functions. */
+    public static CompletableFuture<Void> run(
+            Calls calls, int size, long deadline, IntFunction<Request.Builder> requests, Judge judge) {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        new Batch(calls, size, deadline) {
+            @Override
+            protected Request.Builder request(int index) {
+                return requests.apply(index);
+            }
+
+            @Override
+            protected @Nullable StoreException judge(int index, Response response) {
+                return judge.judge(index, response);
+            }
+
+            @Override
+            protected void ended(@Nullable StoreException failure) {
+                if (failure == null) {
+                    done.complete(null);
+                } else {
+                    done.completeExceptionally(failure);
+                }
+            }
+        }.start();
         return done;
     }
 
+    protected abstract Request.Builder request(int index);
+
+    /** Returns null to go on. */
+    protected abstract @Nullable StoreException judge(int index, Response response);
+
+    /** Called once, perhaps from within {@link #start}. */
+    protected abstract void ended(@Nullable StoreException failure);
+
+    public final void start() {
+        fillWindow();
+    }
+
     /** The calls below this index have been started. */
-    public int sent() {
+    protected final int sent() {
         return sent;
     }
 
     private void fillWindow() {
-        while (sent < inFlight.length && sent - answered < WINDOW_CALLS && bytes < WINDOW_BYTES && !done.isDone()) {
-            int index = sent++;
-            Call call = calls.start(requests.apply(index), deadline, response -> answer(index, response), this::fail);
-            inFlight[index] = call;
+        while (sent < inFlight.length && sent - answered < WINDOW_CALLS && bytes < WINDOW_BYTES && !ended) {
+            Call call = new Call(request(sent), deadline, this);
+            call.index = sent;
+            inFlight[sent++] = call;
+            calls.start(call);
             bytes += call.bytes;
         }
         if (answered == inFlight.length) {
-            done.complete(null);
+            end(null);
         }
     }
 
-    private void answer(int index, Response response) {
-        Call call = inFlight[index];
-        bytes -= call == null ? 0 : call.bytes;
-        inFlight[index] = null;
-        StoreException failure = judge.judge(index, response);
+    @Override
+    public final void answered(Call call, Response response) {
+        bytes -= call.bytes;
+        inFlight[call.index] = null;
+        StoreException failure = judge(call.index, response);
         if (failure != null) {
-            fail(failure);
+            failed(failure);
         } else {
             answered++;
             fillWindow();
         }
     }
 
-    private void fail(StoreException failure) {
+    @Override
+    public final void failed(StoreException failure) {
         for (Call call : inFlight) {
             if (call != null) {
                 calls.cancel(call);
             }
         }
-        done.completeExceptionally(failure);
+        end(failure);
+    }
+
+    private void end(@Nullable StoreException failure) {
+        if (!ended) {
+            ended = true;
+            ended(failure);
+        }
     }
 }

@@ -9,7 +9,28 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A request that is sent, and sent again, until it has a final answer or its deadline passes. */
-public final class Call {
+public final class Call extends Chain.Link<Call> {
+    /** Hears of previews, and then of the call's end. */
+    public interface Caller {
+        void answered(Call call, Response response);
+
+        void failed(StoreException failure);
+    }
+
+    private record Callbacks(Consumer<Response> onAnswer, Consumer<StoreException> onFailure) implements Caller {
+        @Override
+        public void answered(Call call, Response response) {
+            onAnswer.accept(response);
+        }
+
+        @Override
+        public void failed(StoreException failure) {
+            onFailure.accept(failure);
+        }
+    }
+
+    static final Caller NOBODY = new Callbacks(response -> {}, failure -> {});
+
     private static final int SMALLEST_PAGE = 64;
 
     /** A copy of a smaller one costs little, and gets round what is queued. */
@@ -20,8 +41,14 @@ public final class Call {
 
     final Request.Builder request;
     final long deadline;
-    final Consumer<Response> answered;
-    final Consumer<StoreException> failed;
+    final Operation operation;
+    final Caller caller;
+    long id;
+    /** Its number in its {@link Batch}. */
+    int index;
+    /** For {@link Pending}. */
+    @Nullable
+    Call nextInSlot;
     /** The only node that will do. Otherwise the request's key or operation picks one. */
     public @Nullable Peer addressee;
     /** The addressee's id, if this is a request for work, which another node can pass on. Otherwise 0. */
@@ -59,32 +86,46 @@ public final class Call {
     String trouble = "";
 
     public Call(Request.Builder request, long deadline, Consumer<Response> answered, Consumer<StoreException> failed) {
+        this(request, deadline, new Callbacks(answered, failed));
+    }
+
+    public Call(Request.Builder request, long deadline, Caller caller) {
         this.request = request;
         this.deadline = deadline;
-        this.answered = answered;
-        this.failed = failed;
+        this.operation = Operation.of(request);
+        this.caller = caller;
+    }
+
+    boolean isPending() {
+        return linked;
+    }
+
+    int valueBytes() {
+        return operation == Operation.PREWRITE
+                ? request.getPrewrite().getValue().size()
+                : 0;
     }
 
     boolean isKeyed() {
-        return addressee == null && Operation.of(request).target() == Operation.Target.BUCKET;
+        return addressee == null && operation.target() == Operation.Target.BUCKET;
     }
 
     boolean isParked() {
-        return request.getTakeWork().getLimit() > 0;
+        return operation == Operation.TAKE_WORK && request.getTakeWork().getLimit() > 0;
     }
 
     boolean isPage() {
-        return request.hasScan() || request.hasChanges();
+        return operation == Operation.SCAN || operation == Operation.CHANGES;
     }
 
     /** Whether a node with time to spare may yet take long over it. */
     boolean waitsForOthers() {
-        return isParked() || request.hasTurn() || request.hasAskRoom();
+        return isParked() || operation == Operation.TURN || operation == Operation.ASK_ROOM;
     }
 
     /** Whether it ends a transaction, or confirms that one has ended. A store that closes waits for these. */
     boolean isFinishing() {
-        return Operation.of(request).stage() == Operation.Stage.FINISH;
+        return operation.stage() == Operation.Stage.FINISH;
     }
 
     /** Since when the node could have had it. A copy of what is still on its way would only slow a slow link further. */

@@ -55,9 +55,6 @@ public final class Router {
     private long everyoneVersion = -1;
     private @Nullable Peer lastHeard;
 
-    /** The node that this engine runs on, if it does. That one knows the way to all others. */
-    private @Nullable Peer host;
-
     public Router(KnownCluster cluster, Peers peers, Options options, Tally tally, int spread) {
         this.cluster = cluster;
         this.peers = peers;
@@ -68,12 +65,8 @@ public final class Router {
         this.frozen = options.frozenImage() && !options.hints();
     }
 
-    public void leaveTo(Peer host) {
-        this.host = host;
-    }
-
     boolean lacksTable() {
-        return host == null && layout.version() == 0;
+        return layout.version() == 0;
     }
 
     public List<String> knownAddresses() {
@@ -104,9 +97,6 @@ public final class Router {
     Peer choose(Call call) {
         if (call.addressee != null) {
             return call.addresseeId == 0 ? call.addressee : wayTo(call.addressee, call);
-        }
-        if (host != null) {
-            return host;
         }
         if (call.informant != null && !call.informant.suspect) {
             return call.informant;
@@ -278,9 +268,6 @@ public final class Router {
     }
 
     void learn(Call call, int from, Response response) {
-        if (host != null) {
-            return;
-        }
         Response.Route route = response.getRoute();
         tally.forwardsOne += response.getForwards() == 1 ? 1 : 0;
         tally.forwardsTwo += response.getForwards() == 2 ? 1 : 0;
@@ -304,7 +291,7 @@ public final class Router {
      */
     void timedOut(Call call) {
         Peer holder = call.peer;
-        if (holder == null || host != null || !(call.isKeyed() || call.request.hasTimestamps())) {
+        if (holder == null || !(call.isKeyed() || call.request.hasTimestamps())) {
             return;
         }
         if (call.request.hasTimestamps() && !relays.isEmpty()) {

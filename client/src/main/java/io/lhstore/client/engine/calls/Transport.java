@@ -4,6 +4,17 @@ import io.lhstore.protocol.wire.Frame;
 
 /** The engine's way out. No method may call back into the engine. */
 public interface Transport {
+    /** For an engine on a node, which has no connections of its own. */
+    Transport NONE = new Transport() {
+        @Override
+        public void send(String address, Frame frame) {
+            throw new IllegalStateException("a node's engine sent a frame to " + address);
+        }
+
+        @Override
+        public void close(String address) {}
+    };
+
     /** Connects first if need be. A failure is reported later, to {@link io.lhstore.client.engine.Engine#disconnected}. */
     void send(String address, Frame frame);
 

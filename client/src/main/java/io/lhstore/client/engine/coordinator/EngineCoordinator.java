@@ -11,17 +11,13 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Turns;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.calls.Calls;
-import io.lhstore.client.engine.calls.KnownCluster;
-import io.lhstore.client.engine.calls.Options;
-import io.lhstore.client.engine.calls.Transport;
+import io.lhstore.client.engine.calls.HostedCalls;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.SweepStep;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
-import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -39,7 +35,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes thin clients' steps with an {@link Engine} that runs on a node, and leaves all routing to that node. */
 public final class EngineCoordinator implements Coordinator {
-    private static final String NODE = "the coordinator";
     private static final int LONGEST_MILLIS = 30_000;
 
     /** A commit that runs out of time is rolled back, and a large one may need all of its client's timeout. */
@@ -49,6 +44,7 @@ public final class EngineCoordinator implements Coordinator {
     private static final int KEY_OVERHEAD_BYTES = 112;
 
     private final Engine engine;
+    private final HostedCalls calls;
     private final SweepSteps sweepSteps;
     private final long roomBytes;
     private long heldKeys;
@@ -59,16 +55,8 @@ public final class EngineCoordinator implements Coordinator {
 
     public EngineCoordinator(long seed, long roomBytes, Consumer<Request> node) {
         this.roomBytes = roomBytes;
-        engine = new Engine(new KnownCluster(List.of(NODE)), Options.DEFAULT, seed, new Transport() {
-            @Override
-            public void send(String address, Frame frame) {
-                frame.getRequestsList().forEach(node);
-            }
-
-            @Override
-            public void close(String address) {}
-        });
-        engine.leaveRoutingTo(NODE);
+        engine = Engine.onNode(seed, node);
+        calls = (HostedCalls) engine.calls;
         sweepSteps = new SweepSteps(engine);
     }
 
@@ -79,13 +67,8 @@ public final class EngineCoordinator implements Coordinator {
 
     @Override
     public void exchange(List<Response> answers) {
-        if (!answers.isEmpty()) {
-            engine.receive(
-                    NODE,
-                    Frame.newBuilder()
-                            .setSupportedLevel(FeatureLevel.SUPPORTED)
-                            .addAllResponses(answers)
-                            .build());
+        for (Response answer : answers) {
+            calls.receive(answer);
         }
         engine.flush();
         if (bug != null) {

@@ -223,13 +223,12 @@ public final class Backlogs {
             }
             return failure;
         };
-        return new Batch(
+        return Batch.run(
                         engine.calls,
                         ranges.size(),
                         Math.min(engine.deadline(), end),
                         i -> request(ranges.get(i).first(), snapshot),
                         judge)
-                .run()
                 .thenCompose(done -> splitOff.isEmpty()
                         ? CompletableFuture.completedFuture(answers)
                         : ask(engine, splitOff, snapshot, end, answers));
