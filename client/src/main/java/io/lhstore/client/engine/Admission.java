@@ -2,6 +2,7 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Gates;
 import io.lhstore.client.engine.calls.Tally;
 import io.lhstore.client.engine.calls.Timers;
 import java.util.ArrayDeque;
@@ -48,7 +49,7 @@ final class Admission {
     CompletableFuture<Void> enter(long deadline) {
         if (queue.isEmpty() && isOpen() && toHold.applyAsInt(inProgress) == 0 && mayStart.getAsBoolean()) {
             inProgress++;
-            return CompletableFuture.completedFuture(null);
+            return Gates.OPEN;
         }
         if (queue.size() >= QUEUE_LIMIT) {
             return CompletableFuture.failedFuture(overloaded());

@@ -2,6 +2,7 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.engine.calls.Gates;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -37,20 +38,27 @@ final class Attempts {
 
     CompletableFuture<Void> admit(long firstDeadline) {
         if (admitted) {
-            return CompletableFuture.completedFuture(null);
+            return Gates.OPEN;
         }
         deadline = firstDeadline;
-        return admission.enter(deadline).thenRun(() -> {
-            admitted = true;
-            if (ended) {
-                end();
-            }
-        });
+        CompletableFuture<Void> entry = admission.enter(deadline);
+        if (Gates.isOpen(entry)) {
+            enter();
+            return entry;
+        }
+        return entry.thenRun(this::enter);
+    }
+
+    private void enter() {
+        admitted = true;
+        if (ended) {
+            end();
+        }
     }
 
     /** The first run counts from its snapshot, since no conflict can come of what it did before. */
-    void run() {
-        runningSince = engine.timers.now();
+    void run(long since) {
+        runningSince = since;
     }
 
     /** The function has returned, and its commit may take until then. */
@@ -85,14 +93,14 @@ final class Attempts {
                                 + Engine.cause(refusal).getMessage(),
                         failure instanceof StoreException known ? known.reason().orElse("") : ""));
             }
-            run();
+            run(engine.timers.now());
             turns.keepUntil(runningSince + Math.min(HUNG_FACTOR * ranMillis, engine.options.timeoutMillis()));
             Txn next = new Txn(engine, this, null);
             if (start != 0) {
                 next.startAt(start);
             }
             // Others are waiting, so a missing start is fetched while the caller's thread wakes up.
-            var unused = next.startToRead(List.of(), engine.deadline());
+            next.begin(List.of(), engine.deadline(), true);
             return next;
         });
     }

@@ -7,16 +7,12 @@ import io.lhstore.client.Key;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Gates;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
@@ -35,9 +31,6 @@ public final class Commit {
 
     private static final long SCATTER = 0x9E3779B97F4A7C15L;
 
-    /** Every lock names the primary, and nodes have room for only so much beyond a transaction's own bytes. */
-    private static final int PRIMARY_COPIES_BYTES = 4 << 20;
-
     /** Locks that clean-up does not reach in this time are left to those who find them. */
     private static final int CLEAN_UP_MILLIS = 3000;
 
@@ -50,14 +43,18 @@ public final class Commit {
     private final Turns turns;
     private final long start;
     private final boolean shared;
-    /** The primary first. */
-    private final List<Map.Entry<ByteString, Optional<ByteString>>> writes;
-
+    private final WriteList writes;
+    private final Renewals.Owner owner;
     private final CompletableFuture<Long> result = new CompletableFuture<>();
-    /** The commit timestamp that was asked for beside the locks. */
-    private @Nullable CompletableFuture<Request.Commit.Builder> early;
 
-    private CompletableFuture<Void> cleanUp = CompletableFuture.completedFuture(null);
+    /** The commit timestamp that was last asked for. */
+    private @Nullable Stamp stamp;
+
+    /** Every key is locked, and the decision waits only for the stamp. */
+    private boolean deciding;
+
+    private boolean tellsSecondaries;
+    private CompletableFuture<Void> cleanUp = Gates.OPEN;
     private @Nullable RoomRequest room;
     private long deadline;
     private int refused = -1;
@@ -72,46 +69,34 @@ public final class Commit {
     /** The keys whose leaders are in no hurry for their commits. */
     private final BitSet mayLinger = new BitSet();
 
-    private Commit(
-            Engine engine,
-            long start,
-            List<Map.Entry<ByteString, Optional<ByteString>>> writes,
-            Turns turns,
-            long deadline,
-            boolean shared) {
+    private Commit(Engine engine, long start, WriteList writes, Turns turns, long deadline, boolean shared) {
         this.engine = engine;
         this.start = start;
         this.writes = writes;
         this.turns = turns;
         this.deadline = deadline;
         this.shared = shared;
+        owner = new Renewals.Owner(writes.key(0), start);
     }
 
     static Commit of(Engine engine, long start, Writes writes, Turns turns, long deadline) {
-        Commit commit = new Commit(engine, start, new ArrayList<>(writes.view().entrySet()), turns, deadline, false);
-        if (RoomRequest.of(commit.writes, start) != null) {
+        WriteList list = writes.toList();
+        int scattered = Math.floorMod(Long.hashCode(start * SCATTER), list.size());
+        if (RoomRequest.of(list, start) != null) {
             // It waits at the node of its last put, which in hash order would be the same for all.
-            Collections.rotate(commit.writes, commit.scattered());
+            list.rotate(scattered);
         }
-        Collections.swap(commit.writes, 0, commit.choosePrimary(writes.primary()));
-        if (needsStandIn(commit.writes)) {
-            commit.writes.add(0, Map.entry(ReservedRows.standIn(start), Optional.empty()));
+        // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
+        list.makePrimary(
+                choosePrimary(list, list.size() > UNACKNOWLEDGED_KEYS ? scattered : 0, writes.primary(), turns));
+        if (list.needsStandIn()) {
+            list.addStandIn(ReservedRows.standIn(start));
         }
-        return commit;
+        return new Commit(engine, start, list, turns, deadline, false);
     }
 
-    /** The first write is the primary. */
-    public static Commit shared(
-            Engine engine,
-            long start,
-            List<Map.Entry<ByteString, Optional<ByteString>>> writes,
-            Turns turns,
-            long deadline) {
+    public static Commit shared(Engine engine, long start, WriteList writes, Turns turns, long deadline) {
         return new Commit(engine, start, writes, turns, deadline, true);
-    }
-
-    public static boolean needsStandIn(List<Map.Entry<ByteString, Optional<ByteString>>> writes) {
-        return (long) writes.get(0).getKey().size() * writes.size() > PRIMARY_COPIES_BYTES;
     }
 
     /** Asks the primary for the outcome, and rolls the transaction back if there is none yet. */
@@ -120,28 +105,26 @@ public final class Commit {
     }
 
     /** Unless one is named, a contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
-    private int choosePrimary(@Nullable ByteString named) {
-        // Keys are in hash order, so the first of many would put every large transaction's primary in the same buckets.
-        int first = writes.size() > UNACKNOWLEDGED_KEYS ? scattered() : 0;
+    private static int choosePrimary(WriteList writes, int first, @Nullable ByteString named, Turns turns) {
         int shortest = first;
         int contended = -1;
         for (int step = 0; step < writes.size(); step++) {
             int i = (first + step) % writes.size();
-            if (key(i).equals(named)) {
+            if (writes.key(i).equals(named)) {
                 return i;
             }
-            if (contended < 0 && turns.ticketFor(key(i)) != 0) {
+            if (contended < 0 && turns.ticketFor(writes.key(i)) != 0) {
                 contended = i;
             }
-            if (key(i).size() < key(shortest).size()) {
+            if (writes.key(i).size() < writes.key(shortest).size()) {
                 shortest = i;
             }
         }
         return contended < 0 ? shortest : contended;
     }
 
-    private int scattered() {
-        return Math.floorMod(Long.hashCode(start * SCATTER), writes.size());
+    ByteString primary() {
+        return key(0);
     }
 
     Handle handle() {
@@ -165,7 +148,7 @@ public final class Commit {
 
     /** After the result: completes when nothing more will be sent. */
     public CompletableFuture<Void> cleanedUp() {
-        return cleanUp.exceptionally(failure -> null);
+        return cleanUp;
     }
 
     int keys() {
@@ -174,7 +157,13 @@ public final class Commit {
 
     /** Gives the commit timestamp. */
     public CompletableFuture<Long> run() {
-        return lock(keys(), this::commitPrimary).thenApply(this::commitSecondaries);
+        return runWith(this::commitPrimary);
+    }
+
+    /** Like {@link #run}, with another step once all keys are locked. */
+    CompletableFuture<Long> runWith(Runnable decision) {
+        tellsSecondaries = true;
+        return lock(keys(), decision);
     }
 
     /** Like {@link #run}, but it is rolled back rather than commit above the timestamp that is the latest by then. */
@@ -185,19 +174,21 @@ public final class Commit {
 
     /** Like {@link #run}, but asks a node first. Without a clear answer, this becomes one more copy of the commit. */
     CompletableFuture<Long> handOver() {
-        return engine.delegation.commit(start, writes, deadline).thenCompose(answer -> {
-            if (answer.getCode() == Response.Code.OK) {
-                succeed(answer.getTimestamp());
-            } else if (answer.getCode() == Response.Code.CONFLICT) {
-                refused = answer.getCoordinated().hasRefused()
-                        ? answer.getCoordinated().getRefused()
-                        : -1;
-                fail(new ConflictException(answer.getDetail(), answer.getReason()));
-            } else {
-                return run();
-            }
-            return result;
-        });
+        engine.delegation.commit(start, writes, deadline, this::takeCoordinatorsAnswer);
+        return result;
+    }
+
+    private void takeCoordinatorsAnswer(Response answer) {
+        if (answer.getCode() == Response.Code.OK) {
+            succeed(answer.getTimestamp());
+        } else if (answer.getCode() == Response.Code.CONFLICT) {
+            refused = answer.getCoordinated().hasRefused()
+                    ? answer.getCoordinated().getRefused()
+                    : -1;
+            fail(new ConflictException(answer.getDetail(), answer.getReason()));
+        } else {
+            var unused = run();
+        }
     }
 
     /** Locks the first so many keys, and then takes the next step. Gives the result that some step comes to. */
@@ -213,14 +204,14 @@ public final class Commit {
     }
 
     private void sendPrewrites(int keys, Runnable next) {
-        engine.renewals.start(this);
-        early = askOracle();
+        engine.renewals.start(owner);
+        askOracle(true);
         new Prewrites(keys, next).start();
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
     void commitPrimary() {
-        Objects.requireNonNull(early).whenComplete(this::decideIfHighEnough);
+        deciding = true;
+        decideIfHighEnough();
     }
 
     void renewDeadline() {
@@ -239,8 +230,8 @@ public final class Commit {
         protected Request.Builder request(int index) {
             Request.Prewrite.Builder prewrite =
                     Request.Prewrite.newBuilder().setPrimary(key(0)).setTurn(turns.ticketFor(key(index)));
-            writes.get(index).getValue().ifPresent(prewrite::setValue);
-            return Calls.request(key(index), start).setPrewrite(prewrite);
+            ByteString value = writes.value(index);
+            return Calls.request(key(index), start).setPrewrite(value == null ? prewrite : prewrite.setValue(value));
         }
 
         @Override
@@ -278,49 +269,73 @@ public final class Commit {
         return new ConflictException("conflict with another transaction on " + Key.decode(key));
     }
 
-    /** A timestamp that was asked for before the keys were locked may be below a read that found no lock. */
-    private void decideIfHighEnough(Request.Commit.Builder early, @Nullable Throwable failure) {
-        if (failure != null || early.getCommit() > highestRead) {
-            decide(early, failure);
-        } else {
-            takeTimestamp();
+    /** The holder of a turn takes a second timestamp, which the primary's leader hands to the next holder as its start. */
+    private final class Stamp implements Oracle.Waiter {
+        final long grant = turns.grantFor(key(0));
+        /** It was asked for before the keys were locked, and so may be below a read that found no lock. */
+        final boolean early;
+
+        long commit;
+
+        @Nullable
+        Throwable failure;
+
+        Stamp(boolean early) {
+            this.early = early;
         }
+
+        @Override
+        public void issued(long first) {
+            commit = first;
+            decideIfHighEnough();
+        }
+
+        @Override
+        public void failed(Throwable cause) {
+            failure = cause;
+            decideIfHighEnough();
+        }
+    }
+
+    private void askOracle(boolean early) {
+        stamp = new Stamp(early);
+        engine.oracle.ask(stamp, stamp.grant == 0 ? 1 : 2, false, deadline);
     }
 
     /** With every key locked, any new timestamp will do. */
-    @SuppressWarnings("FutureReturnValueIgnored")
     void takeTimestamp() {
-        askOracle().whenComplete(this::decide);
+        deciding = true;
+        askOracle(false);
     }
 
-    /** The holder of a turn takes a second one, which the primary's leader hands to the next holder as its start. */
-    private CompletableFuture<Request.Commit.Builder> askOracle() {
-        CompletableFuture<Request.Commit.Builder> commit =
-                engine.oracle.timestamp(deadline).thenApply(Request.Commit.newBuilder()::setCommit);
-        long grant = turns.grantFor(key(0));
-        if (grant == 0) {
-            return commit;
+    private void decideIfHighEnough() {
+        Stamp last = Objects.requireNonNull(stamp);
+        if (!deciding || (last.commit == 0 && last.failure == null)) {
+            return;
         }
-        return commit.thenCombine(
-                engine.oracle.timestamp(deadline),
-                (decision, spare) ->
-                        spare > decision.getCommit() ? decision.setSpare(spare).setGrant(grant) : decision);
+        deciding = false;
+        if (last.failure != null) {
+            abort(writes.size(), last.failure);
+        } else if (last.early && last.commit <= highestRead) {
+            takeTimestamp();
+        } else if (last.commit > latest.getAsLong()) {
+            abort(writes.size(), new ConflictException("rolled back: it came too late"));
+        } else {
+            decide(last.commit, last.grant);
+        }
     }
 
-    private void decide(Request.Commit.Builder decision, @Nullable Throwable failure) {
-        if (failure != null) {
-            abort(writes.size(), failure);
-            return;
-        } else if (decision.getCommit() > latest.getAsLong()) {
-            abort(writes.size(), new ConflictException("rolled back: it came too late"));
-            return;
+    private void decide(long timestamp, long grant) {
+        Request.Commit.Builder decision = Request.Commit.newBuilder().setCommit(timestamp);
+        if (grant != 0) {
+            decision.setSpare(timestamp + 1).setGrant(grant);
         }
         engine.calls.start(
                 Calls.request(key(0), start).setCommit(decision.setExcusal(excusal)),
                 deadline,
                 response -> {
                     switch (response.getCode()) {
-                        case OK -> succeed(shared ? response.getTimestamp() : decision.getCommit());
+                        case OK -> succeed(shared ? response.getTimestamp() : timestamp);
                         case ROLLED_BACK ->
                             rollBack(writes.size(), new ConflictException("rolled back: its locks had expired"));
                         default -> unknown(Engine.failure(response));
@@ -329,8 +344,7 @@ public final class Commit {
                 this::unknown);
     }
 
-    /** Returns the timestamp. */
-    long commitSecondaries(long timestamp) {
+    private void commitSecondaries(long timestamp) {
         Request.Commit secondary = Request.Commit.newBuilder()
                 .setCommit(timestamp)
                 .setSecondary(true)
@@ -342,12 +356,14 @@ public final class Commit {
                 engine.calls.post(Calls.request(key(i), start).setCommit(secondary), !mayLinger.get(i));
             }
         }
-        return timestamp;
     }
 
     void succeed(long timestamp) {
-        engine.renewals.stop(this);
+        engine.renewals.stop(owner);
         turns.used();
+        if (tellsSecondaries) {
+            commitSecondaries(timestamp);
+        }
         result.complete(timestamp);
     }
 
@@ -388,16 +404,17 @@ public final class Commit {
     }
 
     private void fail(Throwable failure) {
-        engine.renewals.stop(this);
+        engine.renewals.stop(owner);
         result.completeExceptionally(failure);
     }
 
     private void cleanUp(int count, IntFunction<Request.Builder> requests) {
         long until = engine.timers.now() + CLEAN_UP_MILLIS + count / CLEAN_UP_KEYS_PER_MILLI;
-        cleanUp = Batch.run(engine.calls, count, until, requests, (index, response) -> null);
+        cleanUp = Batch.run(engine.calls, count, until, requests, (index, response) -> null)
+                .exceptionally(failure -> null);
     }
 
     private ByteString key(int index) {
-        return writes.get(index).getKey();
+        return writes.key(index);
     }
 }

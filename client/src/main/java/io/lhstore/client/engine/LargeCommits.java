@@ -60,13 +60,13 @@ final class LargeCommits {
         expiry = timers.chore(CHECK_MILLIS, this::expire);
     }
 
-    /** Takes the steps once there is room. The commit counts until it has cleaned up its locks. */
-    CompletableFuture<Long> run(
-            Commit commit, Writes writes, int bucket, long deadline, Supplier<CompletableFuture<Long>> steps) {
+    /** What the commit counts for, or 0 if it is small. */
+    static long bytesOf(Commit commit, Writes writes) {
         long bytes = writes.bytes() + (long) LOCK_BYTES * commit.keys();
-        return bytes < LARGE_BYTES ? steps.get() : run(bytes, bucket, deadline, commit::cleanedUp, steps);
+        return bytes < LARGE_BYTES ? 0 : bytes;
     }
 
+    /** Takes the steps once there is room. The commit counts until it has cleaned up its locks. */
     @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<Long> run(
             long bytes,

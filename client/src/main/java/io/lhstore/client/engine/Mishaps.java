@@ -22,10 +22,9 @@ public final class Mishaps {
             Txn txn, Writes writes, Supplier<CompletableFuture<Boolean>> stall) {
         return txn.commit(
                 writes,
-                commit -> commit.lock(commit.keys(), () -> {
-                            var unused = stall.get().thenAccept(proceed -> resume(commit, proceed));
-                        })
-                        .thenApply(commit::commitSecondaries));
+                commit -> commit.runWith(() -> {
+                    var unused = stall.get().thenAccept(proceed -> resume(commit, proceed));
+                }));
     }
 
     private static void resume(Commit commit, boolean proceed) {

@@ -4,16 +4,16 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Chain;
 import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
-import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +26,57 @@ final class Oracle {
     private static final int CHECK_MILLIS = 100;
     private static final int REPORT_MILLIS = Limits.SNAPSHOT_HOLD_MILLIS / 5;
 
-    private record Waiter(
-            CompletableFuture<Long> timestamp, @Nullable CompletableFuture<Long> preview, long deadline) {}
+    /** Hears once that its timestamps are issued, or that they won't be. */
+    interface Waiter {
+        /** This may come a round trip sooner, or never. It means nothing unless the same is then issued. */
+        default void previewed(long first) {}
+
+        void issued(long first);
+
+        void failed(Throwable failure);
+    }
+
+    private static final class Promise extends CompletableFuture<Long> implements Waiter {
+        @Override
+        public void issued(long first) {
+            complete(first);
+        }
+
+        @Override
+        public void failed(Throwable failure) {
+            completeExceptionally(failure);
+        }
+    }
+
+    private static final class Wish {
+        final Waiter waiter;
+        final int count;
+        final boolean preview;
+        final long deadline;
+        private boolean ended;
+
+        Wish(Waiter waiter, int count, boolean preview, long deadline) {
+            this.waiter = waiter;
+            this.count = count;
+            this.preview = preview;
+            this.deadline = deadline;
+        }
+
+        /** Returns whether its waiter has yet to be told. */
+        boolean end() {
+            boolean first = !ended;
+            ended = true;
+            return first;
+        }
+    }
 
     private final Timers timers;
     private final Calls calls;
     private final KnownCluster cluster;
     private final Timers.Chore checker;
-    private final Map<Call, List<Waiter>> inFlight = new LinkedHashMap<>();
-    private final List<Waiter> waiting = new ArrayList<>();
-    /** The timestamps of the open snapshots. */
-    private final Map<Txn, Long> open = new LinkedHashMap<>();
+    private final List<Round> inFlight = new ArrayList<>();
+    private final Queue<Wish> waiting = new ArrayDeque<>();
+    private final Chain<Start> open = new Chain<>();
 
     private long oldestOpen;
     private long newestAtCheck;
@@ -46,34 +86,38 @@ final class Oracle {
     private long fenceOf;
     private long reported;
     private long reportedAt;
-    private @Nullable Call latest;
+    private @Nullable Round latest;
 
     Oracle(Timers timers, Calls calls, KnownCluster cluster) {
         this.cluster = cluster;
         this.timers = timers;
         this.calls = calls;
-        calls.voided.watch(open::values);
+        calls.voided.watch(() -> open.toList().stream().map(Start::timestamp).toList());
         this.checker = timers.chore(CHECK_MILLIS, this::check);
     }
 
     CompletableFuture<Long> timestamp(long deadline) {
-        return timestamp(null, deadline);
+        Promise promise = new Promise();
+        ask(promise, 1, false, deadline);
+        return promise;
     }
 
-    /** The preview may come a round trip sooner, or never. It means nothing unless the result turns out equal to it. */
-    CompletableFuture<Long> timestamp(@Nullable CompletableFuture<Long> preview, long deadline) {
-        Waiter waiter = new Waiter(new CompletableFuture<>(), preview, deadline);
-        waiting.add(waiter);
+    /** For so many timestamps in a row. */
+    void ask(Waiter waiter, int count, boolean preview, long deadline) {
+        waiting.add(new Wish(waiter, count, preview, deadline));
         checker.wake();
-        return waiter.timestamp;
     }
 
-    void hold(Txn txn, long timestamp) {
-        open.put(txn, timestamp);
+    void hold(Start snapshot) {
+        open.add(snapshot);
+        keep(snapshot.timestamp());
+        checker.wake();
+    }
+
+    private void keep(long timestamp) {
         if (canKeep(timestamp)) {
             oldestOpen = oldestOpen == 0 ? timestamp : Math.min(oldestOpen, timestamp);
         }
-        checker.wake();
     }
 
     /** A report of any other snapshot would only stop clean-up. */
@@ -81,110 +125,135 @@ final class Oracle {
         return timestamp >= fence || fenceOf != calls.cluster();
     }
 
-    void release(Txn txn) {
-        open.remove(txn);
+    void release(Start snapshot) {
+        open.remove(snapshot);
     }
 
     void flush() {
         while (!waiting.isEmpty() && inFlight.size() < BATCHES_IN_FLIGHT) {
-            List<Waiter> taken = waiting.subList(0, Math.min(waiting.size(), Limits.TIMESTAMP_BATCH));
-            List<Waiter> batch = List.copyOf(taken);
-            taken.clear();
-            send(batch);
+            Round round = new Round();
+            latest = round;
+            inFlight.add(round);
+            reported = oldestOpen;
+            reportedAt = timers.now();
+            calls.start(round.call);
+        }
+        if (isIdle()) {
+            oldestOpen = 0;
+            checker.rest();
         }
     }
 
-    private void send(List<Waiter> batch) {
-        long deadline = Long.MIN_VALUE;
-        boolean preview = false;
-        for (Waiter waiter : batch) {
-            deadline = Math.max(deadline, waiter.deadline);
-            preview |= waiter.preview != null;
-        }
-        reported = oldestOpen;
-        reportedAt = timers.now();
-        Request.Builder request = Request.newBuilder()
-                .setTimestamps(Request.Timestamps.newBuilder()
-                        .setCount(batch.size())
-                        .setOldestOpen(oldestOpen)
-                        .setPreview(preview));
-        latest = new Call(request, deadline, response -> issue(batch, response), failure -> fail(batch, failure));
-        inFlight.put(latest, batch);
-        calls.start(latest);
+    private boolean isIdle() {
+        return open.isEmpty() && waiting.isEmpty() && inFlight.isEmpty();
     }
 
-    private void issue(List<Waiter> batch, Response response) {
-        if (response.getCode() == Response.Code.PREVIEW) {
-            preview(batch, response.getTimestamp());
-            return;
-        }
-        if (response.getCode() != Response.Code.OK) {
-            fail(batch, new RefusedException("the oracle answered " + response.getCode()));
-            return;
-        }
-        forget(batch);
-        fence = response.getFence();
-        fenceOf = calls.cluster();
-        cluster.noteIssued(calls.cluster(), response.getTimestamp(), response.getTimestamp() + batch.size() - 1);
-        for (int i = 0; i < batch.size(); i++) {
-            batch.get(i).timestamp.complete(response.getTimestamp() + i);
-        }
-    }
+    /** One request, for as many of the waiting as fit. */
+    private final class Round implements Call.Caller {
+        final List<Wish> wishes = new ArrayList<>(waiting.size());
+        final Call call;
+        private int count;
 
-    private static void preview(List<Waiter> batch, long first) {
-        for (int i = 0; i < batch.size(); i++) {
-            CompletableFuture<Long> preview = batch.get(i).preview;
-            if (preview != null) {
-                preview.complete(first + i);
+        Round() {
+            long deadline = Long.MIN_VALUE;
+            boolean preview = false;
+            while (!waiting.isEmpty() && count + waiting.element().count <= Limits.TIMESTAMP_BATCH) {
+                Wish wish = waiting.remove();
+                wishes.add(wish);
+                count += wish.count;
+                deadline = Math.max(deadline, wish.deadline);
+                preview |= wish.preview;
+            }
+            Request.Timestamps.Builder wanted = Request.Timestamps.newBuilder()
+                    .setCount(count)
+                    .setOldestOpen(oldestOpen)
+                    .setPreview(preview);
+            call = new Call(Request.newBuilder().setTimestamps(wanted), deadline, this);
+        }
+
+        @Override
+        public void answered(Call answered, Response response) {
+            switch (response.getCode()) {
+                case PREVIEW -> preview(response.getTimestamp());
+                case OK -> issue(response);
+                default -> failed(new RefusedException("the oracle answered " + response.getCode()));
             }
         }
-    }
 
-    private void fail(List<Waiter> batch, StoreException failure) {
-        forget(batch);
-        batch.forEach(waiter -> waiter.timestamp.completeExceptionally(failure));
-    }
+        private void preview(long first) {
+            long next = first;
+            for (Wish wish : wishes) {
+                if (wish.preview && !wish.ended) {
+                    wish.waiter.previewed(next);
+                }
+                next += wish.count;
+            }
+        }
 
-    @SuppressWarnings("ReferenceEquality")
-    private void forget(List<Waiter> batch) {
-        inFlight.values().removeIf(other -> other == batch);
+        private void issue(Response response) {
+            long next = response.getTimestamp();
+            inFlight.remove(this);
+            fence = response.getFence();
+            fenceOf = calls.cluster();
+            cluster.noteIssued(calls.cluster(), next, next + count - 1);
+            for (Wish wish : wishes) {
+                if (wish.end()) {
+                    wish.waiter.issued(next);
+                }
+                next += wish.count;
+            }
+            // The latest round is kept for its call's sake, and must not keep its waiters' values in memory.
+            wishes.clear();
+        }
+
+        @Override
+        public void failed(StoreException failure) {
+            inFlight.remove(this);
+            for (Wish wish : wishes) {
+                if (wish.end()) {
+                    wish.waiter.failed(failure);
+                }
+            }
+            wishes.clear();
+        }
     }
 
     private boolean check() {
-        expireWaiters();
-        LongSummaryStatistics kept = open.values().stream()
-                .mapToLong(Long::longValue)
-                .filter(this::canKeep)
-                .summaryStatistics();
-        oldestOpen = kept.getCount() == 0 ? 0 : kept.getMin();
+        expireWishes();
+        long newest = Long.MIN_VALUE;
+        oldestOpen = 0;
+        for (Start snapshot : open.toList()) {
+            keep(snapshot.timestamp());
+            newest = canKeep(snapshot.timestamp()) ? Math.max(newest, snapshot.timestamp()) : newest;
+        }
         // A snapshot that is gone by the next check needs no report of its own.
         boolean lasting = oldestOpen != 0 && oldestOpen <= newestAtCheck;
-        newestAtCheck = kept.getMax();
+        newestAtCheck = newest;
         boolean covered = reported != 0 && reported <= oldestOpen && timers.now() - reportedAt < REPORT_MILLIS;
         if (lasting && !covered && waiting.isEmpty()) {
-            waiting.add(new Waiter(new CompletableFuture<>(), null, timers.now() + REPORT_MILLIS));
+            waiting.add(new Wish(new Promise(), 1, false, timers.now() + REPORT_MILLIS));
         }
-        return !open.isEmpty() || !waiting.isEmpty() || !inFlight.isEmpty();
+        return !isIdle();
     }
 
     /** A batch lasts as long as its most patient waiter, and the others must not wait for that. */
-    private void expireWaiters() {
+    private void expireWishes() {
         if (latest == null) {
             return;
         }
-        List<Waiter> all = new ArrayList<>(waiting);
-        inFlight.values().forEach(all::addAll);
-        waiting.removeIf(waiter -> waiter.deadline <= timers.now());
-        Call oldest = inFlight.isEmpty() ? latest : inFlight.keySet().iterator().next();
-        for (Waiter waiter : all) {
-            if (waiter.deadline <= timers.now() && !waiter.timestamp.isDone()) {
-                waiter.timestamp.completeExceptionally(Calls.timedOut(oldest));
+        List<Wish> all = new ArrayList<>(waiting);
+        inFlight.forEach(round -> all.addAll(round.wishes));
+        waiting.removeIf(wish -> wish.deadline <= timers.now());
+        Call oldest = (inFlight.isEmpty() ? latest : inFlight.get(0)).call;
+        for (Wish wish : all) {
+            if (wish.deadline <= timers.now() && wish.end()) {
+                wish.waiter.failed(Calls.timedOut(oldest));
             }
         }
     }
 
     /** Forgets the open snapshots, so that a closed engine stops reporting them. */
     void close() {
-        open.clear();
+        open.toList().forEach(open::remove);
     }
 }

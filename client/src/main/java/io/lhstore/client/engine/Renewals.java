@@ -1,13 +1,13 @@
 package io.lhstore.client.engine;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.calls.BusyNodes;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Chain;
 import io.lhstore.client.engine.calls.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /** Tells the primaries of slow commits that their owner is alive. Most commits end before their first renewal. */
 final class Renewals {
@@ -17,17 +17,25 @@ final class Renewals {
 
     private static final Request.Renew RENEW = Request.Renew.getDefaultInstance();
 
-    private static final class Owner {
-        long renewedAt;
+    /** One commit's renewals. */
+    static final class Owner extends Chain.Link<Owner> {
+        private final ByteString primary;
+        private final long start;
+        private long renewedAt;
         /** The renewals since the last answer. */
-        int unanswered;
+        private int unanswered;
+
+        Owner(ByteString primary, long start) {
+            this.primary = primary;
+            this.start = start;
+        }
     }
 
     private final Timers timers;
     private final Calls calls;
     private final BusyNodes busyNodes;
     private final Timers.Chore checker;
-    private final Map<Commit, Owner> owners = new LinkedHashMap<>();
+    private final Chain<Owner> owners = new Chain<>();
 
     Renewals(Timers timers, Calls calls, BusyNodes busyNodes) {
         this.busyNodes = busyNodes;
@@ -36,28 +44,27 @@ final class Renewals {
         this.checker = timers.chore(CHECK_MILLIS, this::renewDue);
     }
 
-    void start(Commit commit) {
-        Owner owner = new Owner();
+    void start(Owner owner) {
         owner.renewedAt = timers.now();
-        owners.put(commit, owner);
-        checker.wake();
+        owners.add(owner);
+        checker.wakeBy(timers.now() + Limits.LOCK_RENEWAL_MILLIS - CHECK_MILLIS);
     }
 
-    void stop(Commit commit) {
-        owners.remove(commit);
+    void stop(Owner owner) {
+        if (owners.remove(owner) && owners.isEmpty()) {
+            checker.rest();
+        }
     }
 
     private boolean renewDue() {
         // Where a store or a node is behind, all commits need renewing, so each renewal must cost less.
         boolean behind = calls.allowanceMillis() > Limits.LOCK_RENEWAL_MILLIS || busyNodes.isAnyBusy();
         int period = (behind ? LONG_PERIOD_MILLIS : Limits.LOCK_RENEWAL_MILLIS) - CHECK_MILLIS;
-        for (Map.Entry<Commit, Owner> entry : owners.entrySet()) {
-            Owner owner = entry.getValue();
+        for (Owner owner : owners.toList()) {
             if (timers.now() - owner.renewedAt >= period) {
                 owner.renewedAt = timers.now();
-                Handle handle = entry.getKey().handle();
                 Request.Builder renewal =
-                        Calls.request(handle.primary(), handle.start()).setRenew(RENEW);
+                        Calls.request(owner.primary, owner.start).setRenew(RENEW);
                 if (behind) {
                     calls.post(renewal, true);
                 } else {

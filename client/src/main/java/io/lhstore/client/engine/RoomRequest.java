@@ -7,9 +7,6 @@ import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,22 +33,20 @@ final class RoomRequest {
     }
 
     /** Null if it is small, has values that ask for themselves, or only deletes, which a full disk must not refuse. */
-    static @Nullable RoomRequest of(List<Map.Entry<ByteString, Optional<ByteString>>> writes, long start) {
+    static @Nullable RoomRequest of(WriteList writes, long start) {
         long bytes = 0;
         int lastPut = -1;
         for (int i = 0; i < writes.size(); i++) {
-            Optional<ByteString> value = writes.get(i).getValue();
-            int size = value.orElse(ByteString.EMPTY).size();
+            int size = writes.valueBytes(i);
             if (size >= Limits.LARGE_VALUE_BYTES) {
                 return null;
             }
-            bytes += LargeCommits.LOCK_BYTES + writes.get(i).getKey().size() + size;
-            lastPut = value.isPresent() ? i : lastPut;
+            bytes += LargeCommits.LOCK_BYTES + writes.key(i).size() + size;
+            lastPut = writes.value(i) != null ? i : lastPut;
         }
         return bytes < Limits.LARGE_VALUE_BYTES || lastPut < 0
                 ? null
-                : new RoomRequest(
-                        writes.get(lastPut).getKey(), lastPut, (int) Math.min(bytes, Limits.VALUE_BYTES), start);
+                : new RoomRequest(writes.key(lastPut), lastPut, (int) Math.min(bytes, Limits.VALUE_BYTES), start);
     }
 
     /** A node that is full of locks answers with a conflict, but this commit has none to give up. */

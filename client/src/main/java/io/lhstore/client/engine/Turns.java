@@ -233,6 +233,9 @@ public final class Turns {
 
     /** Gives up the keys that this attempt turns out not to write. */
     void keepOnly(Writes writes) {
+        if (wanted.isEmpty() && held.isEmpty()) {
+            return;
+        }
         wanted.removeIf(key -> !writes.view().containsKey(key));
         for (ByteString key : List.copyOf(held.keySet())) {
             if (!wanted.contains(key)) {

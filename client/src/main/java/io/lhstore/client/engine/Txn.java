@@ -4,9 +4,9 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
-import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.BusyNodes;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.calls.Gates;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.Coordinated;
@@ -21,7 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,17 +37,19 @@ public final class Txn {
     private final BusyNodes.@Nullable Ticket ticket;
 
     private final Turns turns;
+    private final Start start;
+
     /** Keys that it read while others were queueing to write them. */
     private final Set<ByteString> contended = new LinkedHashSet<>();
 
-    private @Nullable CompletableFuture<Long> start;
-    private @Nullable CompletableFuture<Long> preview;
     private @Nullable Commit commit;
     /** The keys of its first read, if a node took that. */
     private List<ByteString> delegated = List.of();
 
-    private Set<ByteString> written = Set.of();
-    private long generation;
+    private @Nullable Writes written;
+    /** It has its start, or is on the way to one. */
+    private boolean begun;
+
     private boolean committing;
     private boolean closed;
     /** It met a conflict or outlived its snapshot, so it did not and will not commit. */
@@ -58,43 +60,59 @@ public final class Txn {
         this.engine = engine;
         this.attempts = attempts;
         this.turns = attempts == null ? new Turns(engine) : attempts.turns;
+        this.start = new Start(engine);
     }
 
     public CompletableFuture<Long> start() {
-        return start(List.of(), engine.deadline());
+        begin(List.of(), engine.deadline(), false);
+        return start.then(CompletableFuture::completedFuture);
     }
 
-    /** The timestamp is taken only once the nodes of the first keys have room. */
-    private CompletableFuture<Long> start(Collection<ByteString> firstKeys, long deadline) {
-        if (start == null) {
-            CompletableFuture<Void> room = attempts == null
-                    ? room(firstKeys, deadline)
-                    : attempts.admit(deadline).thenCompose(admitted -> room(firstKeys, deadline));
-            CompletableFuture<Long> timestamp = room.thenCompose(ready -> engine.oracle.timestamp(preview, deadline));
-            start = timestamp.thenApply(this::hold);
+    /** Asks for the start, unless that has been done. */
+    void begin(Collection<ByteString> firstKeys, long deadline, boolean toRead) {
+        if (!begun) {
+            begin(firstKeys, deadline, () -> start.ask(deadline, toRead));
         }
-        return start;
+    }
+
+    /** The timestamp is taken only once it is admitted, and the nodes of the first keys have room. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void begin(Collection<ByteString> firstKeys, long deadline, Runnable takeStart) {
+        begun = true;
+        CompletableFuture<Void> admitted = attempts == null ? Gates.OPEN : attempts.admit(deadline);
+        CompletableFuture<Void> ready = Gates.isOpen(admitted)
+                ? room(firstKeys, deadline)
+                : admitted.thenCompose(entered -> room(firstKeys, deadline));
+        if (Gates.isOpen(ready)) {
+            takeStart.run();
+        } else {
+            ready.thenRun(takeStart).exceptionally(failure -> {
+                start.failed(failure);
+                return null;
+            });
+        }
     }
 
     private CompletableFuture<Void> room(Collection<ByteString> keys, long deadline) {
-        return ticket == null ? CompletableFuture.completedFuture(null) : ticket.pass(keys, deadline);
+        return ticket == null ? Gates.OPEN : ticket.pass(keys, deadline);
     }
 
-    /** Without a start, it is the start that waits. */
-    private CompletableFuture<Void> roomAfterStart(Collection<ByteString> keys, long deadline) {
-        return start == null ? CompletableFuture.completedFuture(null) : room(keys, deadline);
+    /** Takes the step at its start, once the nodes of these keys have room. */
+    private <T> CompletableFuture<T> atStart(
+            Collection<ByteString> keys, long deadline, boolean reads, LongFunction<CompletableFuture<T>> step) {
+        // Without a start, it is the start that waits.
+        CompletableFuture<Void> room = begun ? room(keys, deadline) : Gates.OPEN;
+        begin(keys, deadline, reads);
+        return Gates.isOpen(room) ? atStart(reads, step) : room.thenCompose(ready -> atStart(reads, step));
     }
 
-    /** Like {@link #start}, for a transaction that is about to read. */
-    CompletableFuture<Long> startToRead(List<ByteString> keys, long deadline) {
-        if (start == null) {
-            preview = new CompletableFuture<>();
-        }
-        return start(keys, deadline);
+    private <T> CompletableFuture<T> atStart(boolean reads, LongFunction<CompletableFuture<T>> step) {
+        return reads ? start.read(step) : start.then(step);
     }
 
     public void startAt(long timestamp) {
-        start = CompletableFuture.completedFuture(hold(timestamp));
+        begun = true;
+        start.issued(timestamp);
     }
 
     /** Those that its prewrites show. */
@@ -104,60 +122,72 @@ public final class Txn {
 
     /** The one in which it got its start. It can read nothing in a later one. */
     public long generation() {
-        return generation;
-    }
-
-    private long hold(long timestamp) {
-        generation = engine.calls.cluster();
-        if (attempts != null && ticket != null) {
-            attempts.run();
-        }
-        if (!closed) {
-            engine.oracle.hold(this, timestamp);
-        }
-        return timestamp;
+        return start.generation();
     }
 
     /** The values of these encoded keys, in the same order. */
     public CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys) {
         long deadline = engine.deadline();
-        if (start == null && attempts != null && engine.delegation.takesFirstRead(keys)) {
-            return startThroughNode(attempts, keys, deadline);
+        if (!begun && attempts != null && engine.delegation.takesFirstRead(keys)) {
+            FirstRead read = new FirstRead(keys, deadline);
+            begin(keys, deadline, read::ask);
+            return start.then(read::values);
         }
-        return read(keys, deadline, timestamp -> get(keys, timestamp, deadline));
+        return read(keys, deadline, timestamp -> new Values(keys, timestamp, deadline).read());
     }
 
-    private CompletableFuture<List<Optional<ByteString>>> startThroughNode(
-            Attempts attempts, List<ByteString> keys, long deadline) {
-        CompletableFuture<Response> answer = attempts.admit(deadline)
-                .thenCompose(admitted -> room(keys, deadline))
-                .thenCompose(ready -> engine.delegation.firstRead(keys, deadline));
-        start = answer.thenCompose(response -> response.getCode() == Response.Code.OK
-                        ? CompletableFuture.completedFuture(response.getTimestamp())
-                        : engine.oracle.timestamp(deadline))
-                .thenApply(this::hold);
-        return start.thenCompose(timestamp -> {
+    /** Has a node take the start and read at it. What that leaves undone is done here. */
+    private final class FirstRead implements Delegation.Answer {
+        private final List<ByteString> keys;
+        private final long deadline;
+        private Coordinated answer = Coordinated.getDefaultInstance();
+
+        FirstRead(List<ByteString> keys, long deadline) {
+            this.keys = keys;
+            this.deadline = deadline;
+        }
+
+        void ask() {
+            engine.delegation.firstRead(keys, deadline, this);
+        }
+
+        @Override
+        public void take(Response response) {
+            answer = response.getCoordinated();
+            if (response.getCode() == Response.Code.OK) {
+                start.issued(response.getTimestamp());
+            } else {
+                start.ask(deadline, false);
+            }
+        }
+
+        CompletableFuture<List<Optional<ByteString>>> values(long timestamp) {
             List<Optional<ByteString>> values = new ArrayList<>(keys.size());
-            for (Coordinated.Found found : answer.join().getCoordinated().getFoundList()) {
-                if (found.getOmitted()) {
-                    break;
-                }
+            for (int i = 0; i < answer.getFoundCount() && !answer.getFound(i).getOmitted(); i++) {
+                Coordinated.Found found = answer.getFound(i);
                 if (found.getContended()) {
-                    contended.add(keys.get(values.size()));
+                    contended.add(keys.get(i));
                 }
                 values.add(found.hasValue() ? Optional.of(found.getValue()) : Optional.empty());
             }
             if (values.size() < keys.size()) {
-                return get(keys, timestamp, deadline);
+                return new Values(keys, timestamp, deadline).read();
             }
             delegated = keys;
             return CompletableFuture.completedFuture(values);
-        });
+        }
     }
 
-    private CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys, long timestamp, long deadline) {
-        List<Optional<ByteString>> values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
-        Batch.Judge judge = (index, response) -> {
+    private final class Values extends Gets<List<Optional<ByteString>>> {
+        private final List<Optional<ByteString>> values;
+
+        Values(List<ByteString> keys, long timestamp, long deadline) {
+            super(engine, keys, timestamp, deadline);
+            values = new ArrayList<>(Collections.nCopies(keys.size(), Optional.empty()));
+        }
+
+        @Override
+        protected @Nullable StoreException judge(int index, Response response) {
             if (response.hasValue()) {
                 values.set(index, Optional.of(response.getValue()));
             }
@@ -165,15 +195,12 @@ public final class Txn {
                 contended.add(keys.get(index));
             }
             return readFailure(response);
-        };
-        return getEach(engine, keys, timestamp, deadline, judge).thenApply(done -> values);
-    }
+        }
 
-    public static CompletableFuture<Void> getEach(
-            Engine engine, List<ByteString> keys, long timestamp, long deadline, Batch.Judge judge) {
-        IntFunction<Request.Builder> requests =
-                i -> Calls.request(keys.get(i), timestamp).setGet(Request.Get.getDefaultInstance());
-        return Batch.run(engine.calls, keys.size(), deadline, requests, judge);
+        @Override
+        protected List<Optional<ByteString>> found() {
+            return values;
+        }
     }
 
     /** One page of the keys that start with {@code prefix}. {@code from} holds at least a position. */
@@ -195,32 +222,14 @@ public final class Txn {
 
     /** A rerunnable transaction is admitted as a whole. Any other read waits for a place of its own. */
     private <T> CompletableFuture<T> read(
-            List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
+            List<ByteString> keys, long deadline, LongFunction<CompletableFuture<T>> step) {
         if (attempts != null) {
-            return readWithRoom(keys, deadline, atStart);
+            return atStart(keys, deadline, true, step);
         }
         return engine.readAdmission
                 .enter(deadline)
-                .thenCompose(admitted -> readWithRoom(keys, deadline, atStart)
+                .thenCompose(admitted -> atStart(keys, deadline, true, step)
                         .whenComplete((result, failure) -> engine.readAdmission.leave()));
-    }
-
-    private <T> CompletableFuture<T> readWithRoom(
-            List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
-        return roomAfterStart(keys, deadline).thenCompose(ready -> readAtStart(keys, deadline, atStart));
-    }
-
-    /** Reads at the preview while the oracle confirms it. Nothing is seen of that unless it does become the start. */
-    public <T> CompletableFuture<T> readAtStart(
-            List<ByteString> keys, long deadline, Function<Long, CompletableFuture<T>> atStart) {
-        CompletableFuture<Long> confirmed = startToRead(keys, deadline);
-        CompletableFuture<Long> guess = preview;
-        if (guess == null || confirmed.isDone()) {
-            return confirmed.thenCompose(atStart);
-        }
-        CompletableFuture<T> early = guess.thenCompose(atStart);
-        return confirmed.thenCompose(
-                timestamp -> timestamp.equals(guess.getNow(0L)) ? early : atStart.apply(timestamp));
     }
 
     private @Nullable StoreException readFailure(Response response) {
@@ -266,16 +275,20 @@ public final class Txn {
         committing = true;
         beaten = false;
         long deadline = engine.deadline();
-        Set<ByteString> keys = writes.view().keySet();
-        written = keys;
+        written = writes;
         if (attempts != null) {
+            if (ticket != null && start.timestamp() != 0) {
+                attempts.run(start.issuedAt());
+            }
             attempts.ran(deadline);
         }
-        return roomAfterStart(keys, deadline)
-                .thenCompose(ready -> start(keys, deadline))
-                .thenCompose(timestamp -> writes.view().isEmpty()
-                        ? CompletableFuture.completedFuture(timestamp)
-                        : write(timestamp, writes, deadline, steps))
+        return atStart(
+                        writes.view().keySet(),
+                        deadline,
+                        false,
+                        timestamp -> writes.size() == 0
+                                ? CompletableFuture.completedFuture(timestamp)
+                                : write(timestamp, writes, deadline, steps))
                 .whenComplete((timestamp, failure) -> ended(failure == null ? null : Engine.cause(failure)));
     }
 
@@ -298,15 +311,16 @@ public final class Txn {
                 ? Commit.of(engine, timestamp, writes, turns, deadline)
                 : Commit.shared(engine, timestamp, arranged, turns, deadline);
         commit = made;
+        long largeBytes = LargeCommits.bytesOf(made, writes);
         // Others wait for the holder of a turn, which so keeps them apart already.
-        return turns.ticketFor(made.handle().primary()) != 0
+        return largeBytes == 0 || turns.ticketFor(made.primary()) != 0
                 ? steps.apply(made)
-                : engine.largeCommits.run(made, writes, bucketOf(made), deadline, () -> steps.apply(made));
+                : engine.largeCommits.run(
+                        largeBytes, bucketOf(made), deadline, made::cleanedUp, () -> steps.apply(made));
     }
 
     private int bucketOf(Commit made) {
-        return Lh.address(
-                Keys.hash(made.handle().primary()), Math.max(1, engine.layout().buckets()));
+        return Lh.address(Keys.hash(made.primary()), Math.max(1, engine.layout().buckets()));
     }
 
     private void ended(@Nullable Throwable failure) {
@@ -329,16 +343,17 @@ public final class Txn {
      */
     public CompletableFuture<Txn> rerun(Throwable thrown) {
         Throwable failure = Engine.cause(thrown);
-        if (attempts == null || start == null || !beaten || !isDefeat(failure)) {
+        if (attempts == null || !begun || !beaten || !isDefeat(failure)) {
             close();
             return CompletableFuture.failedFuture(failure);
         }
         endAttempt();
         boolean skippedPrewrites = committing && commit == null;
         ByteString key = commit == null ? null : commit.contendedKey();
-        boolean newTurn = skippedPrewrites || (key != null && engine.options.turns() && turns.want(key, start.join()));
+        boolean newTurn =
+                skippedPrewrites || (key != null && engine.options.turns() && turns.want(key, start.timestamp()));
         if (engine.options.turns() && failure instanceof ConflictException && attempts.isCostly()) {
-            newTurn |= turns.wantAll(written, start.join());
+            newTurn |= turns.wantAll(written == null ? Set.of() : written.view().keySet(), start.timestamp());
         }
         return attempts.next(newTurn, failure);
     }
@@ -346,7 +361,7 @@ public final class Txn {
     private void endAttempt() {
         if (!closed) {
             closed = true;
-            engine.oracle.release(this);
+            start.close();
             turns.releaseAll();
         }
     }

@@ -52,6 +52,17 @@ public final class Writes {
         return Collections.unmodifiableNavigableMap(values);
     }
 
+    public int size() {
+        return values.size();
+    }
+
+    /** In key order. */
+    WriteList toList() {
+        WriteList list = new WriteList(values.size());
+        values.forEach((key, value) -> list.add(key, value.orElse(null)));
+        return list;
+    }
+
     @Nullable
     ByteString primary() {
         return primary;
@@ -62,10 +73,9 @@ public final class Writes {
     }
 
     private void write(ByteString key, Optional<ByteString> value) {
-        boolean fresh = !values.containsKey(key);
-        long newBytes = bytes
-                + size(value)
-                + (fresh ? key.size() - Keys.HEADER_BYTES : -size(values.getOrDefault(key, Optional.empty())));
+        Optional<ByteString> old = values.get(key);
+        boolean fresh = old == null;
+        long newBytes = bytes + size(value) + (old == null ? key.size() - Keys.HEADER_BYTES : -size(old));
         LimitExceededException.check("a transaction", values.size() + (fresh ? 1 : 0), Limits.TRANSACTION_KEYS, "keys");
         LimitExceededException.check("a transaction", newBytes, Limits.TRANSACTION_BYTES, "bytes");
         values.put(key, value);

@@ -38,7 +38,7 @@ public final class BusyNodes {
             double share = begun ? LATER_SHARE : 1;
             begun |= !keys.isEmpty();
             if (!isAnyBusy()) {
-                return PASSED;
+                return Gates.OPEN;
             }
             if (luck == 0) {
                 luck = 0.5 + random.nextDouble();
@@ -72,8 +72,6 @@ public final class BusyNodes {
             givesUpAt = deadline - (deadline - since) / 4;
         }
     }
-
-    private static final CompletableFuture<Void> PASSED = CompletableFuture.completedFuture(null);
 
     private final Timers timers;
     private final Random random;

@@ -8,8 +8,10 @@ import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.Commit;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Gets;
+import io.lhstore.client.engine.Start;
 import io.lhstore.client.engine.Turns;
-import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.WriteList;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.HostedCalls;
 import io.lhstore.protocol.Keys;
@@ -25,12 +27,10 @@ import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Takes thin clients' steps with an {@link Engine} that runs on a node, and leaves all routing to that node. */
@@ -87,21 +87,81 @@ public final class EngineCoordinator implements Coordinator {
     }
 
     @Override
-    @SuppressWarnings("FutureReturnValueIgnored")
     public void serve(Request request, Consumer<Response.Builder> answer) {
         Coordinate order = request.getCoordinate();
-        int keys = 1
-                + order.getRead().getKeysCount()
-                + order.getRead().getTurnsCount()
-                + order.getCommit().getWritesCount();
-        long bytes = request.getSerializedSize() + (long) KEY_OVERHEAD_BYTES * (keys - 1);
-        heldKeys += keys;
-        heldBytes += bytes;
-        take(order, request.getTimestamp(), answer).whenComplete((ended, failure) -> {
+        Step step = new Step(request, answer);
+        int millis = order.getTimeoutMillis();
+        int longest = order.hasCommit() ? LONGEST_COMMIT_MILLIS : LONGEST_MILLIS;
+        long deadline = engine.timers.now() + (millis > 0 ? Math.min(millis, longest) : LONGEST_MILLIS);
+        if (order.hasCommit()) {
+            step.commit(order, request.getTimestamp(), deadline);
+        } else {
+            step.await(take(step, order, request.getTimestamp(), deadline));
+        }
+    }
+
+    /** A request in its hands, whose memory counts until it has been answered and cleaned up after. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private final class Step {
+        private final Consumer<Response.Builder> answer;
+        private final int keys;
+        private final long bytes;
+
+        /** The snapshot that it opened, if its client had none. */
+        @Nullable
+        Start opened;
+
+        Step(Request request, Consumer<Response.Builder> answer) {
+            Coordinate order = request.getCoordinate();
+            this.answer = answer;
+            keys = 1
+                    + order.getRead().getKeysCount()
+                    + order.getRead().getTurnsCount()
+                    + order.getCommit().getWritesCount();
+            bytes = request.getSerializedSize() + (long) KEY_OVERHEAD_BYTES * (keys - 1);
+            heldKeys += keys;
+            heldBytes += bytes;
+        }
+
+        void await(CompletableFuture<Response.Builder> result) {
+            result.whenComplete((response, failure) -> {
+                try {
+                    if (opened != null) {
+                        opened.close();
+                    }
+                    answer.accept(failure == null ? response : refusal(failure, Code.RETRY));
+                    end();
+                } catch (Throwable thrown) {
+                    bug = thrown;
+                }
+            });
+        }
+
+        void commit(Coordinate order, long start, long deadline) {
+            Commit commit = commitOf(order, start, deadline);
+            if (commit == null) {
+                answer.accept(
+                        refusal(Code.INVALID, "a key comes twice, or the primary is too long for so many writes"));
+                end();
+                return;
+            }
+            commit.run().whenComplete((timestamp, failure) -> {
+                try {
+                    answer.accept(
+                            failure == null
+                                    ? Response.newBuilder().setTimestamp(timestamp)
+                                    : notCommitted(commit, failure));
+                    commit.cleanedUp().thenRun(this::end);
+                } catch (Throwable thrown) {
+                    bug = thrown;
+                }
+            });
+        }
+
+        private void end() {
             heldKeys -= keys;
             heldBytes -= bytes;
-            bug = failure != null ? failure : bug;
-        });
+        }
     }
 
     @Override
@@ -110,17 +170,10 @@ public final class EngineCoordinator implements Coordinator {
         sweepSteps.take(step).whenComplete((ended, failure) -> bug = failure != null ? failure : bug);
     }
 
-    /** Completes when the request's memory is free again. */
-    private CompletableFuture<?> take(Coordinate order, long start, Consumer<Response.Builder> answer) {
-        int millis = order.getTimeoutMillis();
-        int longest = order.hasCommit() ? LONGEST_COMMIT_MILLIS : LONGEST_MILLIS;
-        long deadline = engine.timers.now() + (millis > 0 ? Math.min(millis, longest) : LONGEST_MILLIS);
-        if (order.hasCommit()) {
-            return commit(order, start, deadline, answer);
-        }
-        CompletableFuture<Response.Builder> result = switch (order.getStepCase()) {
-            case READ -> read(order, start, deadline);
-            case PAGE -> atStart(start, deadline, timestamp -> page(order.getPage(), timestamp, deadline));
+    private CompletableFuture<Response.Builder> take(Step step, Coordinate order, long start, long deadline) {
+        return switch (order.getStepCase()) {
+            case READ -> read(step, order, start, deadline);
+            case PAGE -> atStart(step, start, deadline, timestamp -> page(order.getPage(), timestamp, deadline));
             case OUTCOME -> outcome(order.getOutcome().getPrimary(), start, deadline);
             case ASK_ROOM ->
                 engine.call(
@@ -146,20 +199,19 @@ public final class EngineCoordinator implements Coordinator {
             case COMMIT, NODES, STEP_NOT_SET ->
                 CompletableFuture.completedFuture(refusal(Code.UNSUPPORTED, "the node does not know this step"));
         };
-        return result.exceptionally(failure -> refusal(failure, Code.RETRY)).thenAccept(answer);
     }
 
-    private CompletableFuture<Response.Builder> read(Coordinate order, long start, long deadline) {
+    private CompletableFuture<Response.Builder> read(Step step, Coordinate order, long start, long deadline) {
         List<ByteString> keys = keys(order.getRead().getKeysList());
-        Function<Long, CompletableFuture<Response.Builder>> get =
-                timestamp -> new Values(keys).get(timestamp, deadline);
+        LongFunction<CompletableFuture<Response.Builder>> get =
+                timestamp -> new Values(keys, timestamp, deadline).read();
         if (start != 0 || order.getRead().getTurnsCount() == 0) {
-            return atStart(start, deadline, get);
+            return atStart(step, start, deadline, get);
         }
         Turns turns = new Turns(engine);
         keys(order.getRead().getTurnsList()).forEach(key -> turns.want(key, order.getTicket()));
         return turns.acquire(deadline)
-                .thenCompose(spare -> atStart(spare, deadline, get))
+                .thenCompose(spare -> atStart(step, spare, deadline, get))
                 .whenComplete((found, failure) -> {
                     if (failure != null) {
                         turns.releaseAll();
@@ -170,36 +222,45 @@ public final class EngineCoordinator implements Coordinator {
     }
 
     private CompletableFuture<Response.Builder> atStart(
-            long start, long deadline, Function<Long, CompletableFuture<Response.Builder>> read) {
+            Step step, long start, long deadline, LongFunction<CompletableFuture<Response.Builder>> read) {
         if (start != 0) {
             return read.apply(start);
         }
-        Txn snapshot = new Txn(engine, null, null);
-        return snapshot.readAtStart(List.of(), deadline, read).whenComplete((found, failure) -> snapshot.close());
+        Start snapshot = new Start(engine);
+        step.opened = snapshot;
+        snapshot.ask(deadline, true);
+        return snapshot.read(read);
     }
 
     /** Nobody knows a value's size before it has come, so one that finds no room while it waits for the rest is let go. */
-    private final class Values {
-        private final List<ByteString> keys;
+    private final class Values extends Gets<Response.Builder> {
         private final Coordinated.Found[] found;
         private int missing;
         private long bytes;
 
-        Values(List<ByteString> keys) {
-            this.keys = keys;
+        Values(List<ByteString> keys, long timestamp, long deadline) {
+            super(engine, keys, timestamp, deadline);
             found = new Coordinated.Found[keys.size()];
             missing = keys.size();
         }
 
-        CompletableFuture<Response.Builder> get(long timestamp, long deadline) {
-            return Txn.getEach(engine, keys, timestamp, deadline, this::keep)
-                    .whenComplete((all, failure) -> heldBytes -= bytes)
-                    .thenApply(all -> Response.newBuilder()
-                            .setTimestamp(timestamp)
-                            .setCoordinated(Coordinated.newBuilder().addAllFound(List.of(found))));
+        @Override
+        protected void ended(@Nullable StoreException failure) {
+            heldBytes -= bytes;
+            super.ended(failure);
         }
 
-        private @Nullable StoreException keep(int index, Response response) {
+        @Override
+        protected Response.Builder found() {
+            Coordinated.Builder all = Coordinated.newBuilder();
+            for (Coordinated.Found one : found) {
+                all.addFound(one);
+            }
+            return Response.newBuilder().setTimestamp(timestamp).setCoordinated(all);
+        }
+
+        @Override
+        protected @Nullable StoreException judge(int index, Response response) {
             int size = response.getValue().size();
             boolean fits = --missing == 0 || (bytes + size <= Limits.FRAME_TARGET_BYTES && heldBytes <= roomBytes);
             Coordinated.Found.Builder one = Coordinated.Found.newBuilder().setContended(response.getContended());
@@ -256,29 +317,24 @@ public final class EngineCoordinator implements Coordinator {
                         refusal(verdict.getCode(), verdict.getDetail()).setTimestamp(verdict.getTimestamp()));
     }
 
-    private CompletableFuture<?> commit(
-            Coordinate order, long start, long deadline, Consumer<Response.Builder> answer) {
-        List<Map.Entry<ByteString, Optional<ByteString>>> writes = new ArrayList<>();
+    /** Null if its writes are not fit for a commit. */
+    private @Nullable Commit commitOf(Coordinate order, long start, long deadline) {
+        int count = order.getCommit().getWritesCount();
+        WriteList writes = new WriteList(count);
         List<ByteString> turns = new ArrayList<>(0);
         Set<ByteString> distinct = new HashSet<>();
-        for (Coordinate.Write write : order.getCommit().getWritesList()) {
+        for (int i = 0; i < count; i++) {
+            Coordinate.Write write = order.getCommit().getWrites(i);
             ByteString key = Coordinator.keyOf(write.getKey());
-            writes.add(Map.entry(key, write.hasValue() ? Optional.of(write.getValue()) : Optional.empty()));
+            writes.add(key, write.hasValue() ? write.getValue() : null);
             distinct.add(key);
             if (write.getTurn()) {
                 turns.add(key);
             }
         }
-        if (distinct.size() < writes.size() || Commit.needsStandIn(writes)) {
-            answer.accept(refusal(Code.INVALID, "a key comes twice, or the primary is too long for so many writes"));
-            return CompletableFuture.completedFuture(null);
-        }
-        Commit commit = Commit.shared(engine, start, writes, Turns.held(engine, order.getTicket(), turns), deadline);
-        return commit.run()
-                .handle((timestamp, failure) ->
-                        failure == null ? Response.newBuilder().setTimestamp(timestamp) : notCommitted(commit, failure))
-                .thenAccept(answer)
-                .thenCompose(answered -> commit.cleanedUp());
+        return distinct.size() < count || writes.needsStandIn()
+                ? null
+                : Commit.shared(engine, start, writes, Turns.held(engine, order.getTicket(), turns), deadline);
     }
 
     private static Response.Builder notCommitted(Commit commit, Throwable failure) {

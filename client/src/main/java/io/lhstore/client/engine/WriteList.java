@@ -1,0 +1,65 @@
+package io.lhstore.client.engine;
+
+import com.google.protobuf.ByteString;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The writes of a commit, in the order in which they are sent. The first is the primary. A null value is a deletion. */
+public final class WriteList {
+    /** Every lock names the primary, and nodes have room for only so much beyond a transaction's own bytes. */
+    private static final int PRIMARY_COPIES_BYTES = 4 << 20;
+
+    private final List<ByteString> keys;
+    private final List<@Nullable ByteString> values;
+
+    public WriteList(int expected) {
+        keys = new ArrayList<>(expected);
+        values = new ArrayList<>(expected);
+    }
+
+    public void add(ByteString key, @Nullable ByteString value) {
+        keys.add(key);
+        values.add(value);
+    }
+
+    int size() {
+        return keys.size();
+    }
+
+    ByteString key(int index) {
+        return keys.get(index);
+    }
+
+    @Nullable
+    ByteString value(int index) {
+        return values.get(index);
+    }
+
+    int valueBytes(int index) {
+        ByteString value = values.get(index);
+        return value == null ? 0 : value.size();
+    }
+
+    void makePrimary(int index) {
+        Collections.swap(keys, 0, index);
+        Collections.swap(values, 0, index);
+    }
+
+    void rotate(int distance) {
+        Collections.rotate(keys, distance);
+        Collections.rotate(values, distance);
+    }
+
+    /** Whether the primary is too long for so many writes. */
+    public boolean needsStandIn() {
+        return (long) key(0).size() * size() > PRIMARY_COPIES_BYTES;
+    }
+
+    /** The deletion of this key becomes the primary. */
+    void addStandIn(ByteString key) {
+        keys.add(0, key);
+        values.add(0, null);
+    }
+}
