@@ -52,6 +52,10 @@ public final class Coordination {
         final long generation = context.generation();
         final Coordinator coordinator;
         List<Response> answers = new ArrayList<>();
+        /** Empty, except while the coordinator takes what were the answers. */
+        List<Response> spare = new ArrayList<>();
+
+        final Consumer<Response.Builder> listener = response -> answers.add(response.build());
         boolean served;
 
         Run(Coordinator.Factory factory) {
@@ -61,11 +65,7 @@ public final class Coordination {
         }
 
         private void send(Request request) {
-            router.fromCoordinator(request, response -> {
-                if (request.getId() != 0) {
-                    answers.add(response.build());
-                }
-            });
+            router.fromCoordinator(request, listener);
         }
     }
 
@@ -210,8 +210,10 @@ public final class Coordination {
         current.served = false;
         do {
             List<Response> answers = current.answers;
-            current.answers = new ArrayList<>();
+            current.answers = current.spare;
+            current.spare = answers;
             current.coordinator.exchange(answers);
+            answers.clear();
         } while (!current.answers.isEmpty());
     }
 

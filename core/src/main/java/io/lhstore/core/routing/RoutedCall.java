@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A call, with where it came from and where it has got to. */
-final class RoutedCall extends Claim {
+final class RoutedCall extends Claim implements Runnable {
     enum Source {
         CLIENT,
         PEER,
@@ -24,7 +24,13 @@ final class RoutedCall extends Claim {
     final Source source;
     final long arrivedAt;
     private final Router router;
-    final Consumer<Response.Builder> answer;
+
+    /** The client's connection or the peer's id. */
+    private final long sender;
+
+    /** For a sender in this process. */
+    private final @Nullable Consumer<Response.Builder> listener;
+
     private boolean answered;
 
     int group;
@@ -51,12 +57,19 @@ final class RoutedCall extends Claim {
     /** It has used up its forwards, and come back unserved. */
     boolean takenBack;
 
-    RoutedCall(Request request, Source source, long now, Router router, Consumer<Response.Builder> answer) {
+    RoutedCall(
+            Request request,
+            Source source,
+            long sender,
+            @Nullable Consumer<Response.Builder> listener,
+            long now,
+            Router router) {
         super(request);
         this.source = source;
         this.arrivedAt = now;
         this.router = router;
-        this.answer = answer;
+        this.sender = sender;
+        this.listener = listener;
     }
 
     @Override
@@ -70,10 +83,42 @@ final class RoutedCall extends Claim {
             return;
         }
         if (response.getCode() == Response.Code.PREVIEW) {
-            answer.accept(response.setId(request().getId()));
+            send(response);
         } else {
             answered = true;
             router.finish(this, response);
         }
+    }
+
+    /** Most secondary commits end here, with no answer made. */
+    @Override
+    public void reply(Response.Code code) {
+        if (request().getId() != 0 || source == Source.CLIENT || source == Source.SELF) {
+            super.reply(code);
+        } else if (!answered) {
+            answered = true;
+            router.forget(this);
+        }
+    }
+
+    void send(Response.Builder response) {
+        Request request = request();
+        if (request.getId() == 0 && source != Source.SELF) {
+            return;
+        }
+        response.setId(request.getId());
+        if (listener != null) {
+            listener.accept(response);
+        } else if (source == Source.CLIENT) {
+            router.outbox().reply(sender, response.build(), request, this);
+        } else {
+            router.outbox().send((int) sender, response.build(), request, this);
+        }
+    }
+
+    /** Serves the request anew, after its answer found no room on the way back. */
+    @Override
+    public void run() {
+        router.accept(request(), source, sender, null);
     }
 }

@@ -7,6 +7,7 @@ import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.RoutedCall.Source;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Outbox;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.Scans;
@@ -24,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves each request here, holds it while a leader is found, or forwards it. An answer goes back the way that the
@@ -62,25 +64,19 @@ public final class Router {
     }
 
     public void fromClient(long connection, Request request) {
-        accept(request, Source.CLIENT, response -> {
-            if (request.getId() != 0) {
-                context.outbox.reply(connection, response.build(), request, () -> fromClient(connection, request));
-            }
-        });
+        accept(request, Source.CLIENT, connection, null);
     }
 
     void fromCoordinator(Request request, Consumer<Response.Builder> answer) {
-        accept(request, Source.COORDINATOR, answer);
+        accept(request, Source.COORDINATOR, 0, answer);
     }
 
     public void fromPeer(int node, Request request) {
-        RoutedCall call = new RoutedCall(request, Source.PEER, context.now(), this, response -> {
-            if (request.getId() != 0) {
-                context.outbox.send(node, response.build(), request, () -> fromPeer(node, request));
-            }
-        });
-        call.fromSibling = context.siblings.contains(node);
-        accept(call);
+        accept(request, Source.PEER, node, null);
+    }
+
+    Outbox outbox() {
+        return context.outbox;
     }
 
     public void answered(Response response) {
@@ -145,7 +141,7 @@ public final class Router {
         context.outbox.resumeHeld();
         relay.flush();
         for (var question = context.questions.poll(); question != null; question = context.questions.poll()) {
-            accept(question.request(), Source.SELF, question.answer());
+            accept(question.request(), Source.SELF, 0, question.answer());
         }
         if (routeChangesSeen != replicas.routeChanges()) {
             routeChangesSeen = replicas.routeChanges();
@@ -171,24 +167,28 @@ public final class Router {
         }
     }
 
-    /** Adds what the sender needs to find its way next time. */
-    void finish(RoutedCall call, Response.Builder response) {
-        Request request = call.request();
+    /** The call has ended. */
+    void forget(RoutedCall call) {
         admission.leave(call);
         if (call.forwardedTo != 0) {
             forwarded.remove(call.forwardId);
-        } else if (call.takenBack) {
-            response.setForwards(MOST_FORWARDS);
-        } else if (request.getForwards() > 0) {
-            response.setForwards(request.getForwards());
+        }
+    }
+
+    /** Adds what the sender needs to find its way next time. */
+    void finish(RoutedCall call, Response.Builder response) {
+        Request request = call.request();
+        forget(call);
+        if (call.forwardedTo == 0 && (call.takenBack || request.getForwards() > 0)) {
+            response.setForwards(call.takenBack ? MOST_FORWARDS : request.getForwards());
         }
         boolean misdirected =
                 response.getForwards() > 0 || response.getCode() == Code.RETRY || call.fromSibling || call.passed;
         if (!response.hasRoute() && (misdirected || call.group == Groups.ORACLE)) {
             Replica replica = directory.replica(call.group);
-            response.getRouteBuilder()
+            response.setRoute(Response.Route.newBuilder()
                     .setGroup(call.group)
-                    .setLeader(replica == null ? 0 : replica.raft().leaderId());
+                    .setLeader(replica == null ? 0 : replica.raft().leaderId()));
         }
         if (call.source == Source.CLIENT && misdirected && Groups.isBucket(call.group)) {
             int image = context.layout.buckets();
@@ -199,7 +199,7 @@ public final class Router {
         } else if (call.source == Source.COORDINATOR && response.getRoute().getRefusedThird()) {
             context.count(Counter.FORWARDS_REFUSED_THIRD);
         }
-        call.answer.accept(response.setId(request.getId()));
+        call.send(response);
     }
 
     private void countForwards(Response.Builder response) {
@@ -210,13 +210,9 @@ public final class Router {
         }
     }
 
-    private void accept(Request request, Source source, Consumer<Response.Builder> answer) {
-        accept(new RoutedCall(request, source, context.now(), this, answer));
-    }
-
-    private void accept(RoutedCall call) {
-        Request request = call.request();
-        Source source = call.source;
+    void accept(Request request, Source source, long sender, @Nullable Consumer<Response.Builder> listener) {
+        RoutedCall call = new RoutedCall(request, source, sender, listener, context.now(), this);
+        call.fromSibling = source == Source.PEER && context.siblings.contains((int) sender);
         if (!admission.enter(call)) {
             return;
         }
