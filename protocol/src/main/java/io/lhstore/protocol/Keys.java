@@ -24,10 +24,19 @@ public final class Keys {
 
     /** A row, a column or a prefix. {@code getBytes} would turn half a character into "?", and so name another key. */
     public static byte[] utf8(String text) {
-        if (!UTF_8.newEncoder().canEncode(text)) {
+        if (hasSurrogate(text) && !UTF_8.newEncoder().canEncode(text)) {
             throw new IllegalArgumentException("a row or column holds half of a surrogate pair: give it as bytes");
         }
         return text.getBytes(UTF_8);
+    }
+
+    private static boolean hasSurrogate(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            if (Character.isSurrogate(text.charAt(i))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public static long hashOfRow(byte[] row) {

@@ -142,8 +142,8 @@ public final class BlockingTransaction implements Transaction {
         int read = 0;
         for (Key key : wanted) {
             Optional<ByteString> written = own.get(key.encoded());
-            Optional<byte[]> value = own.containsKey(key.encoded())
-                    ? Objects.requireNonNull(written).map(ByteString::toByteArray)
+            Optional<byte[]> value = written != null
+                    ? written.map(ByteString::toByteArray)
                     : stored.get(read++).map(ValueCodec::unpack);
             value.ifPresent(bytes -> found.put(key, bytes));
         }
