@@ -157,11 +157,12 @@ public final class SlowNodes {
                 continue;
             }
             boolean swamped = loaded && node.window.busy() > SATURATED && node.window.running() >= starved;
+            boolean isStarved = node.window.busy() > SATURATED && node.window.running() < starved;
             // The balancer takes leaders off it, as fast as others have room.
             boolean bottleneck = swamped
                     && node.lateness() <= QUEUE_LIMITS * limit
                     && node.host.leaderShare > FEW_LEADERS * node.host.share;
-            int points = (hopeless || bottleneck) && !node.host.isSlow() ? -1 : points(node, limit, swamped);
+            int points = (hopeless || bottleneck) && !node.host.isSlow() ? -1 : points(node, limit, swamped, isStarved);
             node.score = Math.clamp(node.score + points, 0, SLOW_SCORE);
             if (node.score < SLOW_SCORE) {
                 continue;
@@ -203,13 +204,15 @@ public final class SlowNodes {
         return node.window.stalledMillis > windowMillis / 8;
     }
 
-    private int points(Case node, double limit, boolean swamped) {
-        if (node.lateness() <= limit) {
+    private int points(Case node, double limit, boolean swamped, boolean isStarved) {
+        boolean stalls = node.window.stalledMillis > windowMillis / 3;
+        // The few answers that its peers timed may all have fallen between its stalls.
+        if (node.lateness() <= limit && !(isStarved && stalls)) {
             return -1;
         }
         // No single pause counts for much in the stalled time, so two such windows are proof enough. But the long
         // turns of a sound node in a burst of work count as stalls too.
-        if (node.window.stalledMillis > windowMillis / 3 && (!swamped || node.lateness() > 4 * limit)) {
+        if (stalls && (!swamped || node.lateness() > 4 * limit)) {
             return SLOW_SCORE / 2;
         }
         return node.lateness() > 2 * limit || node.window.lossMillis() > limit ? BAD_WINDOW : 1;
