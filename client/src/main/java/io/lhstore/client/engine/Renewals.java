@@ -47,7 +47,7 @@ final class Renewals {
     void start(Owner owner) {
         owner.renewedAt = timers.now();
         owners.add(owner);
-        checker.wakeBy(timers.now() + Limits.LOCK_RENEWAL_MILLIS - CHECK_MILLIS);
+        checker.wake();
     }
 
     void stop(Owner owner) {

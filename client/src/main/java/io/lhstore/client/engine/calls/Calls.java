@@ -23,8 +23,6 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     static final int GOODBYE_MILLIS = 1000;
 
     private static final int SWEEP_MILLIS = 25;
-    /** Nothing but a deadline can be due this soon after the first call, and most calls have ended by then. */
-    private static final int FIRST_SWEEP_MILLIS = 100;
     /** A sweep that comes this long after the last shows that this process was paused. */
     private static final int PAUSE_MILLIS = 150;
 
@@ -86,8 +84,8 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         long now = timers.now();
         if (pending.isEmpty()) {
             sweptAt = now;
+            sweeper.wake();
         }
-        sweeper.wakeBy(Math.max(now + SWEEP_MILLIS, Math.min(now + FIRST_SWEEP_MILLIS, call.deadline)));
         call.firstSentAt = now;
         call.id = nextId++;
         call.request.setId(call.id);

@@ -46,6 +46,7 @@ public final class Peers {
     /** Below the age at which nodes ask about a lock that is in nobody's way. */
     static final int LINGER_MILLIS = 900;
 
+    private static final int LINGER_CHECK_MILLIS = 100;
     private static final int IDLE_MILLIS = 60_000;
 
     /** Long enough for the table to call a node down that is cut off. */
@@ -71,7 +72,7 @@ public final class Peers {
         this.lag = new Lag(timers);
         this.transport = transport;
         this.tally = tally;
-        this.lingerEnd = timers.chore(LINGER_MILLIS, this::hurryLingering);
+        this.lingerEnd = timers.chore(LINGER_CHECK_MILLIS, this::hurryLingering);
         this.idleCheck = timers.chore(IDLE_MILLIS / 4, this::closeIdle);
     }
 
@@ -99,7 +100,7 @@ public final class Peers {
     /** The request rides with the next frame for this peer, or goes alone within a second. */
     void sendSoon(Peer peer, Request request) {
         if (peer.outbox.isEmpty()) {
-            lingering.putIfAbsent(peer, timers.now());
+            lingering.put(peer, timers.now());
             lingerEnd.wake();
         }
         peer.outbox.add(request);
@@ -129,12 +130,11 @@ public final class Peers {
     private boolean hurryLingering() {
         for (Map.Entry<Peer, Long> since : lingering.entrySet()) {
             if (since.getValue() + LINGER_MILLIS > timers.now()) {
-                lingerEnd.wakeBy(since.getValue() + LINGER_MILLIS);
                 break;
             }
             hurry(since.getKey());
         }
-        return false;
+        return !lingering.isEmpty();
     }
 
     void flush(long cluster) {

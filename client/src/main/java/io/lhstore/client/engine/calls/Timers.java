@@ -27,6 +27,8 @@ public final class Timers {
         private final Timer timer = new Timer(this::run);
         private final long period;
         private final BooleanSupplier work;
+        /** A short rest does not put its next run off. */
+        private long dueAtRest = Long.MIN_VALUE;
 
         private Chore(long period, BooleanSupplier work) {
             this.period = period;
@@ -35,15 +37,8 @@ public final class Timers {
 
         public void wake() {
             if (timer.due == NEVER) {
-                schedule(timer, now + period);
-            }
-        }
-
-        /** It next runs then, or sooner. */
-        public void wakeBy(long time) {
-            if (time < timer.due) {
-                rest();
-                schedule(timer, time);
+                schedule(timer, dueAtRest > now ? dueAtRest : now + period);
+                dueAtRest = Long.MIN_VALUE;
             }
         }
 
@@ -51,6 +46,7 @@ public final class Timers {
         public void rest() {
             if (timer.due != NEVER) {
                 queue.remove(timer);
+                dueAtRest = timer.due;
                 timer.due = NEVER;
                 findNext();
             }
@@ -59,7 +55,7 @@ public final class Timers {
         private void run() {
             timer.due = NEVER;
             if (work.getAsBoolean()) {
-                wakeBy(now + period);
+                wake();
             }
         }
     }

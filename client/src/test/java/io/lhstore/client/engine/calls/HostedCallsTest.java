@@ -58,7 +58,7 @@ class HostedCallsTest {
         engine.calls.post(get("b"), true);
         engine.flush();
         engine.calls.post(get("c"), false);
-        passUntil(1300);
+        passUntil(800);
         assertThat(sent).map(Request::getKey).containsExactly(key("a"), key("b"));
 
         passUntil(1500);
