@@ -109,6 +109,7 @@ the [manual](../README.md#manual) describes the product.
 - [The client: one state machine, and how it reaches its threads](client.md)
 - [A client after an Error: replace the engine](lost-engines.md)
 - [A node takes a thin client's steps](coordinator.md)
+- [A flatter transaction engine](flat-engine.md)
 - [The Python client](python-client.md)
 - [The launcher and the commands](command-line.md)
 - [What surrounds a node: its log's reader, its memory and its launcher](surroundings.md)
