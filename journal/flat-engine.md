@@ -1,7 +1,8 @@
 # A flatter transaction engine
 
 The same engine runs in the Java client, and as the coordinator on the nodes. The aim was to halve its part of the servers' CPU, and to bring the client to 0.6 times.
-**The first was met for the engine, and missed for routing. The client came to 0.84 at best.**
+**The engine's share was halved, and routing's was not. The servers' total moved by about 2%, which is within the noise.
+The client came to 0.84 with a change to its timers that was then taken back, so no gain is claimed for it.**
 
 ## Where the time went
 
@@ -20,7 +21,7 @@ async-profiler, `crawl` from 2,000 clients against three nodes, on a crowded mac
 
 Each figure is from one profile, and the rates differed fivefold with the machine's other work. Routing's share of the garbage stayed at 10%: it is mostly builders.
 
-For the client, a chore *rests* when its work has gone, and the driver takes its alarm away. Timers fell from 9% to about 5%, in profiles whose latencies were too long for most calls to end before their first sweep.
+For the client, a chore *rested* when its work had gone, and the driver took its alarm away. Timers fell from 9% to about 5%, in profiles whose latencies were too long for most calls to end before their first sweep.
 
 All of it together, beside its parent on a quiet 32-core machine, both at once: three nodes on six cores, 2,000 clients, 384 at once, 24 s. The client's figure includes the generator and its checks.
 
@@ -31,7 +32,7 @@ All of it together, beside its parent on a quiet 32-core machine, both at once: 
 | Servers, coordinated | 325, 328 | 317, 300 | 291, 287 | 0.98 |
 | Servers, direct | 427, 431 | 431, 421 | 441, 447 | 1.00 |
 
-The servers' gain is within the noise. **The client's figures are from before the step back below, and were not taken again.** Expect less.
+The servers' gain is within the noise. **These figures include the timers that were taken back, and were not taken again.** Those were probably most of the client's gain.
 
 ## What was taken back
 
@@ -45,8 +46,12 @@ Each also fails on the parent for other seeds than its own:
 | `SlowClusterFaultsTest.aSweepEnds` | 2 of 30 | 3 of 30 |
 
 The first was [a fault of the detector](bugs/starved-node-between-probes.md). In the second a commit ends as a conflict just after the power loss. In the third one is still undecided after 30 s, with syncs of 700 ms.
-Neither was traced, and 30 seeds can't show that the new timing was no worse. So a chore now keeps its old beat: resting only spares the run that would find nothing.
-The other timing is in the history, just before "Keep the engine's chores to their old beat". Trace those two failures before trying it again.
+Neither was traced, and 30 seeds can't show that the new timing was no worse. 
+The next version kept each chore to its old beat, and only spared the run that would find nothing. Those tests passed, but `HoldingBackTest.aFloodedNodeKeepsItsRateAndHoldsBackOnlyItsOwnWork`
+saw a mean start delay of 482 ms, where it wants over 500. That was not traced either. So the client's timers are as they were.
+
+Both versions are in the history: the first just before "Keep the engine's chores to their old beat", and the second just before "Leave the engine's timers as they were".
+The first is worth up to a sixth of the client's CPU. Trace the two slow-cluster failures, and then try it again.
 
 ## Wrong guesses, and what is left
 

@@ -10,7 +10,7 @@ change, with 7 over the limit, and 0.9 to 2.7 s after it, with 5 over. The test'
 **Fix.** A node that is always busy, gets much less processor time than the usual node, and is stalled for over a third of a window has a bad window, whatever its peers timed.
 Over 60 seeds it is now set aside after 0.9 to 1.3 s.
 
-**Test.** That one, unchanged. It fails without the fix.
+**Test.** That one, unchanged. It failed without the fix while the timers were shifted. That shift was taken back, so its own seed may no longer need the fix.
 
 **Cost.** None that was seen.
 

@@ -138,10 +138,6 @@ final class Oracle {
             reportedAt = timers.now();
             calls.start(round.call);
         }
-        if (isIdle()) {
-            oldestOpen = 0;
-            checker.rest();
-        }
     }
 
     private boolean isIdle() {

@@ -51,9 +51,7 @@ final class Renewals {
     }
 
     void stop(Owner owner) {
-        if (owners.remove(owner) && owners.isEmpty()) {
-            checker.rest();
-        }
+        owners.remove(owner);
     }
 
     private boolean renewDue() {

@@ -226,12 +226,9 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     /** Sends what has gathered. */
     public final void flush() {
         sendGathered();
-        if (pending.isEmpty()) {
-            sweeper.rest();
-            if (closed != null && !closed.isDone()) {
-                hangUp();
-                closed.complete(null);
-            }
+        if (closed != null && !closed.isDone() && pending.isEmpty()) {
+            hangUp();
+            closed.complete(null);
         }
     }
 

@@ -44,7 +44,7 @@ public final class Peers {
     private static final int MOST_DOUBLINGS = 3;
 
     /** Below the age at which nodes ask about a lock that is in nobody's way. */
-    static final int LINGER_MILLIS = 900;
+    private static final int LINGER_MILLIS = 1000;
 
     private static final int LINGER_CHECK_MILLIS = 100;
     private static final int IDLE_MILLIS = 60_000;
@@ -128,12 +128,10 @@ public final class Peers {
     }
 
     private boolean hurryLingering() {
-        for (Map.Entry<Peer, Long> since : lingering.entrySet()) {
-            if (since.getValue() + LINGER_MILLIS > timers.now()) {
-                break;
-            }
-            hurry(since.getKey());
-        }
+        long overdue = timers.now() + LINGER_CHECK_MILLIS - LINGER_MILLIS;
+        lingering.entrySet().stream()
+                .takeWhile(since -> since.getValue() <= overdue)
+                .forEach(since -> hurry(since.getKey()));
         return !lingering.isEmpty();
     }
 
@@ -150,9 +148,6 @@ public final class Peers {
             peer.outbox.clear();
         }
         urgent.clear();
-        if (lingering.isEmpty()) {
-            lingerEnd.rest();
-        }
     }
 
     /** On a slow link they would wait behind prewrites for longer than a lock lasts. */

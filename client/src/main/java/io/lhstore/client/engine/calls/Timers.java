@@ -5,17 +5,7 @@ import java.util.function.BooleanSupplier;
 
 /** The engine's time, in milliseconds from any origin, and what is due when. */
 public final class Timers {
-    private static final long NEVER = Long.MAX_VALUE;
-
-    private static final class Timer implements Comparable<Timer> {
-        final Runnable action;
-        long due = NEVER;
-        long sequence;
-
-        Timer(Runnable action) {
-            this.action = action;
-        }
-
+    private record Timer(long due, long sequence, Runnable action) implements Comparable<Timer> {
         @Override
         public int compareTo(Timer other) {
             return due != other.due ? Long.compare(due, other.due) : Long.compare(sequence, other.sequence);
@@ -24,11 +14,9 @@ public final class Timers {
 
     /** Work that repeats for as long as it returns true, so that an idle engine needs no ticks. */
     public final class Chore {
-        private final Timer timer = new Timer(this::run);
         private final long period;
         private final BooleanSupplier work;
-        /** A short rest does not put its next run off. */
-        private long dueAtRest = Long.MIN_VALUE;
+        private boolean scheduled;
 
         private Chore(long period, BooleanSupplier work) {
             this.period = period;
@@ -36,24 +24,14 @@ public final class Timers {
         }
 
         public void wake() {
-            if (timer.due == NEVER) {
-                schedule(timer, dueAtRest > now ? dueAtRest : now + period);
-                dueAtRest = Long.MIN_VALUE;
-            }
-        }
-
-        /** Its work has gone. To wake a thread only to find that out costs as much as a frame. */
-        public void rest() {
-            if (timer.due != NEVER) {
-                queue.remove(timer);
-                dueAtRest = timer.due;
-                timer.due = NEVER;
-                findNext();
+            if (!scheduled) {
+                scheduled = true;
+                after(period, this::run);
             }
         }
 
         private void run() {
-            timer.due = NEVER;
+            scheduled = false;
             if (work.getAsBoolean()) {
                 wake();
             }
@@ -62,7 +40,6 @@ public final class Timers {
 
     private final PriorityQueue<Timer> queue = new PriorityQueue<>();
     private long now;
-    private long next = NEVER;
     private long sequence;
 
     public long now() {
@@ -70,23 +47,12 @@ public final class Timers {
     }
 
     public long next() {
-        return next;
+        Timer first = queue.peek();
+        return first == null ? Long.MAX_VALUE : first.due;
     }
 
     public void after(long millis, Runnable action) {
-        schedule(new Timer(action), now + millis);
-    }
-
-    private void schedule(Timer timer, long due) {
-        timer.due = due;
-        timer.sequence = sequence++;
-        queue.add(timer);
-        next = Math.min(next, due);
-    }
-
-    private void findNext() {
-        Timer first = queue.peek();
-        next = first == null ? NEVER : first.due;
+        queue.add(new Timer(now + millis, sequence++, action));
     }
 
     public Chore chore(long period, BooleanSupplier work) {
@@ -95,10 +61,8 @@ public final class Timers {
 
     public void advance(long millis) {
         now = millis;
-        while (next <= now) {
-            Timer due = queue.remove();
-            findNext();
-            due.action.run();
+        while (next() <= now) {
+            queue.remove().action.run();
         }
     }
 }
