@@ -39,11 +39,12 @@ under half busy, so they should pay where a process has eight cores or more. Tha
 
 ## Wrong guesses
 
-- **One loop for every two cores.** The table made it four.
+- **That the default can follow the cores.** One loop for every two cores became one for every four after the table, and then just one. An ordinary disk replacement would have given
+  a node of 0.4.0 eight loops, of which seven stay empty (see below), for no measured gain. Before the default can rise, buckets must be able to move between siblings, and a process of eight cores must be shown to gain.
 - **That a move between siblings is as harmless as one within a zone.** It passes through the voters A1, A2, B and C, so one process's death stops the bucket, and one lost disk
   takes a recovery. We saw that, exempted it from the simulator's faults, and meant to document it. A model tester hit it on real processes at the first try. No order of single steps
   avoids it, so such moves are no longer made. The price: with as many processes as replicas, loops that are added later stay empty. Joint consensus would lift that.
-  So a replaced disk that gets more loops by default than its node had leaves all buckets with a fraction of the memory. That is open: the manual says to give `--loops`.
+  So a replaced disk that gets more loops than its node had leaves all buckets with a fraction of the memory.
 - **That different machines as a preference would do.** With three processes, a dead one's replicas would be rebuilt beside the others. Siblings are excluded outright.
 - **That later loops only follow the first.** Two of 400 seeds emptied every first loop that a client knew, and those never joined though their siblings were members. They are now invited.
 - **That a later loop may be refused while its process drains.** After an `undrain` nothing was wrong, but during one it never joined (one seed of 1,000). It now joins as draining.
