@@ -9,7 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
@@ -67,6 +69,7 @@ final class Nemesis {
     private final FlippedBits flippedBits;
     private final List<Fault> deck = new ArrayList<>();
     private final List<Fault> faults;
+    private final Map<Integer, Integer> ids = new HashMap<>();
     private final Set<Integer> killed = new TreeSet<>();
     private final Set<Integer> paused = new TreeSet<>();
 
@@ -162,7 +165,7 @@ final class Nemesis {
             case DRAIN_NODE -> {
                 add();
                 if (members.size() > firstSize) {
-                    admin.drain(node);
+                    admin.drain(id(node));
                 }
             }
         }
@@ -210,9 +213,9 @@ final class Nemesis {
                     .filter(problem -> problem.contains("empty"))
                     .collect(Collectors.joining(" "));
             for (int node : members) {
-                if (node != forgetful && problems.contains("`lhstore node trust " + node + "`")) {
+                if (node != forgetful && problems.contains("`lhstore node trust " + id(node) + "`")) {
                     journal.say("  node " + node + " is trusted, as advised");
-                    admin.trust(node);
+                    admin.trust(id(node));
                 }
             }
             return problems.isEmpty() ? null : problems;
@@ -226,7 +229,7 @@ final class Nemesis {
             requireNoCrash();
             long waited = Duration.ofNanos(System.nanoTime() - began).toMillis();
             return admin.status().nodes().stream()
-                    .filter(member -> members.contains(member.id()))
+                    .filter(member -> members.stream().anyMatch(node -> is(node, member)))
                     .filter(member -> !member.up() || member.scrub().ageMillis() >= waited)
                     .map(member -> "node " + member.id() + ": " + member.scrub())
                     .findAny()
@@ -256,7 +259,7 @@ final class Nemesis {
     }
 
     private void remove(int node) {
-        if (!admin.remove(node)) {
+        if (!admin.remove(id(node))) {
             throw new IllegalStateException(
                     "stuck removing node " + node + ": " + admin.status().problems());
         }
@@ -274,10 +277,20 @@ final class Nemesis {
     private void awaitMember(int node, String state, Predicate<Status.Node> reached) {
         Patience.await("node " + node + " being " + state, () -> {
             List<Status.Node> found = admin.status().nodes().stream()
-                    .filter(member -> member.id() == node)
+                    .filter(member -> is(node, member))
                     .toList();
+            found.forEach(member -> ids.put(node, member.id()));
             return found.stream().anyMatch(reached) ? null : found.toString();
         });
+    }
+
+    /** Every loop takes an id, so that of an added node is not its number. */
+    private int id(int node) {
+        return ids.getOrDefault(node, node);
+    }
+
+    private boolean is(int node, Status.Node member) {
+        return member.address().equals(cluster.address(node));
     }
 
     private void forget(int node) {

@@ -37,6 +37,14 @@ class ChaosTest {
     }
 
     @Test
+    void aNodeOfSeveralLoopsIsAddedAndAnotherDrained() {
+        int exit = chaos("--seconds 1 --nodes 3 --loops 2 --rate 100 --seed 1 --faults DRAIN_NODE");
+
+        assertThat(exit).as("%s", output).isZero();
+        assertThat(output.toString()).contains("node 4 added", "is gone");
+    }
+
+    @Test
     void aGivenClusterIsNeverTakenForOneToHarm() {
         assertThat(chaos("--cluster 127.0.0.1:1")).isNotZero();
         assertThat(output.toString()).contains("--load-only");
