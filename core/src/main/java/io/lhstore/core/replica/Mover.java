@@ -28,6 +28,9 @@ import java.util.Optional;
  * no plan: any later leader goes on from the group's configuration.
  */
 final class Mover {
+    /** The restart rule lets no group shrink below this. */
+    private static final int FEWEST_VOTERS = 3;
+
     /** Each costs an election, so thousands at once would hold up the successors' other work. */
     private static final int HAND_OVERS_PER_TICK = 64;
 
@@ -179,6 +182,8 @@ final class Mover {
         List<Integer> missing = without(wanted, voters);
         if (!missing.equals(learners)) {
             reconfigure(replica, leader, placement, voters, missing);
+        } else if (!missing.isEmpty() && missing.stream().allMatch(learner -> hasSiblingAmong(learner, voters))) {
+            makeWay(replica, leader, placement, missing);
         } else if (!missing.isEmpty()) {
             missing.stream()
                     .filter(leader::isHealthy)
@@ -206,6 +211,19 @@ final class Mover {
         Member member = context.layout.member(node);
         return member != null
                 && Loops.of(member, context.layout).stream().anyMatch(loop -> voters.contains(loop.getId()));
+    }
+
+    /** A voter that an abandoned move has left goes first, or its sibling could never be promoted. */
+    private void makeWay(Replica replica, Leader leader, Placement placement, List<Integer> blocked) {
+        List<Integer> voters = replica.raft().configuration().getVotersList();
+        if (voters.size() > FEWEST_VOTERS) {
+            List<Integer> staying = voters.stream()
+                    .filter(voter -> wanted(placement).contains(voter) || !hasSiblingAmong(voter, blocked))
+                    .toList();
+            if (staying.size() < voters.size()) {
+                shrink(replica, leader, placement, staying);
+            }
+        }
     }
 
     /** Groups in use leave a fit node one at a time, so that the successor can say when it has enough to do. */
