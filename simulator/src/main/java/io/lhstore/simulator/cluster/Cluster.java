@@ -225,6 +225,10 @@ public final class Cluster {
             return;
         }
         for (Placement placement : table.getPlacementsList()) {
+            if (placement.getVersion() > table.getVersion()) {
+                // From a later page, so it may name a member that is yet to come. The next delta has it again.
+                continue;
+            }
             List<Integer> ordered =
                     placement.getVersion() == 1 ? placement.getReplicasList() : placement.getTargetList();
             Violation.unless(
