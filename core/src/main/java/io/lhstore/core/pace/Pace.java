@@ -28,6 +28,7 @@ public final class Pace {
 
     private static final class Peer {
         long timedAt;
+        long toldAt;
         long lastRoundTrip;
         long roundTrip;
         long sync;
@@ -81,12 +82,20 @@ public final class Pace {
     public void told(int node, long syncMillis) {
         Peer peer = peer(node);
         peer.sync = Math.min(syncMillis, LONGEST_MILLIS);
-        peer.timedAt = clock.getAsLong();
+        peer.toldAt = clock.getAsLong();
     }
 
     /** Call every heartbeat period. */
     public void review() {
-        peers.values().removeIf(peer -> clock.getAsLong() - peer.timedAt > MEMORY_MILLIS);
+        long forgotten = clock.getAsLong() - MEMORY_MILLIS;
+        peers.values().removeIf(peer -> Math.max(peer.timedAt, peer.toldAt) < forgotten);
+        for (Peer peer : peers.values()) {
+            // A peer may go on telling of its disk while nothing times the link to it.
+            if (peer.timedAt < forgotten) {
+                peer.roundTrip = 0;
+                peer.lastRoundTrip = 0;
+            }
+        }
         LongSummaryStatistics roundTrips =
                 peers.values().stream().mapToLong(peer -> peer.roundTrip).summaryStatistics();
         shortestRoundTrip = peers.isEmpty() ? 0 : roundTrips.getMin();

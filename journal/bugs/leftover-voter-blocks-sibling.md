@@ -1,0 +1,13 @@
+# A move waited for ever behind a voter of the same process
+
+**Found by** seeds 3023 and 10775, two of 12,000, with [several loops](../loops.md) in a process.
+
+**How it showed.** The oracle served, but never reached the nodes that the table named. Its voters were 3, 7, 9, 11 and 13, with 10 as a learner, and 9 and 10 were one process.
+
+**Cause.** An abandoned move had left 9 as a voter, which the control group did not know. The leader promotes no sibling of a voter, and removed voters only once no learner was left.
+
+**Fix.** If every learner waits for a sibling, an unwanted one of those voters goes first.
+
+**Test.** Seed 3023, which failed before. There is no scripted test, so a change in timing can take that cover away.
+
+**Not covered.** A group of only three voters can't give one up, and would still wait.
