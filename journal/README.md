@@ -110,6 +110,7 @@ the [manual](../README.md#manual) describes the product.
 - [A client after an Error: replace the engine](lost-engines.md)
 - [A node takes a thin client's steps](coordinator.md)
 - [A flatter transaction engine](flat-engine.md)
+- [What the first cuts in the commit path add up to](flat-path-so-far.md)
 - [The Python client](python-client.md)
 - [The launcher and the commands](command-line.md)
 - [What surrounds a node: its log's reader, its memory and its launcher](surroundings.md)
