@@ -13,6 +13,7 @@ import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
@@ -181,13 +182,87 @@ class MendFaultsTest extends Script {
         assertItKeepsTheLastSoundCopy(behind, "a/");
     }
 
-    @KnownIssue(STAYS)
+    @Test
     void norIfTheKeyHasGoneToAnotherBucketMeanwhile() {
         String key = keyIn(1, 2, "a");
         Host behind = leaveOneBehind(key);
         growTo(2);
         writeAWhile();
         assertItKeepsTheLastSoundCopy(behind, key);
+    }
+
+    @Test
+    void norAfterSeveralSplitsAndARestart() {
+        String key = keyIn(3, 4, "a");
+        Host behind = leaveOneBehind(key);
+        growTo(4);
+        writeAWhile();
+        rotBeside(behind, key);
+        behind.start();
+        seconds(5);
+        behind.crash();
+        behind.start();
+        assertItStays(behind, key);
+    }
+
+    @Test
+    void norWhileTheOthersHaveNotSaidThatTheirCopiesAreSound() {
+        settings = settings.with(Setting.ERASE_MILLIS, 10_000);
+        String key = keyIn(1, 2, "a");
+        Host behind = leaveOneBehind(key);
+        growTo(2);
+        put(key, null);
+        writeAWhile();
+        Hold<PeerMessage> answers = hold(PeerMessage.class, PeerMessage::hasCopyAnswer);
+        behind.start();
+        seconds(15);
+        assertThat(hasSoundCopy(behind, key)).isTrue();
+        assertThat(behind.inspect().getCondition().getErasureLate()).isTrue();
+
+        answers.release();
+        eventually("the deleted key is gone", () -> hostsWith(key).isEmpty());
+        eventually("erasure is on time", () -> !behind.inspect().getCondition().getErasureLate());
+    }
+
+    @Test
+    void aMoveDoesNotRemoveTheLastSoundCopy() {
+        controlNodes = 3;
+        startWith(4, "a/");
+        Host leader = leader(0);
+        Host leaving = followers(0).getFirst();
+        Hold<PeerMessage> requests = hold(PeerMessage.class, PeerMessage::hasMendRequest);
+        drain(leaving);
+        until("the new replica has its copy", () -> hostsWith("a/").size() == 4);
+        hostsWith("a/").stream().filter(host -> !host.equals(leaving)).forEach(host -> rot(host, "a/"));
+        seconds(10);
+        assertThat(isSound(leader)).isFalse();
+        assertThat(hasSoundCopy(leaving, "a/")).as(STAYS).isTrue();
+
+        requests.release();
+        eventually("the bucket has moved", () -> !holders().contains(leaving));
+        assertThat(get("a/")).isEqualTo("kept");
+    }
+
+    @Test
+    void removingADeadNodeGivesUpItsCopy() {
+        controlNodes = 3;
+        retentionMillis = 5000;
+        startWith(4, "a/");
+        Host dead = followers(0).getLast();
+        rotBeside(dead, "a/");
+        dead.destroy();
+        seconds(10);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setRemove(id(dead))));
+
+        eventually("the bucket is repaired", () -> !holders().contains(dead));
+        assertIsLost();
+        put("a/", "again");
+    }
+
+    private List<Host> hostsWith(String key) {
+        return cluster.running().stream()
+                .filter(host -> host.disk().rows().keys().contains(Recorded.encode(key)))
+                .toList();
     }
 
     /** Nodes of the previous release give no answer to a request for rows. */
@@ -216,12 +291,24 @@ class MendFaultsTest extends Script {
     }
 
     private void assertItKeepsTheLastSoundCopy(Host behind, String key) {
+        rotBeside(behind, key);
+        behind.start();
+        assertItStays(behind, key);
+    }
+
+    private void rotBeside(Host behind, String key) {
         holders().stream()
                 .filter(host -> !host.equals(behind))
                 .forEach(host -> host.disk().rows().rot(Span.of(Recorded.encode(key)), 1));
-        behind.start();
+    }
+
+    private static boolean hasSoundCopy(Host host, String key) {
+        return isSound(host) && host.disk().rows().read(Recorded.encode(key), Long.MAX_VALUE) != null;
+    }
+
+    private void assertItStays(Host behind, String key) {
         seconds(30);
-        boolean stays = isSound(behind) && behind.disk().rows().read(Recorded.encode(key), Long.MAX_VALUE) != null;
+        boolean stays = hasSoundCopy(behind, key);
 
         put(key, "again");
         assertThat(stays).as(STAYS).isTrue();

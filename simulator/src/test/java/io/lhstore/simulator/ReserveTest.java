@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
@@ -10,8 +11,10 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
@@ -337,6 +340,32 @@ class ReserveTest extends Script {
 
         full.disk().log().setFull(false);
         eventually("it has a new copy", () -> full.inspect().getCountersOrThrow("snapshots_installed") > 0);
+    }
+
+    @Test
+    void itKeepsThemIfTheyAreTheLastSoundCopyOfAKey() {
+        retentionMillis = 5000;
+        start(3, 1);
+        putRows(1000);
+        put("a/", "kept");
+        Host full = followers(0).getFirst();
+        seconds(2);
+        full.disk().log().setFull(true);
+        seconds(11);
+        for (Host host : List.of(leader(0), followers(0).getLast())) {
+            host.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
+        }
+        Hold<PeerMessage> requests = hold(PeerMessage.class, PeerMessage::hasMendRequest);
+        for (int row = 0; row < ROWS / 2; row++) {
+            put("row" + row + "/", null);
+        }
+        seconds(10);
+        long discarded = counter("replicas_discarded");
+        requests.release();
+        full.disk().log().setFull(false);
+        put("a/", "again");
+
+        assertThat(discarded).isZero();
     }
 
     @Test

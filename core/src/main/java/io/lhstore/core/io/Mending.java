@@ -1,6 +1,7 @@
 package io.lhstore.core.io;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Range;
 import java.util.List;
 
 /** What the parts of a node that read its rows need to know of the mending of {@link Holes}. */
@@ -26,8 +27,18 @@ public interface Mending {
         return false;
     }
 
-    /** Whether a snapshot of these keys must wait for a mend. */
-    default boolean putsOffSnapshot(Span span) {
+    /** Whether these keys have a hole that another replica may yet mend. */
+    default boolean awaitsMend(Span span) {
         return false;
+    }
+
+    /** Whether a bucket's rows here were read through a short while ago, and need no other replica's. Ask again if not. */
+    default boolean vouchesFor(Range range) {
+        return true;
+    }
+
+    /** Whether no other replica needs these rows of one that has applied only so much. Ask again if not. */
+    default boolean mayGiveUp(Range range, long applied) {
+        return true;
     }
 }

@@ -21,13 +21,15 @@ final class Donor {
 
     private final Context context;
     private final Replicas replicas;
+    private final OldRows oldRows;
 
     /** Each node's last request, until the replica has applied enough and that node's earlier one has been read. */
     private final Map<Integer, Waiting> waiting = new TreeMap<>();
 
     private final Set<Integer> readingFor = new HashSet<>();
 
-    Donor(Context context, Replicas replicas) {
+    Donor(Context context, Replicas replicas, OldRows oldRows) {
+        this.oldRows = oldRows;
         this.context = context;
         this.replicas = replicas;
     }
@@ -63,6 +65,9 @@ final class Donor {
         // Rows that are behind may still be the last sound copy. Only a node that has none is not waited for.
         boolean hasNone =
                 replicas.all().stream().noneMatch(any -> hasRowsIn(any, new Span(request.getFrom(), request.getTo())));
+        if (!hasNone) {
+            oldRows.noteKept();
+        }
         MendAnswer.Verdict verdict = hasNone ? MendAnswer.Verdict.DAMAGED : MendAnswer.Verdict.UNABLE;
         send(node, request, MendAnswer.newBuilder().setVerdict(verdict).setTo(request.getTo()));
         return true;

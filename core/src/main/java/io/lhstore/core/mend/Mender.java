@@ -15,6 +15,8 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Condition;
+import io.lhstore.protocol.wire.CopyAnswer;
+import io.lhstore.protocol.wire.CopyQuestion;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.MendAnswer;
 import io.lhstore.protocol.wire.MendRequest;
@@ -32,7 +34,7 @@ import org.slf4j.LoggerFactory;
 public final class Mender implements Mending {
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
 
-    /** From this feature level on, a snapshot may have holes. */
+    /** From this feature level on, a snapshot may have holes, and all nodes answer questions about their rows. */
     private static final int LEVEL = 5;
 
     private static final int MOST_HASTENED = 64;
@@ -45,6 +47,9 @@ public final class Mender implements Mending {
     private final Replicas replicas;
     private final Reserve reserve;
     private final Donor donor;
+    private final RowCheck check;
+    private final Voucher voucher;
+    private final OldRows oldRows;
     private final long periodMillis;
     private final SequencedSet<ByteString> hastened = new LinkedHashSet<>();
 
@@ -62,12 +67,17 @@ public final class Mender implements Mending {
         this.reserve = reserve;
         this.context = context;
         this.replicas = replicas;
-        donor = new Donor(context, replicas);
+        check = new RowCheck(context);
+        voucher = new Voucher(context, replicas);
+        oldRows = new OldRows(context, this::isRemoved);
+        donor = new Donor(context, replicas, oldRows);
         periodMillis = context.settings.get(Setting.ELECTION_MILLIS);
     }
 
     public void tick() {
         donor.tick();
+        voucher.tick();
+        oldRows.tick();
         proceed();
     }
 
@@ -80,6 +90,14 @@ public final class Mender implements Mending {
             fetch.receive(from, answer);
             proceed();
         }
+    }
+
+    public void receive(int from, CopyQuestion question) {
+        voucher.receive(from, question);
+    }
+
+    public void receive(int from, CopyAnswer answer) {
+        oldRows.receive(from, answer);
     }
 
     public void describe(Condition.Builder condition) {
@@ -111,8 +129,18 @@ public final class Mender implements Mending {
     }
 
     @Override
-    public boolean putsOffSnapshot(Span span) {
+    public boolean awaitsMend(Span span) {
         return !context.rows.holes().within(span).stream().allMatch(hole -> isLost(hole.span()));
+    }
+
+    @Override
+    public boolean vouchesFor(Range range) {
+        return !awaitsMend(Span.of(range)) && check.isRecent(range);
+    }
+
+    @Override
+    public boolean mayGiveUp(Range range, long applied) {
+        return context.layout.featureLevel() < LEVEL || oldRows.areSpare(range, applied);
     }
 
     private void proceed() {
@@ -233,10 +261,15 @@ public final class Mender implements Mending {
         }
     }
 
-    /** A voter that is only down, slow or behind may have the last sound copy, so it is waited for. */
+    /**
+     * A voter that is only down, slow or behind may have the last sound copy, so it is waited for. An operator's removal of
+     * a dead one counts at once, since it is not finished before the bucket has moved.
+     */
     private boolean isRemoved(int node) {
         Member member = context.layout.member(node);
-        return member != null && member.getState() == Member.State.REMOVED;
+        return member != null
+                && (member.getState() == Member.State.REMOVED
+                        || (member.getLeaving() && member.getState() == Member.State.DOWN));
     }
 
     private void rest(Span span, long millis) {

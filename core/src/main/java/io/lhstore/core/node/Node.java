@@ -296,6 +296,8 @@ public final class Node {
                 case SPARED -> replicas.fullDisks.receive(message.getSpared());
                 case MEND_REQUEST -> mender.receive(from, message.getMendRequest());
                 case MEND_ANSWER -> mender.receive(from, message.getMendAnswer());
+                case COPY_QUESTION -> mender.receive(from, message.getCopyQuestion());
+                case COPY_ANSWER -> mender.receive(from, message.getCopyAnswer());
                 case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
                 case JOIN, WELCOME, PLEDGE_REQUEST, PLEDGE, KIND_NOT_SET -> {}
             }

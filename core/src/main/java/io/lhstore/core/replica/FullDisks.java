@@ -5,6 +5,7 @@ import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Spared;
@@ -79,14 +80,17 @@ public final class FullDisks {
         }
         sparedAt.put(replica.group(), context.now());
         Machine machine = replica.machine();
+        Range range = replica.range();
         // An old copy is still worth something if the others are lost, so a disk first gets time to find room
         // otherwise.
         // Under a hold, nothing that it gave up would be freed.
         if (machine != null
+                && range != null
                 && context.layout.holds().stream().allMatch(NamedHold::getDeletionsOnly)
                 && context.now() - hadRoomAt > context.settings.get(Setting.REPAIR_MILLIS)
                 && replica.raft().lastIndex() < spared.getCommit()
-                && isLarger(replica.bytes() >> Math.max(0, spared.getLevel() - machine.level()), spared.getBytes())) {
+                && isLarger(replica.bytes() >> Math.max(0, spared.getLevel() - machine.level()), spared.getBytes())
+                && context.rows.mending().mayGiveUp(range, replica.raft().applied())) {
             context.count(Counter.REPLICAS_DISCARDED);
             replica.note(
                     Kind.MOVES, () -> "has shrunk since this full disk was left behind, which deletes its replica");

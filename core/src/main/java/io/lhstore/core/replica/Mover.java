@@ -1,5 +1,7 @@
 package io.lhstore.core.replica;
 
+import io.lhstore.core.io.Mending;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.runtime.Health;
@@ -7,6 +9,7 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
@@ -247,13 +250,23 @@ final class Mover {
             int leaving = Collections.min(
                     others, Comparator.comparing(leader::isHealthy).thenComparingLong(leader::lastSignOf));
             List<Integer> rest = without(voters, List.of(leaving));
-            if (hasHealthyMajority(leader, rest)) {
+            if (hasHealthyMajority(leader, rest) && !mayNeedItsRows(replica, leader, rest)) {
                 reconfigure(replica, leader, placement, rest, List.of());
             }
         } else if (leader.isHealthy(wanted.getFirst())) {
             // To no other: a request that followed two hand-overs would need a third forward.
             handOver(replica, leader, placement, wanted.getFirst());
         }
+    }
+
+    /** The voter that leaves may have the last sound copy. That is worth a reading only if one that stays is no help. */
+    private boolean mayNeedItsRows(Replica replica, Leader leader, List<Integer> staying) {
+        Range range = replica.range();
+        Mending mending = context.rows.mending();
+        return range != null
+                && (staying.stream().allMatch(leader::isHealthy)
+                        ? mending.awaitsMend(Span.of(range))
+                        : !mending.vouchesFor(range));
     }
 
     private static boolean hasHealthyMajority(Leader leader, List<Integer> voters) {

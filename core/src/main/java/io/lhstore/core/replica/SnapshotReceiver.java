@@ -114,6 +114,7 @@ final class SnapshotReceiver {
                 context.disk.isFull() && !(replicas.mover.isHome(replica.group()) && room.hasRoomFor(offer.getBytes()));
         if (useless
                 || outdated
+                || keepsRowsOfChildren(replica, offer)
                 || (bucket && (busy || noRoom || !fitsBesideOthers(offer, room)))
                 || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null)) {
             return false;
@@ -127,6 +128,18 @@ final class SnapshotReceiver {
         install.heardAt = context.now();
         installs.put(replica.group(), install);
         return true;
+    }
+
+    /** A replica that has missed splits gives up its children's rows too, and the sender has checked only its own. */
+    private boolean keepsRowsOfChildren(Replica replica, SnapshotPart offer) {
+        Range own = replica.range();
+        Machine machine = replica.machine();
+        long applied = replica.raft().applied();
+        if (own == null || machine == null || machine.level() >= offer.getLevel()) {
+            return false;
+        }
+        Range splitOff = new Range(Range.of(replica.group(), offer.getLevel()).last() + 1, own.last());
+        return !context.rows.mending().mayGiveUp(splitOff, applied);
     }
 
     /** Several that share too little room would all be cut short. One alone may try, since its size is an estimate. */

@@ -2,7 +2,6 @@ package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Span;
-import io.lhstore.core.replica.chunks.RowCheck;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.RowFeed;
 import io.lhstore.core.runtime.Context;
@@ -33,7 +32,6 @@ final class SnapshotSender {
     private record Destination(int group, int node) {}
 
     private final Context context;
-    private final RowCheck check;
     private final int partBytes;
     private final long bytesPerSecond;
     private final long resendMillis;
@@ -53,7 +51,6 @@ final class SnapshotSender {
 
     SnapshotSender(Context context) {
         this.context = context;
-        check = new RowCheck(context);
         partBytes = context.settings.getInt(Setting.BATCH_BYTES);
         bytesPerSecond = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
         resendMillis = context.settings.get(Setting.ELECTION_MILLIS);
@@ -81,7 +78,7 @@ final class SnapshotSender {
     /** A copy with a hole could replace, or let a move remove, the last sound one. */
     private boolean awaitsMend(Replica replica) {
         Range range = replica.range();
-        return range != null && context.rows.mending().putsOffSnapshot(Span.of(range));
+        return range != null && context.rows.mending().awaitsMend(Span.of(range));
     }
 
     /** * Groups ask in the same order at every heartbeat. Without a queue, a few whose offers are refused until their parent
@@ -95,7 +92,9 @@ final class SnapshotSender {
 
     /** Only a voter that has kept its disk has rows to lose. */
     private boolean isChecked(@Nullable Range range, Leader leader, int node) {
-        return range == null || !leader.isIntactVoter(node) || check.isRecent(range);
+        return range == null
+                || !leader.isIntactVoter(node)
+                || context.rows.mending().vouchesFor(range);
     }
 
     /** Whether a snapshot is on its way or has just arrived. Without the entries after it, another would be needed. */

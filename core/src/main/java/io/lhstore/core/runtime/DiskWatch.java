@@ -62,6 +62,7 @@ public final class DiskWatch implements Workers {
     private boolean stuck;
     private long copyMillis;
     private long damagedMillis;
+    private long keptMillis;
 
     DiskWatch(Environment environment, Clock clock, Pace pace, Settings settings) {
         this.pace = pace;
@@ -150,8 +151,14 @@ public final class DiskWatch implements Workers {
         damagedMillis = millis;
     }
 
+    /** The same for a replica that stays behind, since it may have the last sound copy of something. */
+    public void observeKeptAge(long millis) {
+        keptMillis = millis;
+    }
+
     public boolean isErasureLate() {
-        return Math.max(copyMillis, damagedMillis) > eraseMillis || rows.isErasureLate(clock.wall(), eraseMillis);
+        return Math.max(copyMillis, Math.max(damagedMillis, keptMillis)) > eraseMillis
+                || rows.isErasureLate(clock.wall(), eraseMillis);
     }
 
     public ScrubProgress scrub() {

@@ -1,4 +1,4 @@
-package io.lhstore.core.replica.chunks;
+package io.lhstore.core.mend;
 
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
@@ -12,7 +12,7 @@ import java.util.Map;
  * Reads a bucket's rows through, so that damage which nobody has met yet becomes a hole. A replica gives its own rows up
  * when it accepts a snapshot, and the snapshot's reading would find too late that they were the last sound ones.
  */
-public final class RowCheck {
+final class RowCheck {
     /** In election periods. An offer that is refused again and again must not cost a reading each time. */
     private static final int PERIODS_VALID = 60;
 
@@ -20,12 +20,12 @@ public final class RowCheck {
     private final Map<Range, Long> validUntil = new HashMap<>();
     private boolean isReading;
 
-    public RowCheck(Context context) {
+    RowCheck(Context context) {
         this.context = context;
     }
 
     /** Whether these rows were read a short while ago. If not, that begins, unless others are being read. */
-    public boolean isRecent(Range range) {
+    boolean isRecent(Range range) {
         validUntil.values().removeIf(until -> until <= context.now());
         if (validUntil.containsKey(range)) {
             return true;
