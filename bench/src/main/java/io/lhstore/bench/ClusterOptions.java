@@ -3,6 +3,7 @@ package io.lhstore.bench;
 import io.lhstore.client.Store;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,10 @@ public final class ClusterOptions {
             builder.coordinated(coordinated);
         }
         return tls == null ? builder : builder.tls(tls);
+    }
+
+    public Optional<Path> tls() {
+        return Optional.ofNullable(tls);
     }
 
     public Store connect() {

@@ -10,6 +10,7 @@ import io.lhstore.cli.admin.CertsCommand;
 import io.lhstore.cli.admin.ClusterCommand;
 import io.lhstore.cli.admin.ExpireCommands;
 import io.lhstore.cli.admin.HoldCommands;
+import io.lhstore.cli.admin.LinkCommand;
 import io.lhstore.cli.admin.ObserversCommand;
 import io.lhstore.cli.admin.StatusCommand;
 import io.lhstore.cli.admin.SweepCommands;
@@ -143,6 +144,7 @@ public final class Main {
                 DemoCommand.class,
                 ClusterCommand.class,
                 NodeCommand.class,
+                LinkCommand.class,
                 AdminCommands.Init.class,
                 KeyCommands.Get.class,
                 KeyCommands.Put.class,

@@ -73,6 +73,7 @@ record Cli(Path folder, String addresses) {
         ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile());
         builder.environment().put("LHSTORE_CLUSTER", addresses);
         builder.environment().remove("LHSTORE_TLS");
+        builder.environment().remove("LHSTORE_LINK");
         return builder;
     }
 

@@ -154,6 +154,7 @@ public final class Store implements AutoCloseable {
         private Options.Path path = Options.DEFAULT.path();
         private int maxTransactions = Options.DEFAULT.maxTransactions();
         private @Nullable Tls tls;
+        private @Nullable String link = System.getenv("LHSTORE_LINK");
         private @Nullable Executor executor;
 
         private Builder() {}
@@ -177,6 +178,24 @@ public final class Store implements AutoCloseable {
         public Builder tls(Path folder) {
             this.tls = Tls.load(folder);
             return this;
+        }
+
+        /**
+         * Sends through this machine's {@code lhstore link} at {@code HOST:PORT}, and directly while that is away. The
+         * default is the variable {@code LHSTORE_LINK}. An empty address stands for none.
+         */
+        public Builder link(String address) {
+            var unused = agentAt(address);
+            this.link = address;
+            return this;
+        }
+
+        private static @Nullable Address agentAt(@Nullable String address) {
+            try {
+                return address == null || address.isBlank() ? null : Address.parse(address);
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("the link agent (LHSTORE_LINK): " + e.getMessage(), e);
+            }
         }
 
         /**
@@ -226,7 +245,8 @@ public final class Store implements AutoCloseable {
 
         public Store connect() {
             Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path);
-            return new Store(new Lanes(addresses, tls, options), executor, new AsyncCalls(maxTransactions));
+            return new Store(
+                    new Lanes(addresses, tls, agentAt(link), options), executor, new AsyncCalls(maxTransactions));
         }
     }
 }

@@ -13,10 +13,10 @@ import io.netty.channel.unix.DomainSocketAddress;
 import org.slf4j.LoggerFactory;
 
 /** Talks to systemd as sd_notify(3) does, if that has started this process as a unit of {@code Type=notify}. */
-final class ServiceManager {
+public final class ServiceManager {
     private ServiceManager() {}
 
-    static void sayReady(EventLoopGroup loop) {
+    public static void sayReady(EventLoopGroup loop) {
         String socket = System.getenv("NOTIFY_SOCKET");
         if (socket == null || socket.isEmpty()) {
             return;
@@ -33,7 +33,7 @@ final class ServiceManager {
                     if (!sent.isSuccess()) {
                         LoggerFactory.getLogger(ServiceManager.class)
                                 .warn(
-                                        "cannot tell systemd that the node is ready: {}",
+                                        "cannot tell systemd that this process is ready: {}",
                                         sent.cause().toString());
                     }
                 }));

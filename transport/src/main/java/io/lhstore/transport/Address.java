@@ -31,7 +31,7 @@ public record Address(String host, int port) {
         return Arrays.stream(text.split(",", -1)).map(Address::parse).distinct().toList();
     }
 
-    boolean isNumeric() {
+    public boolean isNumeric() {
         return NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
     }
 

@@ -19,10 +19,13 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /** What a TLS folder held at one moment. Every failure is an {@link IllegalArgumentException} for the user. */
-record Credentials(X509Certificate certificate, SslContext connecting, SslContext accepting) {
+record Credentials(
+        X509Certificate certificate, SslContext connecting, SslContext accepting, Supplier<SslContext> linking) {
     private static final String BEGIN = "-----BEGIN";
 
     record Texts(String authority, String certificate, String key) {
@@ -48,16 +51,45 @@ record Credentials(X509Certificate certificate, SslContext connecting, SslContex
             throw unusable(folder, "a certificate is cut off");
         }
         try {
+            var certificate = (X509Certificate)
+                    CertificateFactory.getInstance("X.509").generateCertificate(pem(texts.certificate));
             return new Credentials(
-                    (X509Certificate)
-                            CertificateFactory.getInstance("X.509").generateCertificate(pem(texts.certificate)),
+                    certificate,
                     build(SslContextBuilder.forClient().keyManager(pem(texts.certificate), pem(texts.key)), texts),
                     build(
                             SslContextBuilder.forServer(pem(texts.certificate), pem(texts.key))
                                     .clientAuth(ClientAuth.REQUIRE),
-                            texts));
+                            texts),
+                    new Linking(texts, certificate));
         } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(folder, String.valueOf(e.getMessage()));
+        }
+    }
+
+    /** Made when it is first needed, since most programs have no agent. */
+    private static final class Linking implements Supplier<SslContext> {
+        private final Texts texts;
+        private final X509Certificate own;
+        private @Nullable SslContext context;
+
+        Linking(Texts texts, X509Certificate own) {
+            this.texts = texts;
+            this.own = own;
+        }
+
+        @Override
+        public synchronized SslContext get() {
+            try {
+                if (context == null) {
+                    context = restricted(SslContextBuilder.forClient())
+                            .keyManager(pem(texts.certificate), pem(texts.key))
+                            .trustManager(new AgentTrust(pem(texts.authority), own))
+                            .build();
+                }
+                return context;
+            } catch (IOException | GeneralSecurityException e) {
+                throw new IllegalStateException("files that served for nodes don't for an agent", e);
+            }
         }
     }
 
@@ -108,12 +140,14 @@ record Credentials(X509Certificate certificate, SslContext connecting, SslContex
     }
 
     private static SslContext build(SslContextBuilder builder, Texts texts) throws SSLException {
+        return restricted(builder).trustManager(pem(texts.authority)).build();
+    }
+
+    private static SslContextBuilder restricted(SslContextBuilder builder) {
         return builder.sslProvider(SslProvider.JDK)
                 .protocols("TLSv1.3")
                 .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
-                .trustManager(pem(texts.authority))
-                .endpointIdentificationAlgorithm(null)
-                .build();
+                .endpointIdentificationAlgorithm(null);
     }
 
     private static InputStream pem(String text) {

@@ -16,6 +16,7 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.Future;
 import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.security.auth.x500.X500Principal;
 
 /**
  * One identity for mutual TLS, and the cluster's authority, as a folder holds them when a connection opens. Host names
@@ -53,6 +54,11 @@ public final class Tls {
         }
     }
 
+    /** Of the certificates for that role. */
+    public static X500Principal subject(String role) {
+        return new X500Principal("CN=" + role + ",O=lhstore");
+    }
+
     public X509Certificate certificate() {
         return current().certificate();
     }
@@ -64,6 +70,11 @@ public final class Tls {
 
     public SslHandler connecting(Channel channel) {
         return secure(channel, current().connecting());
+    }
+
+    /** See {@link AgentTrust}. */
+    public SslHandler connectingToAgent(Channel channel) {
+        return secure(channel, current().linking().get());
     }
 
     public SslHandler accepting(Channel channel) {

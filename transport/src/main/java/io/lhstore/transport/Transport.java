@@ -18,9 +18,12 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Sockets: epoll on Linux, and NIO elsewhere. */
@@ -57,6 +60,16 @@ public final class Transport {
      */
     public static ChannelFuture connect(
             EventLoopGroup loops, Address address, @Nullable Tls tls, ChannelHandler handler) {
+        return open(
+                loops, address, tls == null ? null : tls::connecting, new FrameEncoder(), new FrameDecoder(), handler);
+    }
+
+    /** The same for handlers that read and write bytes. */
+    public static ChannelFuture open(
+            EventLoopGroup loops,
+            Address address,
+            @Nullable Function<Channel, SslHandler> tls,
+            ChannelHandler... handlers) {
         return new Bootstrap()
                 .group(loops)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
@@ -71,15 +84,30 @@ public final class Transport {
                                     .addLast(HostName.of(address.host()).connector(address.port()));
                         }
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.connecting(channel));
+                            channel.pipeline().addLast(tls.apply(channel));
                         }
-                        channel.pipeline().addLast(new FrameEncoder(), new FrameDecoder(), handler);
+                        channel.pipeline().addLast(handlers);
                     }
                 })
                 .connect(
                         address.isNumeric()
                                 ? address.resolve()
                                 : InetSocketAddress.createUnresolved(address.host(), address.port()));
+    }
+
+    /** Why a connection failed, in words for the user. */
+    public static String explain(Throwable thrown) {
+        Throwable failure = thrown;
+        while (failure.getCause() != null) {
+            failure = failure.getCause();
+        }
+        String message = Objects.requireNonNullElse(
+                failure.getMessage(), failure.getClass().getSimpleName());
+        return message.contains("Connection refused") ? "connection refused: is a node running there?" : message;
+    }
+
+    public static String remoteAddress(Channel channel) {
+        return String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "");
     }
 
     /** Whether the next connection may reach another machine, by the last lookup of the name. */

@@ -18,7 +18,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -131,7 +130,7 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
                     untilConnected.clear();
                 } else {
                     // If not even a socket could be made, this listener runs on another thread.
-                    loop.execute(() -> broke(attempt.cause()));
+                    loop.execute(() -> broke(Transport.explain(attempt.cause())));
                 }
             });
         }
@@ -198,18 +197,8 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
                 // Netty's buffers and queues are as little to be trusted after one as the engine is.
                 loop.fail(failure);
             } else {
-                broke(failure);
+                broke(Transport.explain(failure));
             }
-        }
-
-        private void broke(Throwable thrown) {
-            Throwable failure = thrown;
-            while (failure.getCause() != null) {
-                failure = failure.getCause();
-            }
-            String message = Objects.requireNonNullElse(
-                    failure.getMessage(), failure.getClass().getSimpleName());
-            broke(message.contains("Connection refused") ? "connection refused: is a node running there?" : message);
         }
 
         private void broke(String reason) {

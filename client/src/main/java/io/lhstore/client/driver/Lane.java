@@ -6,6 +6,8 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.link.Linked;
+import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +28,7 @@ final class Lane extends Driver {
 
     private final KnownCluster cluster;
     private final @Nullable Tls tls;
+    private final @Nullable Address agent;
     private final Options options;
     private volatile Session current;
     private volatile boolean closed;
@@ -34,16 +37,21 @@ final class Lane extends Driver {
     /** Of the sessions that are over. */
     private volatile Statistics earlier = new Statistics(0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1);
 
-    Lane(KnownCluster cluster, @Nullable Tls tls, Options options) {
+    Lane(KnownCluster cluster, @Nullable Tls tls, @Nullable Address agent, Options options) {
         this.cluster = cluster;
         this.tls = tls;
+        this.agent = agent;
         this.options = options;
         current = Session.open(this);
     }
 
     Engine newEngine(ClientLoop loop, Consumer<Consumer<Engine>> events, BooleanSupplier mayStart) {
+        Connections direct = new Connections(loop, tls, events, mayStart);
         Engine engine = new Engine(
-                cluster, options, ThreadLocalRandom.current().nextLong(), new Connections(loop, tls, events, mayStart));
+                cluster,
+                options,
+                ThreadLocalRandom.current().nextLong(),
+                agent == null ? direct : new Linked(direct, new AgentAccess(agent, loop, tls, events)));
         engine.shareAmong(lanes);
         return engine;
     }

@@ -25,6 +25,7 @@ public final class Lanes {
 
     private final KnownCluster cluster;
     private final @Nullable Tls tls;
+    private final @Nullable Address agent;
     private final Options options;
     private volatile List<Lane> all;
     private volatile int inUse = 1;
@@ -32,12 +33,13 @@ public final class Lanes {
     private long busyNanos;
     private boolean closed;
 
-    public Lanes(List<Address> addresses, @Nullable Tls tls, Options options) {
+    public Lanes(List<Address> addresses, @Nullable Tls tls, @Nullable Address agent, Options options) {
         this.cluster =
                 new KnownCluster(addresses.stream().map(Address::toString).toList());
         this.tls = tls;
+        this.agent = agent;
         this.options = options;
-        this.all = List.of(new Lane(cluster, tls, options));
+        this.all = List.of(new Lane(cluster, tls, agent, options));
         Threads.countStores(1);
     }
 
@@ -79,7 +81,7 @@ public final class Lanes {
 
     private void use(int lanes) {
         if (all.size() < lanes) {
-            all = Stream.concat(all.stream(), Stream.of(new Lane(cluster, tls, options)))
+            all = Stream.concat(all.stream(), Stream.of(new Lane(cluster, tls, agent, options)))
                     .toList();
         }
         all.forEach(lane -> lane.shareAmong(lanes));

@@ -117,6 +117,11 @@ public final class Engine {
         remote.disconnected(peers.at(address), reason);
     }
 
+    /** Frames take another way there from now on, and those on the old one may be lost. The node is not to blame. */
+    public void rerouted(String address) {
+        remote.rerouted(peers.at(address));
+    }
+
     /** Sends what has gathered: as a rule one frame for each node. */
     public void flush() {
         admission.admit();

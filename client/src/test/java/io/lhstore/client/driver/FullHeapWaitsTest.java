@@ -80,7 +80,7 @@ class FullHeapWaitsTest {
     void aQuestionThatTheEngineNeverEndsFails() throws IOException {
         try (ServerSocket silent = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             String address = "127.0.0.1:" + silent.getLocalPort();
-            Lanes lanes = new Lanes(Address.parseList(address), null, new Options(1, true, false, true, 8));
+            Lanes lanes = new Lanes(Address.parseList(address), null, null, new Options(1, true, false, true, 8));
             try {
                 Driver driver = lanes.first();
                 CompletableFuture<Response> answer = driver.await(engine -> {

@@ -100,6 +100,14 @@ public final class Metrics {
         return all.build();
     }
 
+    static MetricSnapshots ofAgent(Map<String, Number> own) {
+        Map<String, Number> figures = new TreeMap<>(own);
+        addProcess(figures);
+        MetricSnapshots.Builder all = MetricSnapshots.builder();
+        figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + "link_" + name, value.doubleValue())));
+        return all.build();
+    }
+
     /** Takes the loops' counts and the network's out of the figures, and joins them in one metric. */
     private static MetricSnapshot takeRefusals(Map<String, Number> figures) {
         CounterSnapshot.Builder counter =

@@ -17,6 +17,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -102,9 +103,13 @@ public final class Monitor implements AutoCloseable {
     }
 
     private Answer metrics() {
+        return asPage(metrics.snapshot(readings.get()));
+    }
+
+    static Answer asPage(MetricSnapshots snapshots) {
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
-            PrometheusTextFormatWriter.create().write(text, metrics.snapshot(readings.get()));
+            PrometheusTextFormatWriter.create().write(text, snapshots);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -4,7 +4,6 @@ import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
-import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.PacedLoop;
@@ -13,22 +12,18 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
-import java.util.Objects;
 import java.util.function.ObjLongConsumer;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One connection that carries frames, to a client or a peer: its rights, its share of memory and its signs of life. Its
  * handler runs on the thread that owns the sockets, or on a {@link SocketThread}.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     private static final Frame KEEP_ALIVE = Frame.getDefaultInstance();
     /** In sweeps, not by the clock, so that a pause of this node is not blamed on the others. */
     private static final int SILENT_PEER_SWEEPS = 4;
@@ -42,6 +37,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Role role;
     private final RequestTimer timer;
     private final Resends.Meter resends;
+    private final Berth berth;
 
     @SuppressWarnings("NullAway.Init") // Set when the handler joins its pipeline, before any other call.
     private Channel channel;
@@ -55,10 +51,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @SuppressWarnings("NullAway.Init")
     private FlushPolicy.Link link;
 
-    /** The thread that has the socket, or null for the one that owns them all. */
-    private volatile @Nullable SocketThread thread;
-
-    private boolean moving;
     private volatile boolean toPeer;
     private boolean admitted;
     private boolean hasDelivered;
@@ -78,6 +70,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.network = network;
         this.traffic = traffic;
         this.role = role;
+        this.berth = new Berth(number, network, traffic);
         this.resends = network.resends.new Meter();
         this.timer = new RequestTimer(requestNanos);
     }
@@ -86,7 +79,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return channel.isActive();
     }
 
-    long queuedBytes() {
+    @Override
+    public long queuedBytes() {
         return queue.bytes();
     }
 
@@ -99,16 +93,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
         channel.closeFuture().addListener(closed -> action.run());
     }
 
-    String remoteAddress() {
-        return String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "");
+    @Override
+    public String remoteAddress() {
+        return Transport.remoteAddress(channel);
     }
 
-    EventLoop eventLoop() {
+    @Override
+    public EventLoop eventLoop() {
         return channel.eventLoop();
     }
 
-    /** From any thread. Returns false if the frame is dropped, and else it must be given to {@link #sendCounted}. */
-    boolean count(Frame frame) {
+    @Override
+    public boolean count(Frame frame) {
         if (toPeer && queue.isFullForPeer()) {
             traffic.framesDropped.increment();
             return false;
@@ -117,14 +113,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return true;
     }
 
-    void write(Frame frame) {
-        if (count(frame)) {
-            sendCounted(frame);
-        }
-    }
-
-    /** The socket may have moved on while the frame was on its way to this thread. */
-    void sendCounted(Frame frame) {
+    @Override
+    public void sendCounted(Frame frame) {
         if (!channel.eventLoop().inEventLoop()) {
             channel.eventLoop().execute(() -> sendCounted(frame));
             return;
@@ -141,25 +131,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void flush() {
         queue.flush(toPeer);
-    }
-
-    /** What the old thread has read reaches the node before anything that the new one reads. */
-    private void moveTo(@Nullable SocketThread target) {
-        moving = true;
-        channel.deregister().addListener(left -> {
-            SocketThread old = thread;
-            if (old != null) {
-                old.endTurn();
-            } else {
-                network.flushArrivals();
-            }
-            EventLoop loop = target == null ? network.loop() : target;
-            ChannelPromise arrived = new DefaultChannelPromise(channel, loop).addListener(registered -> {
-                thread = target;
-                moving = false;
-            });
-            var _ = loop.register(arrived);
-        });
     }
 
     /** Once a second. */
@@ -228,21 +199,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 timer.asked(frame);
                 link.asked(frame);
             }
-            deliver(role == Role.CLIENT ? withoutForbidden(frame) : frame);
+            deliver(role.withoutForbidden(frame, this::write));
         }
     }
 
     private void deliver(Frame frame) {
         hasDelivered = true;
-        SocketThread owner = thread;
-        int loop = network.addressee(frame, number);
-        if (loop < 0) {
-            traffic.framesDropped.increment();
-        } else if (owner == null) {
-            network.arrived(loop, number, frame, decoder.lastFrameBytes());
-        } else {
-            owner.arrived(loop, number, frame, decoder.lastFrameBytes());
-        }
+        berth.deliver(number, frame, decoder.lastFrameBytes());
     }
 
     private boolean isAdmitted() {
@@ -260,26 +223,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         refuse(reason);
     }
 
-    private Frame withoutForbidden(Frame frame) {
-        if (frame.getRequestsList().stream().allMatch(role::mayAsk)) {
-            return frame;
-        }
-        Frame.Builder allowed = frame.toBuilder().clearRequests();
-        Frame.Builder refusals = Frame.newBuilder().setFromLoop(frame.getToLoop());
-        for (Request request : frame.getRequestsList()) {
-            if (role.mayAsk(request)) {
-                allowed.addRequests(request);
-            } else {
-                refusals.addResponses(Response.newBuilder()
-                        .setId(request.getId())
-                        .setCode(Response.Code.FORBIDDEN)
-                        .setDetail("this needs the admin certificate, not the client one"));
-            }
-        }
-        write(refusals.build());
-        return allowed.build();
-    }
-
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         if (!isOpen()) {
@@ -288,11 +231,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         sweepsSinceRead = 0;
         if (!hold(decoder.heldBytes())) {
             refuse("unfinished frames fill this node's buffers");
-        } else if ((admitted || (hasDelivered && network.isShared())) && !moving) {
-            SocketThread home = network.socketThreads().homeOf(number);
+        } else if (admitted || (hasDelivered && network.isShared())) {
             // Some frame is always on its way to a busy peer, whose frames may overtake each other.
-            if (!Objects.equals(home, thread) && (toPeer ? !queue.isWriting() : queue.bytes() == 0)) {
-                moveTo(home);
+            if (berth.shouldMove() && (toPeer ? !queue.isWriting() : queue.bytes() == 0)) {
+                berth.move(channel);
             }
         }
     }

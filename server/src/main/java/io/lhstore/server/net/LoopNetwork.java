@@ -19,7 +19,7 @@ public final class LoopNetwork implements Network {
     /** What a sibling's frames arrive under. */
     private static final long NO_CONNECTION = 0;
 
-    private record Departure(Connection connection, Frame frame) {}
+    private record Departure(Outlet connection, Frame frame) {}
 
     /** What the heap can still take of long requests to this loop's coordinator. */
     final AtomicLong coordinatorRoom = new AtomicLong(Long.MAX_VALUE);
@@ -84,7 +84,7 @@ public final class LoopNetwork implements Network {
         }
     }
 
-    private void write(@Nullable Connection connection, Frame frame) {
+    private void write(@Nullable Outlet connection, Frame frame) {
         if (connection == null || !connection.count(frame)) {
             return;
         }
@@ -121,7 +121,7 @@ public final class LoopNetwork implements Network {
 
     @Override
     public long queuedFor(long connection) {
-        Connection open = sockets.connection(connection);
+        Outlet open = sockets.connection(connection);
         return open == null ? 0 : open.queuedBytes();
     }
 
@@ -138,7 +138,7 @@ public final class LoopNetwork implements Network {
 
     /** The address of the client on that connection. */
     public String caller(long connection) {
-        Connection open = sockets.connection(connection);
+        Outlet open = sockets.connection(connection);
         return open == null ? "a client that has gone" : open.remoteAddress();
     }
 

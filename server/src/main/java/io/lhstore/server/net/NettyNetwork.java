@@ -17,9 +17,11 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.util.concurrent.PromiseCombiner;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
@@ -37,6 +39,9 @@ public final class NettyNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
     final Resends resends = new Resends();
+    /** The clients behind link agents, numbered like connections. */
+    final Map<Long, Outlet> workers = new ConcurrentHashMap<>();
+
     private final NodeLoop loop;
     private final NetworkConfig config;
     private final String self;
@@ -45,12 +50,13 @@ public final class NettyNetwork {
     private final Seats seats;
     private final Handshakes handshakes;
     private final Map<Long, Connection> connections = new ConcurrentHashMap<>();
+    private final Set<Channel> agents = ConcurrentHashMap.newKeySet();
     private final Map<String, Peer> peers = new ConcurrentHashMap<>();
     private final List<LoopNetwork> loops;
     private final IntPredicate isFit;
     private final Arrivals arrivals;
     private final SocketThreads socketThreads;
-    private long lastNumber;
+    private final AtomicLong lastNumber = new AtomicLong();
     private @Nullable Channel port;
     private @Nullable CompletableFuture<Void> hungUp;
 
@@ -72,9 +78,9 @@ public final class NettyNetwork {
                 .mapToObj(index -> new LoopNetwork(this, traffic, inboxes, index))
                 .toList();
         isFit = index -> of(index).isFit();
-        nodes.forEach(node -> node.countClientsWith(seats::clients));
+        nodes.forEach(node -> node.countClientsWith(this::clients));
         if (isShared()) {
-            loop.countClientsWith(seats::clients);
+            loop.countClientsWith(this::clients);
             loop.endTurnsWith(arrivals::flush, nanos -> {});
         }
     }
@@ -93,7 +99,7 @@ public final class NettyNetwork {
     public ChannelFuture listen(Consumer<ChannelPipeline> http) {
         loop.scheduleWithFixedDelay(() -> loop.guard(this::sweep), 1, 1, TimeUnit.SECONDS);
         loop.scheduleWithFixedDelay(
-                () -> socketThreads.review(seats.clients()), 0, SocketThreads.REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+                () -> socketThreads.review(clients()), 0, SocketThreads.REVIEW_MILLIS, TimeUnit.MILLISECONDS);
         ChannelFuture bound = new ServerBootstrap()
                 .group(loop)
                 .channel(Transport.serverChannel())
@@ -118,6 +124,7 @@ public final class NettyNetwork {
             }
             var closed = new PromiseCombiner(loop);
             List.copyOf(connections.values()).forEach(connection -> closed.add(connection.closing()));
+            List.copyOf(agents).forEach(agent -> closed.add(agent.close()));
             CompletableFuture<Void> all = hungUp;
             closed.finish(loop.<Void>newPromise().addListener(done -> all.complete(null)));
         }
@@ -125,8 +132,13 @@ public final class NettyNetwork {
     }
 
     public Map<String, Long> metrics() {
-        return traffic.metrics(
-                connections.size(), socketThreads.inUse(), loop.policy().pressure());
+        Map<String, Long> figures = traffic.metrics(
+                connections.size() + agents.size(),
+                socketThreads.inUse(),
+                loop.policy().pressure());
+        figures.put("link_agents", (long) agents.size());
+        figures.put("linked_clients", (long) workers.size());
+        return figures;
     }
 
     private void accept(Channel channel, Consumer<ChannelPipeline> http) {
@@ -141,7 +153,25 @@ public final class NettyNetwork {
                         traffic,
                         http,
                         (pipeline, role) ->
-                                pipeline.addLast(new FrameEncoder(), new FrameDecoder(), newConnection(role))));
+                                pipeline.addLast(new FrameEncoder(), new FrameDecoder(), newConnection(role)),
+                        this::serveAgent));
+    }
+
+    /** An agent takes one client's seat. Without one its workers come themselves, and are told why there is none. */
+    private void serveAgent(ChannelPipeline pipeline, Role role) {
+        Channel channel = pipeline.channel();
+        if (seats.admitClient(channel)) {
+            agents.add(channel);
+            channel.closeFuture().addListener(closed -> agents.remove(channel));
+            pipeline.addLast(new AgentConnection(this, traffic, channel, role, requestNanos));
+        } else {
+            traffic.refused(channel.remoteAddress(), whyFull());
+            var _ = channel.close();
+        }
+    }
+
+    long nextNumber() {
+        return lastNumber.incrementAndGet();
     }
 
     /** The callback gets null if the node cannot be reached. */
@@ -197,8 +227,9 @@ public final class NettyNetwork {
     }
 
     @Nullable
-    Connection connection(long number) {
-        return connections.get(number);
+    Outlet connection(long number) {
+        Outlet direct = connections.get(number);
+        return direct == null ? workers.get(number) : direct;
     }
 
     @Nullable
@@ -225,7 +256,7 @@ public final class NettyNetwork {
     }
 
     int clients() {
-        return seats.clients();
+        return seats.clients() + workers.size();
     }
 
     /** See {@link Loops#addressee}. */
@@ -269,7 +300,7 @@ public final class NettyNetwork {
     }
 
     private Connection newConnection(Role role) {
-        return new Connection(++lastNumber, this, traffic, role, requestNanos);
+        return new Connection(nextNumber(), this, traffic, role, requestNanos);
     }
 
     private Peer peer(String address) {

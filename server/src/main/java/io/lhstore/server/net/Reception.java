@@ -1,6 +1,7 @@
 package io.lhstore.server.net;
 
 import io.lhstore.transport.Tls;
+import io.lhstore.transport.link.Trunk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,8 +22,8 @@ import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds an accepted connection until its first byte, which comes after any TLS handshake. That byte tells HTTP from
- * frames, so the one port, and the one rule about who may use it, serves both.
+ * Holds an accepted connection until its first byte, which comes after any TLS handshake. That byte tells HTTP, frames
+ * and a link agent apart, so the one port, and the one rule about who may use it, serves all.
  */
 final class Reception extends ChannelInboundHandlerAdapter {
     private static final int PATIENCE_SECONDS = 60;
@@ -32,14 +33,20 @@ final class Reception extends ChannelInboundHandlerAdapter {
     private final Traffic traffic;
     private final Consumer<ChannelPipeline> http;
     private final BiConsumer<ChannelPipeline, Role> frames;
+    private final BiConsumer<ChannelPipeline, Role> agents;
 
     @SuppressWarnings("NullAway.Init") // Set when the handler joins its pipeline, before any other call.
     private Future<?> deadline;
 
-    Reception(Traffic traffic, Consumer<ChannelPipeline> http, BiConsumer<ChannelPipeline, Role> frames) {
+    Reception(
+            Traffic traffic,
+            Consumer<ChannelPipeline> http,
+            BiConsumer<ChannelPipeline, Role> frames,
+            BiConsumer<ChannelPipeline, Role> agents) {
         this.traffic = traffic;
         this.http = http;
         this.frames = frames;
+        this.agents = agents;
     }
 
     @Override
@@ -66,6 +73,8 @@ final class Reception extends ChannelInboundHandlerAdapter {
         // GET or HEAD.
         if (first == 'G' || first == 'H') {
             http.accept(context.pipeline());
+        } else if (first == Trunk.FIRST_BYTE) {
+            agents.accept(context.pipeline(), role.get());
         } else {
             frames.accept(context.pipeline(), role.get());
         }

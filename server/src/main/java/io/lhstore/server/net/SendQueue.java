@@ -70,7 +70,10 @@ final class SendQueue {
 
     /** A client that does not take its answers gets to ask nothing more. Two peers doing that would deadlock. */
     private void reviewReading(boolean peer) {
-        long queued = peer ? 0 : bytes.get();
+        reviewReading(channel, peer ? 0 : bytes.get(), traffic);
+    }
+
+    static void reviewReading(Channel channel, long queued, Traffic traffic) {
         boolean wanted =
                 queued == 0 || (queued <= STOP_READING_BYTES && traffic.queuedForClients.sum() <= traffic.limitBytes);
         if (wanted != channel.config().isAutoRead()) {

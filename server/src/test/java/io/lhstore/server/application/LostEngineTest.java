@@ -68,7 +68,7 @@ class LostEngineTest {
 
     private static Lanes open(long timeoutMillis) {
         return new Lanes(
-                Address.parseList(cluster.addresses()), null, new Options(timeoutMillis, true, false, true, 8));
+                Address.parseList(cluster.addresses()), null, null, new Options(timeoutMillis, true, false, true, 8));
     }
 
     private void strike(Function<Engine, CompletableFuture<Object>> call) {

@@ -304,5 +304,6 @@ public final class Peers {
     void closeAll() {
         open.forEach(peer -> transport.close(peer.address));
         open.clear();
+        transport.hangUp();
     }
 }

@@ -192,6 +192,14 @@ public final class RemoteCalls extends Calls {
         }
     }
 
+    public void rerouted(Peer peer) {
+        peer.suspect &= peer.foreign;
+        peer.quietSince = timers.now();
+        if (peer.waiting > 0) {
+            pending.toList().stream().filter(call -> call.peer == peer).toList().forEach(call -> retry(call, true));
+        }
+    }
+
     void leaveSuspect(Call call, Peer peer, boolean atOnce) {
         call.trouble = peer.address + ": " + peer.trouble;
         call.rotation++;

@@ -34,6 +34,9 @@ public interface Transport {
     /** The connection is no longer wanted. */
     void close(String address);
 
+    /** The engine has closed, and sends nothing more. */
+    default void hangUp() {}
+
     /** Takes the thread's leave to start one transaction. After a refusal, the engine is flushed when it may ask again. */
     default boolean mayStart() {
         return true;

@@ -1,0 +1,153 @@
+package io.lhstore.server.net;
+
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.transport.Transport;
+import io.lhstore.transport.link.Gateway;
+import io.lhstore.transport.link.TrunkChannel;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.epoll.EpollChannelOption;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ObjLongConsumer;
+
+/** A link agent's connection. The loops see each worker behind it as a client with a connection of its own. */
+final class AgentConnection extends TrunkChannel {
+    private final NettyNetwork network;
+    private final Traffic traffic;
+    private final Channel channel;
+    private final Role agentRole;
+    private final ObjLongConsumer<Request.OperationCase> requestNanos;
+    private final Berth berth;
+    private volatile long unsentBytes;
+
+    AgentConnection(
+            NettyNetwork network,
+            Traffic traffic,
+            Channel channel,
+            Role role,
+            ObjLongConsumer<Request.OperationCase> requestNanos) {
+        super(network.loop(), channel);
+        this.network = network;
+        this.traffic = traffic;
+        this.channel = channel;
+        this.agentRole = role;
+        this.requestNanos = requestNanos;
+        berth = new Berth(network.nextNumber(), network, traffic);
+        channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Gateway.AHEAD_BYTES);
+        var _ = carry(Workers::new);
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        if (channel.isActive() && berth.shouldMove()) {
+            flush();
+            if (unsentBytes == 0) {
+                berth.move(channel);
+            }
+        }
+    }
+
+    private final class Workers extends Gateway {
+        Workers(Socket socket) {
+            super(socket);
+        }
+
+        @Override
+        protected Client admit(Way way, String address, String subject) throws IOException {
+            Role role = agentRole.ofWorker(subject).orElseThrow(() -> new IOException("its certificate names no role"));
+            Worker worker = new Worker(way, address, role);
+            network.workers.put(worker.number, worker);
+            return worker;
+        }
+
+        @Override
+        @SuppressWarnings("NonAtomicVolatileUpdate") // Other threads only read.
+        protected void backlogChanged(long bytes) {
+            unsentBytes += bytes;
+            traffic.queuedForClients.add(bytes);
+            SendQueue.reviewReading(channel, unsentBytes <= AHEAD_BYTES ? 0 : unsentBytes, traffic);
+            if (bytes <= -SendQueue.LARGE_FRAME_BYTES) {
+                network.drained();
+            }
+        }
+    }
+
+    private final class Worker implements Gateway.Client, Outlet {
+        private final long number = network.nextNumber();
+        private final RequestTimer timer = new RequestTimer(requestNanos);
+        private final AtomicLong queued = new AtomicLong();
+        private final Gateway.Way way;
+        private final String address;
+        private final Role role;
+
+        Worker(Gateway.Way way, String address, Role role) {
+            this.way = way;
+            this.address = address;
+            this.role = role;
+        }
+
+        @Override
+        public void arrived(Frame frame, int bytes) throws IOException {
+            if (!role.maySend(frame)) {
+                throw new IOException("it sent what only a node may send");
+            }
+            timer.asked(frame);
+            berth.deliver(number, role.withoutForbidden(frame, this::write), bytes);
+        }
+
+        @Override
+        public boolean count(Frame frame) {
+            count(frame.getSerializedSize());
+            return true;
+        }
+
+        private void count(int bytes) {
+            queued.addAndGet(bytes);
+            traffic.queuedForClients.add(bytes);
+        }
+
+        @Override
+        public void sendCounted(Frame frame) {
+            if (channel.eventLoop().inEventLoop()) {
+                timer.answered(frame);
+                synchronized (channel) {
+                    way.send(frame, false);
+                }
+            } else {
+                channel.eventLoop().execute(() -> sendCounted(frame));
+            }
+        }
+
+        @Override
+        public void left(int bytes) {
+            count(-bytes);
+            if (bytes >= SendQueue.LARGE_FRAME_BYTES) {
+                network.drained();
+            }
+        }
+
+        @Override
+        public void closed() {
+            network.workers.remove(number);
+        }
+
+        @Override
+        public EventLoop eventLoop() {
+            return channel.eventLoop();
+        }
+
+        @Override
+        public long queuedBytes() {
+            long shared = unsentBytes;
+            return queued.get() + (shared <= 2 * Gateway.AHEAD_BYTES ? 0 : shared);
+        }
+
+        @Override
+        public String remoteAddress() {
+            return (address.isEmpty() ? "a worker" : address) + " via " + Transport.remoteAddress(channel);
+        }
+    }
+}

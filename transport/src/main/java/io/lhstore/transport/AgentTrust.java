@@ -1,0 +1,53 @@
+package io.lhstore.transport;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
+
+/**
+ * Which link agents a worker believes. An agent sees all that passes, and could answer in a node's place. So it needs a
+ * certificate with the worker's own subject, or one that may do anything.
+ */
+final class AgentTrust implements X509TrustManager {
+    private final X509TrustManager authority;
+    private final List<X500Principal> trusted;
+
+    AgentTrust(InputStream authorities, X509Certificate own) throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(authorities)) {
+            store.setCertificateEntry(String.valueOf(store.size()), each);
+        }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(store);
+        authority = (X509TrustManager) factory.getTrustManagers()[0];
+        trusted = List.of(own.getSubjectX500Principal(), Tls.subject("admin"), Tls.subject("node"));
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        checkClientTrusted(chain, authType);
+        if (!trusted.contains(chain[0].getSubjectX500Principal())) {
+            throw new CertificateException("the agent's certificate has fewer rights than this worker's");
+        }
+    }
+
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+        authority.checkClientTrusted(chain, authType);
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+        return authority.getAcceptedIssuers();
+    }
+}

@@ -1,0 +1,179 @@
+package io.lhstore.transport.link;
+
+import io.lhstore.transport.Address;
+import io.lhstore.transport.FlushPolicy;
+import io.lhstore.transport.PacedLoop;
+import io.lhstore.transport.Transport;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslHandler;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A trunk's real socket, written to as its thread's {@link FlushPolicy} says. The trunk is only entered under a lock,
+ * which an agent's threads share. No system call on a socket is made under it.
+ */
+public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.Socket {
+    private static final int FIRST_BUFFER_BYTES = 2048;
+
+    private final Object lock;
+    private final PacedLoop firstLoop;
+
+    @SuppressWarnings("NullAway.Init") // Set by carry, before any other call.
+    private Trunk trunk;
+
+    private volatile @Nullable Channel channel;
+    /** Once it is connected. */
+    private FlushPolicy.@Nullable Link link;
+
+    public TrunkChannel(PacedLoop loop, Object lock) {
+        this.firstLoop = loop;
+        this.lock = lock;
+    }
+
+    /** Before it is dialled, or joins the pipeline of an accepted connection. */
+    public final <T extends Trunk> T carry(Function<Trunk.Socket, T> maker) {
+        synchronized (lock) {
+            T made = maker.apply(this);
+            trunk = made;
+            made.greet();
+            return made;
+        }
+    }
+
+    /** In a later task. A failure closes the trunk. */
+    public final void dial(Address address, @Nullable Function<Channel, SslHandler> tls) {
+        firstLoop.execute(() -> {
+            ChannelFuture connecting = Transport.open(firstLoop, address, tls, this);
+            // If not even a socket could be made, the listener runs on another thread.
+            connecting.addListener(attempt -> {
+                if (!attempt.isSuccess()) {
+                    firstLoop.execute(() -> failed(attempt.cause()));
+                }
+            });
+        });
+    }
+
+    private PacedLoop loop() {
+        Channel own = channel;
+        return own == null ? firstLoop : (PacedLoop) own.eventLoop();
+    }
+
+    @Override
+    public final ByteBuf buffer() {
+        return ByteBufAllocator.DEFAULT.ioBuffer(FIRST_BUFFER_BYTES);
+    }
+
+    @Override
+    public final void wantsWrite(boolean urgent) {
+        PacedLoop loop = loop();
+        if (loop.inEventLoop()) {
+            queue(urgent);
+        } else {
+            loop.execute(() -> wantsWrite(urgent));
+        }
+    }
+
+    private void queue(boolean urgent) {
+        if (link != null) {
+            loop().policy().queued(link, urgent);
+        }
+    }
+
+    /** Writes at once what waits, as before the connection moves to another thread. */
+    public final void flush() {
+        if (link != null) {
+            loop().policy().writeNow(link);
+        }
+    }
+
+    private void write(Channel to) {
+        ByteBuf bytes;
+        synchronized (lock) {
+            bytes = trunk.take();
+        }
+        if (bytes == null) {
+            return;
+        }
+        int size = bytes.readableBytes();
+        to.writeAndFlush(bytes).addListener(written -> {
+            if (written.isSuccess()) {
+                synchronized (lock) {
+                    trunk.written(size);
+                }
+            } else {
+                failed(written.cause());
+            }
+        });
+    }
+
+    @Override
+    public final void close(ByteBuf last) {
+        loop().execute(() -> {
+            Channel own = channel;
+            if (own == null) {
+                last.release();
+            } else {
+                var unused = own.writeAndFlush(last).channel().close();
+            }
+        });
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        if (context.channel().isActive()) {
+            channelActive(context);
+        }
+    }
+
+    @Override
+    public final void channelActive(ChannelHandlerContext context) {
+        Channel own = context.channel();
+        channel = own;
+        link = Transport.link(own, () -> write(own));
+        queue(true);
+        synchronized (lock) {
+            if (trunk.isClosed()) {
+                close(buffer());
+            }
+        }
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object message) {
+        ByteBuf bytes = (ByteBuf) message;
+        loop().beginTurn();
+        try {
+            synchronized (lock) {
+                trunk.read(bytes);
+            }
+        } finally {
+            bytes.release();
+        }
+    }
+
+    @Override
+    public final void channelInactive(ChannelHandlerContext context) {
+        end("the connection was closed");
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        failed(cause);
+    }
+
+    protected void failed(Throwable cause) {
+        end(Transport.explain(cause));
+    }
+
+    private void end(String reason) {
+        synchronized (lock) {
+            trunk.close(reason);
+        }
+    }
+}

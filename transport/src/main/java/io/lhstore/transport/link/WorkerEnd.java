@@ -1,0 +1,119 @@
+package io.lhstore.transport.link;
+
+import io.lhstore.transport.Address;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The agent's end of a worker's trunk. */
+final class WorkerEnd extends Trunk {
+    private static final int MOST_ROUTES = 4096;
+    private static final int LONGEST_ADDRESS = 300;
+
+    /** Nodes keep their long answers while the worker has this much to read. */
+    private static final int HOLD_BYTES = 1 << 20;
+
+    private final Switchboard board;
+    private final String identity;
+    private final IntObjectMap<Route> routes = new IntObjectHashMap<>();
+    private final Set<Route> held = new LinkedHashSet<>();
+
+    WorkerEnd(Switchboard board, Socket socket, String identity) {
+        super(socket);
+        this.board = board;
+        this.identity = identity;
+    }
+
+    @Override
+    protected void received(Kind kind, int number) throws IOException {
+        // A route may have ended while its records were on their way.
+        Route route = routes.get(number);
+        switch (kind) {
+            case FRAME, TIMESTAMPS -> {
+                if (route != null) {
+                    pass(kind, route);
+                }
+            }
+            case OPEN -> open(number, text());
+            case CLOSE -> {
+                if (route != null) {
+                    forget(route);
+                    route.node().leave(route);
+                }
+            }
+            case PING -> send(Kind.PING, 0, "");
+            default -> throw unexpected(kind);
+        }
+    }
+
+    private void pass(Kind kind, Route route) throws IOException {
+        if (!route.node().hasRoomFor(length())) {
+            end(route, Kind.CLOSE, "the agent's connection to that node is full");
+            route.node().leave(route);
+        } else if (kind == Kind.FRAME) {
+            board.framesPassed++;
+            passTo(route.node(), route.atNode());
+        } else {
+            route.node().combine(route, frame(), isUrgent());
+        }
+    }
+
+    private void open(int number, String process) throws IOException {
+        if (routes.containsKey(number) || process.length() > LONGEST_ADDRESS) {
+            throw new IOException("a route is opened twice, or to no address");
+        }
+        try {
+            var unused = Address.parse(process);
+        } catch (IllegalArgumentException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+        NodeEnd node = routes.size() < MOST_ROUTES ? board.reach(process) : null;
+        if (node == null) {
+            board.detours++;
+            send(Kind.CLOSE, number, "the agent has no connection to that node");
+        } else {
+            routes.put(number, node.join(this, number, identity));
+        }
+    }
+
+    /** After each record for the worker. One that reads nothing loses its trunk before it takes others' memory. */
+    void checkBacklog(Route route, boolean inPieces) {
+        if (board.isOverShare(backlog())) {
+            board.detours += routes.size();
+            close("it does not read its answers");
+        } else if (inPieces && backlog() > HOLD_BYTES && held.add(route)) {
+            route.node().send(Kind.HOLD, route.atNode(), "");
+            route.node().askForWrite(true);
+        }
+    }
+
+    @Override
+    protected void drained() {
+        if (!held.isEmpty()) {
+            held.forEach(route -> route.node().send(Kind.RESUME, route.atNode(), ""));
+            held.clear();
+        }
+    }
+
+    /** Tells the worker, and not the node. */
+    void end(Route route, Kind how, String reason) {
+        forget(route);
+        board.detours++;
+        send(how, route.atWorker(), reason);
+    }
+
+    private void forget(Route route) {
+        routes.remove(route.atWorker());
+        held.remove(route);
+    }
+
+    @Override
+    protected void ended(String reason) {
+        board.workers.remove(this);
+        List.copyOf(routes.values()).forEach(route -> route.node().leave(route));
+        routes.clear();
+    }
+}
