@@ -8,7 +8,7 @@ import io.lhstore.bench.workload.Verdict;
 import java.io.PrintWriter;
 
 /** A workload's figures and the outcome of its checks. */
-record Report(String workload, long seed, Measurement measurement, Verdict verdict) {
+public record Report(String workload, long seed, Measurement measurement, Verdict verdict) {
     private static final int CHECK_FAILED = 1;
     private static final int UNAVAILABLE = 3;
 

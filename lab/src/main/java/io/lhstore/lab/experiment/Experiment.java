@@ -1,6 +1,7 @@
 package io.lhstore.lab.experiment;
 
 import io.lhstore.bench.Folders;
+import io.lhstore.lab.score.Scorecard;
 import io.lhstore.server.LocalCluster;
 import io.lhstore.server.Sizes;
 import java.io.IOException;

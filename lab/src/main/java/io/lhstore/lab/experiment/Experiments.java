@@ -1,5 +1,6 @@
 package io.lhstore.lab.experiment;
 
+import io.lhstore.lab.fleet.FullLoad;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -19,6 +20,7 @@ import picocli.CommandLine.Command;
             LargeRow.class,
             Overload.class,
             BadDay.class,
+            FullLoad.class,
             LargeInputs.class,
             Fill.class,
             ChangedShare.class,

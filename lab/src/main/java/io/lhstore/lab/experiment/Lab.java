@@ -17,6 +17,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Status;
+import io.lhstore.lab.score.Scorecard;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -9,6 +9,7 @@ import io.lhstore.client.ConflictException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.testing.Crashes;
+import io.lhstore.lab.score.KeyGroup;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +43,7 @@ public final class Orphans extends Experiment {
         List<KeyGroup> unread = new ArrayList<>();
         for (Crashes.Stage stage : stages) {
             unread.add(KeyGroup.named("unread/" + stage, UNREAD_KEYS));
-            Crashes.dieAt(unread.getLast().written(lab, lab.clients.store(0)), stage);
+            Crashes.dieAt(unread.getLast().written(lab.clients.store(0), lab.random()), stage);
         }
         CompletableFuture<Double> swept = CompletableFuture.supplyAsync(
                 () -> lab.await(
@@ -73,7 +74,7 @@ public final class Orphans extends Experiment {
         lab.score.atMost("time until the locks that nobody reads were gone, s", swept.join(), 60);
         lab.score.none("failed transactions", failed);
         for (int i = 0; i < stages.size(); i++) {
-            unread.get(i).expect(lab, stages.get(i) == Crashes.Stage.PRIMARY_COMMITTED);
+            unread.get(i).expect(lab.clients, lab.score, stages.get(i) == Crashes.Stage.PRIMARY_COMMITTED);
         }
         lab.score.include(crawl.audit(true));
     }

@@ -11,6 +11,7 @@ import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Lock;
 import io.lhstore.client.admin.Status;
 import io.lhstore.client.testing.Crashes;
+import io.lhstore.lab.score.KeyGroup;
 import io.lhstore.server.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -103,7 +104,7 @@ public final class SplitUnderLocks extends Experiment {
             owners.forEach(CompletableFuture::join);
         }
         Measurement measured = lab.stop(load);
-        outcomes.forEach((group, committed) -> group.expect(lab, committed));
+        outcomes.forEach((group, committed) -> group.expect(lab.clients, lab.score, committed));
         lab.score.include(crawl.audit(true));
         lab.verify();
         lab.score.report("owners that committed, rolled back or died", outcomes.size());
@@ -142,7 +143,7 @@ public final class SplitUnderLocks extends Experiment {
             }
             Crashes.Stage stage = STAGES.get(random.nextInt(STAGES.size()));
             long start = System.nanoTime();
-            Crashes.dieAt(group.written(lab, store), stage);
+            Crashes.dieAt(group.written(store, lab.random()), stage);
             longestSeconds.accumulate(Lab.secondsSince(start));
             outcomes.put(group, stage == Crashes.Stage.PRIMARY_COMMITTED);
             Lab.sleep(pause);
@@ -152,7 +153,7 @@ public final class SplitUnderLocks extends Experiment {
     /** Takes the locks, runs {@code holding}, and ends. The steps before and after it are timed. */
     private void stall(Lab lab, Store store, KeyGroup group, boolean commits, Runnable holding) {
         var stepStart = new AtomicLong(System.nanoTime());
-        try (Transaction transaction = group.written(lab, store)) {
+        try (Transaction transaction = group.written(store, lab.random())) {
             long committedAt = Crashes.stallAtLocks(transaction, () -> {
                 longestSeconds.accumulate(Lab.secondsSince(stepStart.get()));
                 holding.run();

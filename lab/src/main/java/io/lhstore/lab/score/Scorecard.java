@@ -1,4 +1,4 @@
-package io.lhstore.lab.experiment;
+package io.lhstore.lab.score;
 
 import io.lhstore.bench.workload.Checks;
 import io.lhstore.bench.workload.Verdict;
@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Prints an experiment's progress as it goes, and its figures against their targets at the end. */
-final class Scorecard {
+public final class Scorecard {
     private static final MathContext DIGITS = new MathContext(4);
 
     private final PrintWriter out;
@@ -19,43 +19,43 @@ final class Scorecard {
     private Verdict audits = Verdict.EMPTY;
     private boolean missed;
 
-    Scorecard(PrintWriter out) {
+    public Scorecard(PrintWriter out) {
         this.out = out;
     }
 
-    void note(String line) {
+    public void note(String line) {
         out.printf("%6.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, line);
         out.flush();
     }
 
     /** For the experiment's own answers. */
-    Checks checks() {
+    public Checks checks() {
         return checks;
     }
 
-    void include(Verdict audit) {
+    public void include(Verdict audit) {
         audits = audits.plus(audit);
     }
 
     /** A figure without a target. */
-    void report(String name, double measured) {
+    public void report(String name, double measured) {
         add(name, measured, "");
     }
 
-    void none(String name, long count) {
+    public void none(String name, long count) {
         judge(name, (double) count, count == 0, "none");
     }
 
-    void atMost(String name, double measured, double limit) {
+    public void atMost(String name, double measured, double limit) {
         judge(name, measured, measured <= limit, "at most " + number(limit));
     }
 
-    void atLeast(String name, double measured, double limit) {
+    public void atLeast(String name, double measured, double limit) {
         judge(name, measured, measured >= limit, "at least " + number(limit));
     }
 
     /** Returns the exit code. */
-    int finish() {
+    public int finish() {
         Verdict verdict = audits.plus(checks.verdict());
         out.println();
         lines.forEach(out::println);
