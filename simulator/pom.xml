@@ -12,6 +12,11 @@
   <artifactId>lhstore-simulator</artifactId>
   <description>A whole cluster in one thread, on a seeded clock, network and disks.</description>
 
+  <properties>
+    <!-- A simulation has one thread, so a large machine runs several. -->
+    <forkCount>0.13C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.lhstore</groupId>
