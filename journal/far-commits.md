@@ -40,5 +40,5 @@ while an export is open. Each far key costs a drain in each pass. Not measured.
 
 ## Limits
 
-A pass over 100 GB of tables takes over three hours, so on such a node a deleted name can stay some hours past the deadline, and health does not show it. Values do not wait for the pass.
+A pass [hurries when it is late](bugs/far-commit-pass-too-slow.md). Above about 300 GB of tables that is not enough for the default deadline, and health fails. Values do not wait for the pass.
 All far versions of one key go into one batch, outside the heap.

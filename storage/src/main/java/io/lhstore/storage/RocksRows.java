@@ -385,7 +385,8 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public boolean isErasureLate(long nowMillis, long withinMillis) {
-        return eraser.isLate(nowMillis, withinMillis);
+        return eraser.isLate(nowMillis, withinMillis)
+                || farCommits.wasLateSince(eraser.oldestMillis(), nowMillis, withinMillis);
     }
 
     @Override

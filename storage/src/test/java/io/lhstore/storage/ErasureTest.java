@@ -376,6 +376,45 @@ class ErasureTest {
         assertThat(rows.observeOracle(0)).as("wants the oracle's time").isTrue();
     }
 
+    @Test
+    void erasureIsLateFromASlowPassAfterAFarCommitUntilTheNextRoundEnds() throws Exception {
+        beginALongPass();
+        assertThat(rows.isErasureLate(now + 2 * HOUR, DAY)).isFalse();
+        assertThat(rows.isErasureLate(now + 4 * HOUR, DAY)).isTrue();
+
+        now += 4 * HOUR;
+        for (int hour = 1; hour <= 24; hour++) {
+            pass(HOUR);
+            if (hour < 12) {
+                assertThat(rows.isErasureLate(now, DAY)).isTrue();
+            }
+        }
+        assertThat(rows.isErasureLate(now, DAY)).isFalse();
+    }
+
+    /** With one call an hour, these tables are as large as 100 GB are with one a second. */
+    @Test
+    void aPassAfterAFarCommitHurriesOnALargeNode() {
+        beginALongPass();
+        for (int hour = 0; hour < 12; hour++) {
+            now += HOUR;
+            rows.erase(now, DAY);
+            assertThat(rows.isErasureLate(now, DAY)).isFalse();
+        }
+    }
+
+    private void beginALongPass() {
+        commitFarInTheFuture();
+        for (int row = 0; row < 70_000; row++) {
+            write(key("row" + row, ""), noise(400));
+            if (row % 2000 == 0) {
+                rows.flush();
+            }
+        }
+        releaseAll();
+        rows.erase(now, DAY);
+    }
+
     private Version commitFarInTheFuture() {
         Version far = new Version(key("far", ""), time, 1L << 61, noise(SMALL));
         rows.write(0, List.of(far));

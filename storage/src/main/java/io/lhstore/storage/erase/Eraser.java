@@ -99,6 +99,11 @@ public final class Eraser {
         return ageMillis;
     }
 
+    /** The Unix time at which the last step began in the range that has waited longest. */
+    public long oldestMillis() {
+        return oldestMillis;
+    }
+
     /** It goes by the caller's clock, since calls may have stopped. A node that was down gets a step's time to catch up. */
     public boolean isLate(long now, long withinMillis) {
         long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);

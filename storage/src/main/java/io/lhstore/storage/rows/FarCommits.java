@@ -34,6 +34,12 @@ public final class FarCommits {
 
     private static final int PASSES_PER_DEADLINE = 32;
     private static final long BYTES_PER_CALL = 8 << 20;
+    private static final long LATE_BYTES_PER_CALL = 64 << 20;
+
+    /** The part of erasure's time by which the floor may be behind. A round and its last step need the rest. */
+    private static final int LAGS_PER_DEADLINE = 8;
+
+    private static final long LEAST_LAG_MILLIS = 15_000;
     private static final int KEYS_PER_CALL = 256;
 
     private final Database database;
@@ -51,6 +57,11 @@ public final class FarCommits {
     private long floorLimit;
     private volatile long issued;
     private volatile boolean isAhead;
+
+    /** When the last whole pass began, or else the stamps were first ahead. In the future while they are not. */
+    private volatile long floorMillis = Long.MAX_VALUE;
+
+    private volatile long lastLateMillis = Long.MIN_VALUE;
 
     public FarCommits(Database database, ValueLog values, VersionReader reader, RowWriter writer) {
         this.database = database;
@@ -70,10 +81,21 @@ public final class FarCommits {
         return floorLimit;
     }
 
+    /** Whether the floor has been too far behind at any time since then, so that erasure may have left deleted keys' names. */
+    public boolean wasLateSince(long sinceMillis, long nowMillis, long withinMillis) {
+        return isLate(nowMillis, withinMillis) || lastLateMillis >= sinceMillis;
+    }
+
+    private boolean isLate(long nowMillis, long withinMillis) {
+        return nowMillis - floorMillis > Math.max(LEAST_LAG_MILLIS, withinMillis / LAGS_PER_DEADLINE);
+    }
+
     /** Does a bounded amount of work. The floor must not rise during the call. */
     public void advance(long nowMillis, long withinMillis) throws RocksDBException {
         long farFrom = Math.max(Timestamps.ofMillis(nowMillis), Math.max(issued, reader.safePoint())) + FAR;
         isAhead = writer.stamp() >= farFrom;
+        floorMillis = isAhead ? Math.min(floorMillis, nowMillis) : Long.MAX_VALUE;
+        lastLateMillis = isLate(nowMillis, withinMillis) ? nowMillis : Math.min(lastLateMillis, nowMillis);
         boolean isDue = Math.abs(nowMillis - beganMillis) >= withinMillis / PASSES_PER_DEADLINE;
         if (cursor == null && isAhead && isDue && reader.safePoint() > 0) {
             beganMillis = nowMillis;
@@ -85,7 +107,8 @@ public final class FarCommits {
             return;
         }
         List<ByteString> farKeys = new ArrayList<>();
-        ByteString next = survey(cursor, farFrom, farKeys);
+        boolean keepsNextWaiting = isDue && beganMillis != nowMillis;
+        ByteString next = survey(cursor, farFrom, farKeys, keepsNextWaiting ? LATE_BYTES_PER_CALL : BYTES_PER_CALL);
         for (ByteString key : farKeys) {
             // The first drain leaves little for the one that the node's writes wait for.
             writer.drain();
@@ -98,16 +121,16 @@ public final class FarCommits {
         cursor = next;
         if (next == null) {
             floorLimit = Math.max(floorLimit, unneededThrough);
+            floorMillis = Math.max(floorMillis, beganMillis);
         }
     }
 
     /** Returns where to go on, or null at the end. */
-    private @Nullable ByteString survey(ByteString from, long farFrom, List<ByteString> farKeys)
+    private @Nullable ByteString survey(ByteString from, long farFrom, List<ByteString> farKeys, long budget)
             throws RocksDBException {
         long safePoint = reader.safePoint();
         try (StoredVersions stored = new StoredVersions(database, View.NEWEST, Range.ALL.last())) {
             stored.seek(from);
-            long budget = BYTES_PER_CALL;
             for (ByteString key; (key = stored.key()) != null && budget > 0 && farKeys.size() < KEYS_PER_CALL; ) {
                 long oldestFar = Long.MAX_VALUE;
                 for (Entry entry; (entry = stored.next(key)) != null; ) {
