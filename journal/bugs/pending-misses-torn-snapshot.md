@@ -17,4 +17,4 @@ And `pending` checks the buckets that it lists, not the first that answers.
 
 **Cost.** For each observer that it meets, `pending` asks each bucket of its range once more. Not measured.
 
-**Not covered.** A backup still takes its observers from the first bucket that answers. In the second case it can have the new observer with the old notifications too, which costs runs that were not needed.
+**Sibling.** A backup [had the second case too](backup-trusts-first-bucket.md).

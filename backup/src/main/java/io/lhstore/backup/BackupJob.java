@@ -279,7 +279,7 @@ final class BackupJob {
     private List<Contents.Observer> observers(Snapshot snapshot) {
         List<ObserverDefinition> defined;
         try {
-            defined = store.admin().copying().observersAt(snapshot.timestamp());
+            defined = store.admin().copying().observersAt(snapshot.timestamp(), job.getSkipUnavailable());
         } catch (UnavailableException e) {
             if (!job.getSkipUnavailable()) {
                 throw e;

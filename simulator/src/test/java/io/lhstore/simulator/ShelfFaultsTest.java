@@ -415,8 +415,11 @@ class ShelfFaultsTest extends Script {
         Hold<Request> late =
                 hold(Request.class, request -> request.hasAskBacklog() && Keys.position(request.getKey()) == 0);
         CompletableFuture<Boolean> refused = refusal(snapshot);
+        CompletableFuture<List<ObserverDefinition>> saved =
+                on(someone, () -> Backlogs.observersAt(someone.engine, snapshot));
         seconds(1);
         late.release();
+        assertThat(await(saved)).as("a backup's observers").isEmpty();
         assertThat(await(refused)).isTrue();
         tables.getLast().release();
     }

@@ -80,9 +80,11 @@ public final class Copying {
                 : layout();
     }
 
-    /** The observers that a backup of that snapshot needs, as a bucket's leader knows them. */
-    public List<ObserverDefinition> observersAt(long snapshot) {
-        return driver.await(engine -> Backlogs.observersAt(engine, snapshot));
+    /** The observers that a backup of that snapshot needs, as the buckets' leaders know them. */
+    public List<ObserverDefinition> observersAt(long snapshot, boolean skipUnavailable) {
+        return driver.await(engine -> skipUnavailable
+                ? Backlogs.observersOfAvailable(engine, snapshot)
+                : Backlogs.observersAt(engine, snapshot));
     }
 
     /** The notifications of one range, with no word from any other. Only those of {@link #observersAt} are whole. */

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,11 +46,14 @@ public final class Backlogs {
     }
 
     private static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine, long snapshot, long end) {
+        return ask(engine, ranges(engine), snapshot, end, new ArrayList<>());
+    }
+
+    private static List<Range> ranges(Engine engine) {
         int image = engine.layout().buckets();
-        List<Range> ranges = IntStream.range(0, image)
+        return IntStream.range(0, image)
                 .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, image)))
                 .toList();
-        return ask(engine, ranges, snapshot, end, new ArrayList<>());
     }
 
     /** A page of the notices that were pending in the snapshot, from that key or a position's start on. */
@@ -67,10 +71,26 @@ public final class Backlogs {
 
     /**
      * Those whose whole backlog is in the snapshot. Any bucket knows them, and several are asked, since some may have no
-     * leader. But each follows a drop at a time of its own, so all must vouch for an observer that is gone.
+     * leader. But each follows a drop at a time of its own, and one may never have had the dropped observer. So all must
+     * vouch for each.
      */
-    @SuppressWarnings("FutureReturnValueIgnored")
     public static CompletableFuture<List<ObserverDefinition>> observersAt(Engine engine, long snapshot) {
+        return vouchedFor(engine, snapshot, () -> ofAll(engine, snapshot, Long.MAX_VALUE));
+    }
+
+    /** The same for a partial backup, by the buckets that answer soon. */
+    public static CompletableFuture<List<ObserverDefinition>> observersOfAvailable(Engine engine, long snapshot) {
+        List<BucketBacklog> answers = new ArrayList<>();
+        return vouchedFor(
+                engine,
+                snapshot,
+                () -> ask(engine, ranges(engine), snapshot, engine.timers.now() + CONFIRMING_MILLIS, answers)
+                        .exceptionally(failure -> answers));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private static CompletableFuture<List<ObserverDefinition>> vouchedFor(
+            Engine engine, long snapshot, Supplier<CompletableFuture<List<BucketBacklog>>> survey) {
         CompletableFuture<BucketBacklog> first = new CompletableFuture<>();
         CompletableFuture.allOf(IntStream.range(
                                 0,
@@ -82,10 +102,13 @@ public final class Backlogs {
                     first.completeExceptionally(Engine.cause(failure));
                     return null;
                 });
-        return first.thenCompose(witness -> tornIn(engine, snapshot, List.of(witness))
-                .thenApply(torn -> inSnapshot(witness).stream()
-                        .filter(observer -> !torn.contains(observer.getName()))
-                        .toList()));
+        return first.thenCompose(witness -> inSnapshot(witness).isEmpty()
+                ? CompletableFuture.completedFuture(List.of())
+                : survey.get()
+                        .thenApply(Backlogs::torn)
+                        .thenApply(torn -> inSnapshot(witness).stream()
+                                .filter(observer -> !torn.contains(observer.getName()))
+                                .toList()));
     }
 
     /** Gives that name, or refuses if what that range has in the snapshot is only a part of that observer's backlog. */
