@@ -131,7 +131,7 @@ final class RestoreErrand {
                     ? table.jobs()
                     : restores.order(JobOrder.newBuilder().setDuring(contents.timestamp()));
             if (jobs.stream().noneMatch(job -> isRunning(job) && Restorations.isSame(job.getRestore(), plan))) {
-                UndatedKeys.refuse(chain, ranges, jobs, table.featureLevel(), tally);
+                KeysInDoubt.refuse(chain, ranges, jobs, table.featureLevel(), tally);
             }
         }
     }

@@ -2,12 +2,14 @@ package io.lhstore.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.CodedOutputStream;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Sweep;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.NullMarked;
@@ -74,6 +77,34 @@ class UndatedBackupTest {
             cli.run("recover", "--accept-loss", "--backup", "backup", "--allow-deleted-keys")
                     .ok();
             assertThat(BackupTest.everything(store)).isNotEmpty().isSubsetOf(saved);
+        }
+    }
+
+    @Test
+    void aDatedOneIsRefusedIfARuleWasDroppedInTheMiddleOfAPass() throws Exception {
+        try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
+                        .up(LocalCluster.Options.forTests().nodes(3).replicas(1).buckets(3));
+                Store store = cluster.builder().connect()) {
+            Cli cli = new Cli(folder, cluster.addresses());
+            store.transact(tx -> {
+                IntStream.range(0, 100).forEach(row -> tx.put(Key.of("site" + row), new byte[1]));
+                return null;
+            });
+            store.admin().backups().save(folder.resolve("backup").toUri().toString());
+            long due = store.timestamp() + Timestamps.ofMillis(2000);
+            await().until(() -> Math.min(store.timestamp(), Timestamps.ofMillis(System.currentTimeMillis())) > due);
+            cluster.kill(3);
+            cli.run("expire", "set", "old", "--row-prefix", "site", "--after", "1s")
+                    .ok();
+            await().until(() -> store.admin().sweeps().list().getFirst().timestamp() != 0);
+            cli.run("expire", "drop", "old").ok();
+            Files.move(cluster.data(3), folder.resolve("lost"));
+            cluster.start(3);
+
+            assertThat(cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "backup")
+                            .err())
+                    .contains("the rule old", "--allow-deleted-keys");
+            assertThat(store.admin().recovery().last()).isEmpty();
         }
     }
 

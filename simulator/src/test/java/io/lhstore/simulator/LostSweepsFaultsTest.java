@@ -38,6 +38,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a sweep has done stays done when a bucket loses its writes. */
 @NullMarked
@@ -685,6 +687,49 @@ class LostSweepsFaultsTest extends SweepScript {
 
         seconds(5);
         assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void expiredKeysStayGoneThoughTheirRuleIsDropped(boolean beforeTheLoss) {
+        controlNodes = 3;
+        start(3, 1);
+        store("old", KEYS);
+        store("old", List.of("other/"));
+        seconds(100);
+        store("new", SPARED);
+        long backup = timestamp();
+        List<Response.Entry> entries = scan(backup);
+        ClusterJob rule = expireOnce(90_000);
+        if (beforeTheLoss) {
+            stop(rule);
+        }
+        loseWithoutSurvivor();
+        Hold<Request> starts = holdStarts();
+
+        refill(backup, entries);
+        if (!beforeTheLoss) {
+            stop(reach(rule, _ -> true));
+        }
+        starts.release();
+
+        assertSparedKeysLive();
+        assertThat(values(TAKEN)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void soTheyDoInASurvivorThatMissedTheDroppedRule() {
+        ageSeconds = 91;
+        loseBucketAfter(() -> stop(expireOnce(90_000))).release();
+
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        seconds(5);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
+    private ClusterJob expireOnce(long afterMillis) {
+        ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(afterMillis));
+        return reach(rule, now -> now.getSweep().getStage() == SweepPlan.Stage.RESTING);
     }
 
     private record Backup(long timestamp, List<Response.Entry> entries, ClusterJob deletion, Hold<Request> starts) {}

@@ -57,7 +57,8 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--allow-deleted-keys",
             description =
-                    "Use the backup even if it can't say which of its keys a `delete` has taken, which come back.")
+                    "Use the backup even if it can't say which of its keys a `delete` or a dropped expiry rule has"
+                            + " taken, which come back.")
     boolean allowDeletedKeys;
 
     @Option(

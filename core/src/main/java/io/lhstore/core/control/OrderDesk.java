@@ -121,6 +121,7 @@ final class OrderDesk {
         return job.getId() == order.getId()
                 || job.getRound() == order.getRound()
                 || SweepPlans.wasUnderWay(job.getSweep(), order.getDuring())
+                || (order.getDuring() != 0 && SweepPlans.isRuleSince(job.getSweep(), order.getDuring()))
                 || (order.hasSubmit() && job.getCommand() == order.getSubmit().getCommand());
     }
 }

@@ -20,12 +20,17 @@ public final class Deletions {
 
     /** The plan, with those that had ended and that a survivor may lack. */
     public static RecoveryPlan listedIn(RecoveryPlan plan, List<ClusterJob> jobs) {
-        List<SweepPlan> lost = standing(jobs)
+        Stream<SweepPlan> deleted = standing(jobs)
                 .filter(job -> (job.getState() == State.DONE || job.getSweep().getEnded() != 0)
                         && RecoveryPlans.mayLack(plan, job.getSweep()))
-                .map(Deletions::reach)
-                .distinct()
-                .toList();
+                .map(Deletions::reach);
+        // A rule that is still in force makes a new pass.
+        Stream<SweepPlan> expired = rules(jobs, 0)
+                .filter(rule -> rule.getStage() == Stage.STOPPING
+                        && rule.getExpiredBefore() != 0
+                        && RecoveryPlans.mayLack(plan, rule))
+                .map(Deletions::ofWholePasses);
+        List<SweepPlan> lost = Stream.concat(deleted, expired).distinct().toList();
         List<SweepTask> undone = plan.getUndoneList().stream()
                 .filter(task ->
                         lost.stream().noneMatch(deletion -> deletion.getTask().equals(task)))
@@ -55,15 +60,45 @@ public final class Deletions {
 
     /** Whether the refill does not load that key. The commit is the one in the backup, or 0 if that is unknown. */
     public static boolean leavesOut(RestorePlan refill, ByteString key, long commit) {
+        long latest = commit == 0 ? refill.getBackupTimestamp() : commit;
         return refill.getDeletionsList().stream().anyMatch(task -> SweepPlans.takes(task, key))
-                || (commit != 0
-                        && refill.getStraddlingList().stream().anyMatch(deletion -> took(deletion, key, commit)));
+                || refill.getStraddlingList().stream().anyMatch(deletion -> took(deletion, key, latest));
+    }
+
+    /** The expiry rules, dropped ones too, that were at work after that snapshot, unless that work may have been undone. */
+    public static Stream<SweepPlan> rules(List<ClusterJob> jobs, long snapshot) {
+        List<ClusterJob> rewinds = rewinds(jobs).stream()
+                .filter(rewind -> SweepPlans.isRunning(rewind) || SweepPlans.end(rewind.getSweep()) > snapshot)
+                .toList();
+        return jobs.stream()
+                .map(ClusterJob::getSweep)
+                .filter(rule -> SweepPlans.isRuleSince(rule, snapshot) && outlasts(rule, jobs))
+                .filter(rule -> {
+                    SweepPlan passes = rule.toBuilder()
+                            .setTimestamp(rule.getExpiredBefore())
+                            .build();
+                    return rewinds.stream().noneMatch(rewind -> mayUndo(rewind, passes));
+                });
+    }
+
+    /** The deletion that takes the same keys as the rule's whole passes did. */
+    public static SweepPlan ofWholePasses(SweepPlan rule) {
+        return SweepPlan.newBuilder()
+                .setTask(SweepTask.newBuilder()
+                        .setAction(Action.DELETE)
+                        .setRowPrefix(rule.getTask().getRowPrefix())
+                        .setColumnPrefix(rule.getTask().getColumnPrefix()))
+                .setTimestamp(rule.getExpiredBefore())
+                .build();
+    }
+
+    private static List<ClusterJob> rewinds(List<ClusterJob> jobs) {
+        return jobs.stream().filter(job -> does(job, Action.REWIND)).toList();
     }
 
     /** The deletions that nobody has stopped, and whose keys no rewind may have brought back. */
     public static Stream<ClusterJob> standing(List<ClusterJob> jobs) {
-        List<ClusterJob> rewinds =
-                jobs.stream().filter(job -> does(job, Action.REWIND)).toList();
+        List<ClusterJob> rewinds = rewinds(jobs);
         return jobs.stream()
                 .filter(job -> does(job, Action.DELETE) && job.getSweep().getStage() != Stage.STOPPING)
                 .filter(job -> rewinds.stream().noneMatch(rewind -> mayUndo(rewind, job.getSweep())));

@@ -75,7 +75,8 @@ public final class RefillCommits {
         return refill.getTimestamp() + 2L * (cut + 1);
     }
 
-    private static long dueBefore(SweepPlan sweep) {
+    /** The sweep has taken no key that was written since, but for those of its refills. */
+    public static long dueBefore(SweepPlan sweep) {
         return Math.max(sweep.getWrittenBefore(), sweep.getLapWrittenBefore());
     }
 }

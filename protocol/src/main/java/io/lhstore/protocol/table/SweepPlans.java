@@ -52,6 +52,11 @@ public final class SweepPlans {
         return plan.getTimestamp() != 0 && plan.getTimestamp() < snapshot && snapshot < end(plan);
     }
 
+    /** Whether it is a rule that may have taken keys after that snapshot. */
+    public static boolean isRuleSince(SweepPlan plan, long snapshot) {
+        return isRule(plan.getTask()) && snapshot < end(plan);
+    }
+
     /** Whether the pass is for a key that was last written then. */
     public static boolean covers(SweepPlan plan, long commit) {
         return commit < plan.getWrittenBefore() || plan.getRefillsList().contains(commit);

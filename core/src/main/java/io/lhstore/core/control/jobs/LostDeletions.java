@@ -72,7 +72,7 @@ public final class LostDeletions {
                         .clearStraddling()
                         .addAllStraddling(straddling);
             } else if (!deletions.containsAll(job.getRestore().getDeletionsList())
-                    || !straddling.containsAll(job.getRestore().getStraddlingList())) {
+                    || !stillStand(job.getRestore().getStraddlingList(), straddling)) {
                 jobs.startOver(job, "a deletion whose keys it left out may have been rewound");
             }
         }
@@ -106,11 +106,26 @@ public final class LostDeletions {
 
     /** The commits in another cluster's backup say nothing about this one's deletions. */
     private List<SweepPlan> straddling(RestorePlan refill) {
-        return ended().filter(
-                        job -> refill.getOwn() && Deletions.straddles(job, refill.getBackupTimestamp(), all().toList()))
-                .map(Deletions::reach)
+        if (!refill.getOwn()) {
+            return List.of();
+        }
+        List<ClusterJob> all = all().toList();
+        return Stream.concat(
+                        ended().filter(job -> Deletions.straddles(job, refill.getBackupTimestamp(), all))
+                                .map(Deletions::reach),
+                        Deletions.rules(all, refill.getBackupTimestamp())
+                                .filter(rule -> rule.getExpiredBefore() != 0)
+                                .map(Deletions::ofWholePasses))
                 .distinct()
                 .toList();
+    }
+
+    /** A rule may have made more passes since. */
+    private static boolean stillStand(List<SweepPlan> listed, List<SweepPlan> now) {
+        return listed.stream()
+                .allMatch(one -> now.stream()
+                        .anyMatch(other ->
+                                other.getTask().equals(one.getTask()) && other.getTimestamp() >= one.getTimestamp()));
     }
 
     /** They are final once the refill has its timestamp, so that every page is loaded alike. */

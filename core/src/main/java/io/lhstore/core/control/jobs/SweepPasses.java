@@ -6,6 +6,7 @@ import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.RefillCommits;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -272,6 +273,9 @@ public final class SweepPasses implements JobKind {
         if (tally.isWhole() && rule) {
             tally.record(job);
             plan.setStage(Stage.RESTING).clearRefills();
+            if (layout.featureLevel() >= RefillCommits.FEATURE_LEVEL) {
+                plan.setExpiredBefore(Math.max(plan.getExpiredBefore(), plan.getWrittenBefore()));
+            }
         } else if (tally.isWhole()) {
             if (!watch.ended && fresh != 0 && watch.askedWhenWhole) {
                 watch.ended = true;
