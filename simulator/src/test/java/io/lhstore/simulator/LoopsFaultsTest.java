@@ -18,6 +18,8 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import io.lhstore.simulator.world.Wires.Port;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -47,6 +49,26 @@ class LoopsFaultsTest extends Script {
                 .extracting(Status.Node::loops, Status.Node::replicas, Status.Node::up)
                 .containsExactly(tuple(3, BUCKETS, true), tuple(3, BUCKETS, true), tuple(3, BUCKETS, false));
         dead.start();
+    }
+
+    /** Nodes greet members that are draining, and so do the loops of one. */
+    @Test
+    void aSiblingsAnswerIsNotTakenForAnotherCluster() {
+        start(4, 1);
+        Host alone = cluster.processes().getLast();
+        drain(alone);
+        seconds(5);
+        alone.crash();
+        List<Port> inside = alone.loops().stream().map(Host::port).toList();
+        List<Port> outside = cluster.wires.ports().stream()
+                .filter(port -> !inside.contains(port))
+                .toList();
+        Wires.Cut cut = cluster.wires.cut(outside, inside, false);
+        alone.start();
+        seconds(10);
+
+        assertThat(alone.isUp()).isTrue();
+        cut.repair();
     }
 
     @Test

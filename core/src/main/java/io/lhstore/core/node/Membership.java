@@ -279,7 +279,7 @@ final class Membership {
     private void onWelcome(Frame frame, Table table) {
         long cluster = table.getParameters().getCluster();
         if (isMember()) {
-            if (!welcomed) {
+            if (!welcomed && cluster != cluster()) {
                 seeds.heardForeigner(frame.getFrom());
             }
         } else if (table.getSince() != 0) {
