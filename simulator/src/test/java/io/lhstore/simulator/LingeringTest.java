@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.ConflictException;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.world.Host;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -94,5 +96,22 @@ class LingeringTest extends Script {
         decision.release();
         assertThat(quickly(read)).isEqualTo("new");
         await(commit);
+    }
+
+    @Test
+    void aLaterWriterMeetsNoConflictWhileThePrimaryHasNoLeader() {
+        hold(Request.class, request -> request.getCommit().getSecondary()).from(owner.port);
+        await(write(owner, "new", PRIMARY, SECONDARY));
+        Hold<RaftMessage> silence = hold(
+                RaftMessage.class, message -> message.getGroup() == 0 && message.getKind() != RaftMessage.Kind.BEAT);
+        Host dead = leader(0);
+        dead.kill();
+        CompletableFuture<Long> later = write(someone, "newer", SECONDARY);
+        seconds(5);
+
+        silence.stopCatching();
+        dead.start();
+        await(later);
+        assertThat(get(SECONDARY)).isEqualTo("newer");
     }
 }

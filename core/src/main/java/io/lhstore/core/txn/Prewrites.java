@@ -74,7 +74,11 @@ final class Prewrites {
         Cell cell = cells.obtain(call.request().getKey());
         if (cell.blocks(call.request().getTimestamp()) && resolver.chases(cell)) {
             // The lock may be all that is left of a transaction that committed before this one began.
-            resolver.askOnce(cell, () -> {
+            resolver.askOnce(cell, told -> {
+                if (told.getCode() == Code.RETRY) {
+                    call.reply(Response.newBuilder().setCode(Code.RETRY).setDetail(told.getDetail()));
+                    return;
+                }
                 // The key may have fallen out of use meanwhile, and a restore have counted on that.
                 if (!gate.refuses(call)) {
                     attempt(call, cells.obtain(call.request().getKey()));

@@ -57,11 +57,11 @@ final class Resolver {
     }
 
     /** For a writer, which must not wait for another: settles the lock if it has been decided, and then goes on. */
-    void askOnce(Cell cell, Runnable then) {
+    void askOnce(Cell cell, Consumer<Response.Builder> then) {
         long start = Objects.requireNonNull(cell.lock).getStart();
         check(cell, false, answer -> {
             settle(cell, start, answer);
-            then.run();
+            then.accept(answer);
         });
     }
 
