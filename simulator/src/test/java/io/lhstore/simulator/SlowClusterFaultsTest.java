@@ -4,10 +4,12 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepTask;
@@ -90,6 +92,33 @@ class SlowClusterFaultsTest extends SweepScript {
                         .anyMatch(group -> cluster.layout.replicas(group).contains(leaving))
                 ? "it is draining"
                 : null);
+        speedUp.run();
+    }
+
+    /** After a power loss every vote is needed, and this voter does not know that it shares a group with the candidates. */
+    @Test
+    void aSlowVoterThatHasMissedMovesIsWaitedFor() {
+        controlNodes = 3;
+        settings = settings.with(Setting.REPAIR_MILLIS, 3_600_000);
+        start(4, 1);
+        Host slow = followers(0).getLast();
+        Host leaving = followers(0).getFirst();
+        Host old = leader(0);
+        Hold<RaftMessage> entries = hold(RaftMessage.class, message -> message.getEntriesCount() > 0)
+                .to(slow.port());
+        drain(leaving);
+        eventually("the bucket has moved", () -> !cluster.layout.replicas(0).contains(id(leaving)));
+        List<Host> voters =
+                cluster.layout.replicas(0).stream().map(cluster::host).toList();
+        voters.forEach(Host::crash);
+        entries.stopCatching();
+        Hold<RaftMessage> rival = hold(RaftMessage.class, message -> message.getKind() == RaftMessage.Kind.PRE_VOTE)
+                .from(old.port());
+        speedUp = slow.slowLog(SECOND);
+        voters.forEach(Host::start);
+
+        eventually("the new voter is elected", () -> cluster.leader(0).isPresent());
+        rival.stopCatching();
         speedUp.run();
     }
 

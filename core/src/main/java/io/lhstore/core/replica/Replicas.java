@@ -168,6 +168,9 @@ public final class Replicas {
         }
         if (message.getKind() == RaftMessage.Kind.APPENDED) {
             fallbacks.acknowledgedBy(from);
+        } else if (message.getKind() == RaftMessage.Kind.PRE_VOTE) {
+            // The candidate must know this node's pace, though an old configuration here may not have it.
+            beats.share(from);
         }
         // A disk that can't keep up slows its groups down: the leader sends these entries again.
         boolean congested = message.getEntriesCount() > 0 && context.backlogBytes() > backlogLimit;
