@@ -9,7 +9,6 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -161,8 +160,9 @@ class MendFaultsTest extends Script {
         Host behind = followers(0).getLast();
         behind.crash();
         writeAWhile();
-        rot(leader, "a/");
-        rot(other, "a/");
+        long position = Keys.position(Recorded.encode("a/"));
+        rot(leader, Span.of(new Range(position, position)));
+        rot(other, Span.of(new Range(position, position)));
         behind.start();
         seconds(30);
         assertThat(behind.disk().rows().holes().list()).isEmpty();
@@ -172,8 +172,9 @@ class MendFaultsTest extends Script {
 
         restartEmpty(behind);
         seconds(10);
-        assertIsLost();
-        put("a/", "again");
+        assertThatThrownBy(() -> get("a/")).hasMessageContaining("no replica has a sound copy of row \"a\"");
+        // Nothing else would let the cluster come to rest.
+        holders().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(Range.ALL))));
     }
 
     @Test
@@ -225,6 +226,45 @@ class MendFaultsTest extends Script {
     }
 
     @Test
+    void aReplicaThatIsFarBehindGivesALostValueAndRestoresTheMajority() {
+        settings = settings.with(Setting.TAIL_BYTES, 1024).with(Setting.TAIL_DISK_BYTES, 1);
+        controlNodes = 3;
+        startWith(3, "a/");
+        Host leader = leader(0);
+        Host dead = followers(0).getFirst();
+        Host behind = followers(0).getLast();
+        long before = timestamp();
+        Runnable reconnect = isolate(behind.port());
+        put("a/", "later");
+        writeAWhile();
+        dead.crash();
+        rot(leader, "a/");
+        assertThat(leader.disk().rows().holes().list().getFirst().through()).isLessThan(before);
+        reconnect.run();
+
+        put("b/", "with the one that was behind");
+        assertThat(send(getAt("a/", before)).getValue().toStringUtf8()).contains("kept");
+        assertThat(get("a/")).isEqualTo("later");
+        dead.start();
+    }
+
+    @Test
+    void butItBringsNoDeletedKeyBack() {
+        Host behind = leaveOneBehind("a/");
+        ByteString key = Recorded.encode("a/");
+        RowChange hole = new RowChange.Hole(
+                Span.of(key), leader(0).disk().rows().read(key, Long.MAX_VALUE).commit());
+        List<Host> others = hostsWith("a/");
+        put("a/", null);
+        eventually("the deletion is forgotten", () -> hostsWith("a/").isEmpty());
+        others.forEach(host -> host.disk().rows().write(0, List.of(hole)));
+        behind.start();
+        seconds(15);
+        assertThat(hostsWith("a/")).containsExactly(behind);
+        put("a/", "again");
+    }
+
+    @Test
     void aMoveDoesNotRemoveTheLastSoundCopy() {
         controlNodes = 3;
         startWith(4, "a/");
@@ -266,13 +306,16 @@ class MendFaultsTest extends Script {
     }
 
     /** Nodes of the previous release give no answer to a request for rows. */
-    @KnownIssue("the key is served")
+    @Test
     void aDamagedLeaderGivesWayToSoundReplicasThatCannotMendIt() {
         featureLevel = FeatureLevel.OLDEST;
         startWith(3, "a/");
         Hold<PeerMessage> requests = hold(PeerMessage.class, PeerMessage::hasMendRequest);
         rot(leader(0), "a/");
         boolean isServed = await(read(client(impatient(30_000)), "a/").handle((_, failure) -> failure == null));
+        long transfers = counter("leader_transfers");
+        seconds(30);
+        assertThat(counter("leader_transfers")).as("it is not handed back").isEqualTo(transfers);
 
         requests.release();
         assertThat(get("a/")).isEqualTo("kept");
@@ -308,10 +351,10 @@ class MendFaultsTest extends Script {
 
     private void assertItStays(Host behind, String key) {
         seconds(30);
-        boolean stays = hasSoundCopy(behind, key);
-
-        put(key, "again");
-        assertThat(stays).as(STAYS).isTrue();
+        assertThat(hasSoundCopy(behind, key)).as(STAYS).isTrue();
+        assertThat(get(key)).isEqualTo("kept");
+        holders().forEach(host -> host.disk().rows().scrub());
+        eventually("all are mended", () -> holders().stream().allMatch(MendFaultsTest::isSound));
     }
 
     private void writeAWhile() {

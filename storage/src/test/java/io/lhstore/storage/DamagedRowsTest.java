@@ -349,6 +349,7 @@ class DamagedRowsTest {
         restart();
         assertThat(rows.holes().list()).containsExactly(new Hole(Span.of(keyOf(7)), 10));
 
+        assertThat(rows.outcome(keyOf(7), newest.get(keyOf(7)).start())).isEqualTo(10);
         assertThat(rows.conflicts(keyOf(7), 11)).isFalse();
         write(List.of(version(keyOf(7), 20, "again")));
         assertThat(refusedKeys()).isEmpty();

@@ -57,16 +57,20 @@ final class Donor {
                 && readingFor.add(node)) {
             long applied = replica.raft().applied();
             Span span = new Span(request.getFrom(), request.getTo()).within(Span.of(range));
-            context.rows.export(span, export -> read(node, request, applied, span, export));
+            context.rows.export(span, export -> read(node, request, applied, span, export, MendAnswer.Verdict.SOUND));
             return true;
         } else if (context.now() < asked.until) {
             return false;
         }
         // Rows that are behind may still be the last sound copy. Only a node that has none is not waited for.
-        boolean hasNone =
-                replicas.all().stream().noneMatch(any -> hasRowsIn(any, new Span(request.getFrom(), request.getTo())));
+        Span wanted = new Span(request.getFrom(), request.getTo());
+        boolean hasNone = replicas.all().stream().noneMatch(any -> hasRowsIn(any, wanted));
         if (!hasNone) {
             oldRows.noteKept();
+        }
+        if (!hasNone && wanted.isOneKey() && readingFor.add(node)) {
+            context.rows.export(wanted, export -> read(node, request, 0, wanted, export, MendAnswer.Verdict.EARLIER));
+            return true;
         }
         MendAnswer.Verdict verdict = hasNone ? MendAnswer.Verdict.DAMAGED : MendAnswer.Verdict.UNABLE;
         send(node, request, MendAnswer.newBuilder().setVerdict(verdict).setTo(request.getTo()));
@@ -78,7 +82,8 @@ final class Donor {
         return range != null && replica.machine() != null && Span.of(range).overlaps(span);
     }
 
-    private void read(int node, MendRequest request, long applied, Span span, Rows.Export export) {
+    private void read(
+            int node, MendRequest request, long applied, Span span, Rows.Export export, MendAnswer.Verdict ifSound) {
         int bytes = context.settings.getInt(Setting.BATCH_BYTES);
         context.rows.inBulk(
                 _ -> {
@@ -88,6 +93,9 @@ final class Donor {
                 },
                 (MendAnswer.Builder answer) -> {
                     readingFor.remove(node);
+                    if (answer.getVerdict() == MendAnswer.Verdict.SOUND) {
+                        answer.setVerdict(ifSound);
+                    }
                     answer.setApplied(applied).setSafePoint(context.safePoint());
                     send(node, request, answer.setDeletionsFrom(context.deletionsFrom()));
                 });

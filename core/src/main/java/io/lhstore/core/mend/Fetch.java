@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -92,9 +93,28 @@ final class Fetch implements SharedRows.Watcher {
 
     void receive(int from, MendAnswer received) {
         if (id != 0 && received.getId() == id && voters.element() == from && answer == null) {
-            answer = received;
             deadline = context.now() + patienceMillis();
+            if (received.getVerdict() == MendAnswer.Verdict.EARLIER) {
+                splice(from, received);
+            } else {
+                answer = received;
+            }
         }
+    }
+
+    private void splice(int from, MendAnswer earlier) {
+        Consumer<MendAnswer> done =
+                whole -> receive(from, whole.toBuilder().setId(earlier.getId()).build());
+        context.rows.export(
+                span,
+                own -> context.rows.inBulk(
+                        rows -> {
+                            try (own) {
+                                return Splice.of(earlier, through, rows, own);
+                            }
+                        },
+                        done,
+                        _ -> done.accept(Splice.NO_USE)));
     }
 
     /** Null while it goes on. */

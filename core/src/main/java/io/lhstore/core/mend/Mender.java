@@ -34,9 +34,6 @@ import org.slf4j.LoggerFactory;
 public final class Mender implements Mending {
     private static final Logger LOG = LoggerFactory.getLogger(Mender.class);
 
-    /** From this feature level on, a snapshot may have holes, and all nodes answer questions about their rows. */
-    private static final int LEVEL = 5;
-
     private static final int MOST_HASTENED = 64;
     private static final int LOSSES_SHOWN = 5;
 
@@ -131,6 +128,13 @@ public final class Mender implements Mending {
     @Override
     public boolean awaitsMend(Span span) {
         return !context.rows.holes().within(span).stream().allMatch(hole -> isLost(hole.span()));
+    }
+
+    @Override
+    public boolean awaitsUpgrade(Range range) {
+        return !resting.isEmpty()
+                && context.layout.featureLevel() < LEVEL
+                && !resting.within(Span.of(range)).isEmpty();
     }
 
     @Override

@@ -24,6 +24,7 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.core.sweep.Sweeper;
 import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.Loops;
@@ -264,7 +265,7 @@ public final class Node {
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setInvitesCoordination(coordination.invites())
-                .setStrained(context.fitness.of(context.self()) != Health.SOUND)
+                .setStrained(context.fitness.of(context.self()) != Health.SOUND || mender.awaitsUpgrade(Range.ALL))
                 .setLeaving(context.peers.isGone(context.self()));
     }
 

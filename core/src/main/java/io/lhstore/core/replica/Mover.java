@@ -73,7 +73,7 @@ final class Mover {
             context.count(Counter.REPLICAS_DISCARDED);
             replica.note(Kind.MOVES, () -> "has left this node, which deletes its replica");
             replica.discard();
-        } else if (leader != null && escapes(replica, leader, placement)) {
+        } else if (leader != null && (escapes(replica, leader, placement) || givesWayToSoundRows(replica, leader))) {
             return;
         } else if (leader != null
                 && replica.service() != null
@@ -153,6 +153,28 @@ final class Mover {
             transfer(replica, leader, successor.get());
         }
         return successor.isPresent();
+    }
+
+    /** A node of the last release mends nobody, but can serve the keys. This node's frames ask it not to hand back. */
+    private boolean givesWayToSoundRows(Replica replica, Leader leader) {
+        Range range = replica.range();
+        if (range == null || !context.rows.mending().awaitsUpgrade(range)) {
+            return false;
+        }
+        for (int voter : replica.raft().configuration().getVotersList()) {
+            Member member = context.layout.member(voter);
+            if (voter != context.self()
+                    && member != null
+                    && member.getFeatureLevel() < Mending.LEVEL
+                    && leader.isHealthy(voter)
+                    && context.fitness.isFit(voter)) {
+                if (!leader.isHandingOver() && isRested(replica)) {
+                    transfer(replica, leader, voter);
+                }
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Slowness may be no fault at all, so a bucket that the table gives to a slow node leaves it by the table too. */

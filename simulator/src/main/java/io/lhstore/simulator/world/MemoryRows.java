@@ -250,6 +250,10 @@ public final class MemoryRows implements Rows {
                 return marker.commit();
             }
         }
+        Version listed = holes.at(key) == null ? null : rot.valueless(key);
+        if (listed != null && listed.start() == start) {
+            return listed.commit();
+        }
         holes.check(key, start);
         return history.markers().contains(new RollbackMarker(key, start)) ? ROLLED_BACK : NO_OUTCOME;
     }

@@ -24,6 +24,9 @@ final class Rot {
     /** For each key, the last value that was collected. A lower table may still have it when its tombstone is lost. */
     private final NavigableMap<ByteString, Version> buried = new TreeMap<>(Keys.ORDER);
 
+    /** For each key, the last version that has lost only its value. A table still lists it. */
+    private final NavigableMap<ByteString, Version> valueless = new TreeMap<>(Keys.ORDER);
+
     private long newest;
 
     void add(Span span, long seed) {
@@ -41,6 +44,11 @@ final class Rot {
         List<Spot> taken = spots.stream().filter(spot -> isRead.test(spot.span)).toList();
         spots.removeAll(taken);
         return taken;
+    }
+
+    @Nullable
+    Version valueless(ByteString key) {
+        return valueless.get(key);
     }
 
     void note(RowChange change) {
@@ -76,8 +84,10 @@ final class Rot {
             }
             Version lost = left.remove(random.nextBoolean() ? 0 : random.nextInt(left.size()));
             keys.put(span.from(), history.withVersions(left));
+            valueless.merge(span.from(), lost, (one, other) -> one.commit() > other.commit() ? one : other);
             return new Hole(span, lost.commit());
         }
+        valueless.subMap(span.from(), span.to()).clear();
         keys.subMap(span.from(), span.to())
                 .replaceAll((_, history) -> new KeyHistory(
                         some(history.versions(), random),
