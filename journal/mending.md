@@ -55,6 +55,22 @@ A key is lost only when each other voter says that it is damaged there too, has 
 At first a voter that waited for a snapshot counted as no help too. `lhstore chaos` showed what that costs: two nodes' holes overlapped while the third was paused, and its snapshot replaced the last sound copy.
 The seeds can't find that, since they rot each key on one disk only. Now that replica keeps its rows, and stays behind until an operator acts or the key is written again.
 
+A replica that has missed a split [asks before it gives up its children's rows](bugs/snapshot-drops-childs-last-copy.md).
+
+## A donor that is behind
+
+One bad value on the leader, a dead node and a third that needed a snapshot stopped a bucket: the snapshot waited for the mend, and the mend for the snapshot.
+A value's hole ends at that version's commit, and a key's versions come in order. So a donor that has that version has all that is missing, however far behind it is. The asker adds its own later versions.
+
+The trap is a later deletion that the asker has collected: the old value would come back. So the asker's tables must still list the version.
+
+A table's hole gets no such help. Nothing says which keys the block had, so the donor's silence about a key proves nothing, and its old values may be deleted ones.
+
+## During an upgrade
+
+A node of 0.4.0 answers no request for rows, but its own are sound. So a leader whose mend has failed hands the bucket to one. The table still prefers the damaged node, and 0.4.0 would hand straight back,
+unless that node's frames say that it is strained. They now do, until it is mended or the level is 5. It is handed no other leaders meanwhile. Reads of those keys wait for the first round of questions, 4 election periods for each old voter.
+
 ## Getting RocksDB past a bad block
 
 | option | result |
@@ -97,8 +113,10 @@ Writes were 3 to 8% dearer in each pair. These runs are too short and too noisy 
 ## Limits
 
 - A hole is wider than what was lost. A block of a table in level 0 spans many keys of other tables, and two replicas' holes that overlap can't mend each other there.
+  Three ways out were weighed, and none was built. The union of both is right only if no entry was in both blocks, which neither can know. Holes with a first timestamp would show that for blocks of different ages,
+  but a table's stamps don't bound its commits from below. Trying each bit against the block's 32-bit checksum repairs one flip in place, but would pass about one in 100,000 otherwise damaged blocks of 4 KiB as sound, unless tables get a second checksum.
 - A stretch with no sound copy stays until the cluster is restored elsewhere. Sweeps and the shelf of its bucket do not get past it, and sweeps do not get past a single lost key either.
-- A replica that is so far behind that it needs a snapshot is no donor, though it may have the lost version: nothing shows that it has all that was lost. If the bucket needs it for a majority, the bucket waits. Nor is one that a recovery passes over.
+- A replica that is so far behind that it needs a snapshot is no donor for a table's hole, or for over 2,048 values of one file: nothing shows that it has all that was lost. If the bucket needs it for a majority, the bucket waits. Nor is one that a recovery passes over.
 - A mend carries up to 10.7 MiB of one key's history. Older versions stay a hole until the safe point has passed them.
-- A node of the last release does not answer, so during an upgrade a mend waits for a second new replica.
+- A node of the last release does not answer, so during an upgrade a mend waits for a second new replica. Below level 5, a replica that has missed a split does not ask before it gives up its rows.
 - A read that fails with an error of the device, and a flipped bit in a table's format version, still stop the node with its data kept.

@@ -13,4 +13,4 @@ so `chaos` now puts other faults only on top of one damaged node. It still damag
 
 **Cost.** That replica stays behind until the key is written again or an operator acts.
 
-**Not covered.** It still mends nobody. It could give a single lost value if it has that very version.
+**Not covered.** It mended nobody. It has since learnt to [give single values](../mending.md#a-donor-that-is-behind).
