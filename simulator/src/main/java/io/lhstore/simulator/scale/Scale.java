@@ -321,18 +321,14 @@ public final class Scale {
         awaitWorkers();
     }
 
-    /** Reads a page, a policy and a score, and writes the page, three links and the score. */
+    /** Reads a page, a policy and a score, and writes the page, three links and the score. A rerun has the same keys. */
     private Program visit() {
-        boolean hot = dice.chance(shape.hotShare);
-        return (client, txn) -> visit(txn, hot);
-    }
-
-    private CompletableFuture<?> visit(Recorded txn, boolean hot) {
         String page = row("page") + "/";
-        String score = hot ? "hot/" : row("score") + "/";
+        String score = dice.chance(shape.hotShare) ? "hot/" : row("score") + "/";
         String policy = dice.chance(POPULAR_SHARE) ? "popular/" : row("host") + "/";
-        return txn.get(List.of(page, policy, score)).thenRun(() -> {
-            for (String key : List.of(page, score, link(), link(), link())) {
+        List<String> written = List.of(page, score, link(), link(), link());
+        return (client, txn) -> txn.get(List.of(page, policy, score)).thenRun(() -> {
+            for (String key : written) {
                 txn.write(key, "v" + ++values);
                 if (dice.chance(0.02)) {
                     atRisk.add(key);
@@ -342,7 +338,7 @@ public final class Scale {
     }
 
     private String link() {
-        return row("page") + "/from" + values;
+        return row("page") + "/from" + ++values;
     }
 
     private String row(String kind) {
