@@ -16,4 +16,4 @@ In `python/tests/test_hangs.py`, the two tests about memory failed without the f
 **Cost.** None for a commit: see the entry. Open snapshots on that thread are lost, also those of other stores.
 
 **Not covered.** Java never initializes a class again whose initializer has met a full heap, so a shortage at the very first use of one lasts until a restart.
-Calls of several rounds, such as a survey of backlogs, have no one deadline, so nothing watches them. Nor does anything watch a fold that waits for its turn. A Python store whose event loop itself raises is closed.
+[Surveys and folds](full-heap-hangs-folds.md) were mended later. A Python store whose event loop itself raises is closed.

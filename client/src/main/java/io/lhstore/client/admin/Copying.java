@@ -82,7 +82,7 @@ public final class Copying {
 
     /** The observers that a backup of that snapshot needs, as the buckets' leaders know them. */
     public List<ObserverDefinition> observersAt(long snapshot, boolean skipUnavailable) {
-        return driver.await(engine -> skipUnavailable
+        return driver.awaitInTime(engine -> skipUnavailable
                 ? Backlogs.observersOfAvailable(engine, snapshot)
                 : Backlogs.observersAt(engine, snapshot));
     }

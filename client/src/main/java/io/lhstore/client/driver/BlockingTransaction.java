@@ -195,7 +195,7 @@ public final class BlockingTransaction implements Transaction {
         checkOpen();
         if (sinceTimestamp > 0
                 && sinceTimestamp <= timestamp()
-                && !session.await(engine -> engine.owns(sinceTimestamp))) {
+                && !session.awaitInTime(engine -> engine.owns(sinceTimestamp))) {
             throw new SnapshotTooOldException("timestamp " + sinceTimestamp + " is too old, or may be: nodes that a"
                     + " recovery gave up may have issued it. Give its cursor, or start again from 0");
         }
@@ -216,7 +216,7 @@ public final class BlockingTransaction implements Transaction {
                     try {
                         return pages.next();
                     } catch (SnapshotTooOldException e) {
-                        session.await(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
+                        session.awaitInTime(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
                         throw e;
                     }
                 })

@@ -174,7 +174,7 @@ public final class ClusterObservers implements Observers {
         long began = System.nanoTime();
         Supplier<List<BucketBacklog>> survey = () -> {
             long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
-            return driver.await(engine -> Backlogs.ofAllWithin(engine, Math.max(left, SHORTEST_SURVEY_MILLIS)));
+            return driver.awaitInTime(engine -> Backlogs.ofAllWithin(engine, Math.max(left, SHORTEST_SURVEY_MILLIS)));
         };
         await(millis, "observers still have work: see `lhstore observers`", () -> {
             List<BucketBacklog> first = survey.get();
@@ -213,7 +213,7 @@ public final class ClusterObservers implements Observers {
         Set<String> checked = new HashSet<>();
         return listed(driver, snapshot, bucket).map(notification -> {
             if (!checked.contains(notification.observer())) {
-                checked.add(driver.await(
+                checked.add(driver.awaitInTime(
                         engine -> Backlogs.requireWhole(engine, timestamp, bucket, notification.observer())));
             }
             return notification;
@@ -261,7 +261,7 @@ public final class ClusterObservers implements Observers {
     }
 
     private List<BucketBacklog> survey() {
-        return driver.await(Backlogs::ofAll);
+        return driver.awaitInTime(Backlogs::ofAll);
     }
 
     /** Buckets count their shelves anew after a split or a restore. In a file that keeps splitting, some always do. */

@@ -22,10 +22,6 @@ public abstract sealed class Driver permits Lane, Session {
     /** Where a call that begins now runs. */
     abstract Session session();
 
-    public final <T> T await(Function<Engine, CompletableFuture<T>> call) {
-        return session().begin(call, Errand.UNWATCHED).result();
-    }
-
     /** For a call that has one deadline, the store's. It ends by then, even if the engine has dropped it. */
     public final <T> T awaitInTime(Function<Engine, CompletableFuture<T>> call) {
         return session().begin(call, timeoutMillis()).result();

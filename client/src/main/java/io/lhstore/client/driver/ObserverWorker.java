@@ -72,7 +72,7 @@ final class ObserverWorker implements Observers.Worker {
             return;
         }
         Session session = lanes.first().session();
-        session.await(engine -> {
+        session.awaitInTime(engine -> {
             long worker = ThreadLocalRandom.current().nextLong();
             Feed feed = new Feed(engine, observer, worker, places, notice -> start(session, notice));
             session.whenLost.add(resumeElsewhere);

@@ -69,7 +69,7 @@ public final class ScanPages implements Pager.Pages {
         }
         Request.Scan changes =
                 Request.Scan.newBuilder().setSince(since).setKeysOnly(keysOnly).build();
-        int buckets = driver.await(engine -> CompletableFuture.completedFuture(engine.image()));
+        int buckets = driver.awaitInTime(engine -> CompletableFuture.completedFuture(engine.image()));
         int level = Math.max(Lh.level(buckets), ScanFilters.isRecent(since, timestamp) ? 0 : LEVEL_FOR_MANY);
         ScanPages pages = new ScanPages(driver, timestamp, scan, changes, false, level);
         return Pager.sparse(pages, pages.stretches(), scan.from());

@@ -144,7 +144,7 @@ public final class Combiner {
 
     /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
     public Observers.Worker run(int concurrency, Listener listener) {
-        FoldTurns turns = new FoldTurns();
+        FoldTurns turns = new FoldTurns(FoldTurns.TURN_MILLIS);
         Map<Key, Integer> sizes = new ConcurrentHashMap<>();
         LateStarter function = (transaction, slot) -> {
             // A backfill or a trigger may name any key.

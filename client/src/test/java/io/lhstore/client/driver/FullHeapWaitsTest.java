@@ -83,7 +83,7 @@ class FullHeapWaitsTest {
             Lanes lanes = new Lanes(Address.parseList(address), null, null, new Options(1, true, false, true, 8));
             try {
                 Driver driver = lanes.first();
-                CompletableFuture<Response> answer = driver.await(engine -> {
+                CompletableFuture<Response> answer = driver.awaitInTime(engine -> {
                     // The question begins in this very step, so the engine would keep it for an hour.
                     engine.timers.advance(engine.timers.now() + 3_600_000);
                     return CompletableFuture.completedFuture(new Cluster(driver)

@@ -72,7 +72,7 @@ class LostEngineTest {
     }
 
     private void strike(Function<Engine, CompletableFuture<Object>> call) {
-        assertThatThrownBy(() -> driver.await(call))
+        assertThatThrownBy(() -> driver.awaitInTime(call))
                 .isInstanceOf(UnavailableException.class)
                 .hasCauseInstanceOf(OutOfMemoryError.class);
     }
@@ -149,7 +149,8 @@ class LostEngineTest {
         }
 
         String handle = ((CommitUnknownException) failure).handle();
-        assertThat(driver.await(engine -> engine.outcome(handle)).committed()).isEqualTo(exists(key));
+        assertThat(driver.awaitInTime(engine -> engine.outcome(handle)).committed())
+                .isEqualTo(exists(key));
     }
 
     private Throwable strikeCommit(Key key) {

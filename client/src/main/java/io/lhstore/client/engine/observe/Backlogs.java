@@ -28,7 +28,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Asks buckets what they have pending for observers. */
+/** Asks buckets what they have pending for observers. All rounds of one call share the store's timeout. */
 public final class Backlogs {
     private static final int WITNESSES = 16;
     private static final int CONFIRMING_MILLIS = 5000;
@@ -37,12 +37,16 @@ public final class Backlogs {
 
     /** The answers of buckets that together cover the whole file once, whatever splits meanwhile. */
     public static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine) {
-        return ofAll(engine, 0, Long.MAX_VALUE);
+        return ofAll(engine, 0, engine.deadline());
     }
 
     /** The same, but it gives up after that time if the store's timeout is longer. */
     public static CompletableFuture<List<BucketBacklog>> ofAllWithin(Engine engine, long millis) {
-        return ofAll(engine, 0, engine.timers.now() + Math.min(millis, Long.MAX_VALUE / 2));
+        return ofAll(engine, 0, within(engine, millis, engine.deadline()));
+    }
+
+    private static long within(Engine engine, long millis, long end) {
+        return engine.timers.now() + Math.min(millis, end - engine.timers.now());
     }
 
     private static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine, long snapshot, long end) {
@@ -75,16 +79,18 @@ public final class Backlogs {
      * vouch for each.
      */
     public static CompletableFuture<List<ObserverDefinition>> observersAt(Engine engine, long snapshot) {
-        return vouchedFor(engine, snapshot, () -> ofAll(engine, snapshot, Long.MAX_VALUE));
+        long end = engine.deadline();
+        return vouchedFor(engine, snapshot, () -> ofAll(engine, snapshot, end));
     }
 
     /** The same for a partial backup, by the buckets that answer soon. */
     public static CompletableFuture<List<ObserverDefinition>> observersOfAvailable(Engine engine, long snapshot) {
         List<BucketBacklog> answers = new ArrayList<>();
+        long end = engine.deadline();
         return vouchedFor(
                 engine,
                 snapshot,
-                () -> ask(engine, ranges(engine), snapshot, engine.timers.now() + CONFIRMING_MILLIS, answers)
+                () -> ask(engine, ranges(engine), snapshot, within(engine, CONFIRMING_MILLIS, end), answers)
                         .exceptionally(failure -> answers));
     }
 
@@ -113,8 +119,9 @@ public final class Backlogs {
 
     /** Gives that name, or refuses if what that range has in the snapshot is only a part of that observer's backlog. */
     public static CompletableFuture<String> requireWhole(Engine engine, long snapshot, Range range, String observer) {
-        return ask(engine, List.of(range), snapshot, Long.MAX_VALUE, new ArrayList<>())
-                .thenCompose(buckets -> tornIn(engine, snapshot, buckets))
+        long end = engine.deadline();
+        return ask(engine, List.of(range), snapshot, end, new ArrayList<>())
+                .thenCompose(buckets -> tornIn(engine, snapshot, end, buckets))
                 .thenApply(torn -> {
                     if (torn.contains(observer)) {
                         throw new RefusedException("the observer " + observer + " was being dropped at timestamp "
@@ -125,21 +132,22 @@ public final class Backlogs {
     }
 
     /** At least those of these buckets' observers that were being dropped at the snapshot. Only in doubt are all asked. */
-    private static CompletableFuture<Set<String>> tornIn(Engine engine, long snapshot, List<BucketBacklog> buckets) {
-        return mayBeTorn(engine, buckets)
+    private static CompletableFuture<Set<String>> tornIn(
+            Engine engine, long snapshot, long end, List<BucketBacklog> buckets) {
+        return mayBeTorn(engine, end, buckets)
                 .thenCompose(doubt -> doubt
-                        ? ofAll(engine, snapshot, Long.MAX_VALUE).thenApply(Backlogs::torn)
+                        ? ofAll(engine, snapshot, end).thenApply(Backlogs::torn)
                         : CompletableFuture.completedFuture(Set.of()));
     }
 
     /** A bucket follows a drop only once the control group has confirmed it. */
-    private static CompletableFuture<Boolean> mayBeTorn(Engine engine, List<BucketBacklog> buckets) {
+    private static CompletableFuture<Boolean> mayBeTorn(Engine engine, long end, List<BucketBacklog> buckets) {
         List<BucketBacklog> witnesses =
                 buckets.stream().filter(bucket -> !inSnapshot(bucket).isEmpty()).toList();
         if (witnesses.isEmpty() || witnesses.stream().anyMatch(Backlogs::remembersChanges)) {
             return CompletableFuture.completedFuture(!witnesses.isEmpty());
         }
-        return new Orders(engine, CONFIRMING_MILLIS)
+        return new Orders(engine, Math.min(CONFIRMING_MILLIS, (end - engine.timers.now()) / 2))
                 .header()
                 .handle((table, failure) -> failure != null
                         || !witnesses.stream().allMatch(witness -> areStillIn(table.getObservers(), witness)));
@@ -249,7 +257,7 @@ public final class Backlogs {
         return Batch.run(
                         engine.calls,
                         ranges.size(),
-                        Math.min(engine.deadline(), end),
+                        end,
                         i -> request(ranges.get(i).first(), snapshot),
                         judge)
                 .thenCompose(done -> splitOff.isEmpty()
