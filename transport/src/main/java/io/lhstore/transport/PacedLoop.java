@@ -10,7 +10,7 @@ import java.util.concurrent.locks.LockSupport;
  * runs the timers and tasks, and sends what that has gathered. Its {@link FlushPolicy} says what waits, and how long.
  */
 public abstract class PacedLoop extends SingleThreadIoEventLoop {
-    private final FlushPolicy policy = new FlushPolicy(System::nanoTime, this::turnAfter);
+    private final FlushPolicy policy = new FlushPolicy(System::nanoTime, CoreWaits::nanos, this::turnAfter);
     private boolean busy;
     private long busySince;
 
@@ -30,6 +30,11 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
     public final FlushPolicy policy() {
         beginTurn();
         return policy;
+    }
+
+    /** From any thread. See {@link FlushPolicy#pressure}. */
+    public final double pressure() {
+        return policy.pressure();
     }
 
     /** How many clients it serves, or runs. */

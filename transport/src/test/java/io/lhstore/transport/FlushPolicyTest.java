@@ -11,6 +11,7 @@ import io.lhstore.transport.FlushPolicy.Link;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FlushPolicyTest {
@@ -22,7 +23,9 @@ class FlushPolicyTest {
     private final List<Long> alarms = new ArrayList<>();
     private final List<Long> writes = new ArrayList<>();
     private long now;
-    private final FlushPolicy policy = new FlushPolicy(() -> now, after -> alarms.add(now + after));
+    private double starved;
+    private final FlushPolicy policy =
+            new FlushPolicy(() -> now, () -> (long) (starved * now), after -> alarms.add(now + after));
     private final Link far = new Link(() -> writes.add(now), ROUND_TRIP);
     private final Link near = new Link(() -> writes.add(now), 0);
 
@@ -40,7 +43,7 @@ class FlushPolicyTest {
         assertThat(restAfterTurns(30_000, 0, FlushPolicy.CROWD)).isEqualTo(FlushPolicy.TURN_NANOS - TURN);
         now += 1_000_000_000;
         assertThat(restAfterTurns(1, 0, FlushPolicy.CROWD)).isNegative();
-        assertThat(policy.pressure()).isZero();
+        assertThat(policy.crowdPressure()).isZero();
     }
 
     @Test
@@ -53,17 +56,68 @@ class FlushPolicyTest {
     }
 
     @Test
-    void aBusyThreadWritesToAnotherMachineOnceARoundTrip() {
-        restAfterTurns(30_000, 0, 2);
+    void costlyPacketsAreSpacedUntilTheLoadEnds() {
+        load(links(40, ROUND_TRIP), 4 * TURN);
         long first = now;
         for (int i = 0; i < 5; i++) {
             policy.queued(far, ANSWER);
             policy.writeDue();
             now += TURN;
         }
-        assertThat(alarms).containsExactly(first + ROUND_TRIP);
+        assertThat(alarms).containsExactly(first + FlushPolicy.GAP_ROUND_TRIPS * ROUND_TRIP);
         ringAlarm();
-        assertThat(writes).containsExactly(first, first + ROUND_TRIP);
+        assertThat(writes).containsExactly(first, first + FlushPolicy.GAP_ROUND_TRIPS * ROUND_TRIP);
+        restAfterTurns(500, ROUND_TRIP, 2);
+        assertThat(policy.pressure()).isZero();
+    }
+
+    @Test
+    void cheapPacketsAreSpacedOnlyWhileCoresAreShort() {
+        List<Link> few = links(3, ROUND_TRIP);
+        load(few, 4 * ROUND_TRIP / 5);
+        assertThat(policy.pressure()).isZero();
+        starved = 0.3;
+        load(few, 4 * ROUND_TRIP / 5);
+        assertThat(policy.pressure()).isBetween(0.1, 0.6);
+    }
+
+    @Test
+    void oneTransactionAtATimeNeverWaitsHoweverManyNodesItHas() {
+        starved = 0.5;
+        load(links(200, ROUND_TRIP), ROUND_TRIP + TURN);
+        assertThat(policy.pressure()).isZero();
+    }
+
+    @Test
+    void urgentFramesSkipTheGapUnlessAllAreUrgent() {
+        load(links(40, ROUND_TRIP), 4 * TURN);
+        policy.queued(far, ANSWER);
+        policy.queued(far, ANSWER.toBuilder().setUrgent(true).build());
+        Frame request = Frame.newBuilder()
+                .addRequests(Request.newBuilder().setUrgent(true))
+                .build();
+        policy.queued(far, request);
+        assertThat(writes).hasSize(3);
+        Collections.nCopies(1000, request).forEach(frame -> policy.queued(far, frame));
+        assertThat(writes).hasSizeLessThan(100);
+    }
+
+    private static List<Link> links(int count, long roundTrip) {
+        return Stream.generate(() -> new Link(() -> {}, roundTrip)).limit(count).toList();
+    }
+
+    /** Gives each link a frame in every period, for a second, and ends on a beat with nothing waiting. */
+    private void load(List<Link> links, long period) {
+        for (long end = now + 1_000_000_000; now < end; now += TURN) {
+            if (now % period == 0) {
+                links.forEach(link -> policy.queued(link, ANSWER));
+            }
+            policy.writeDue();
+            var unused = policy.restAfterTurn(now, 2);
+        }
+        now += FlushPolicy.GAP_ROUND_TRIPS * ROUND_TRIP;
+        policy.writeDue();
+        alarms.clear();
     }
 
     @Test

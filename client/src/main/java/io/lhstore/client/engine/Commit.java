@@ -74,6 +74,7 @@ public final class Commit {
         this.start = start;
         this.writes = writes;
         this.turns = turns;
+        turns.hurry(start);
         this.deadline = deadline;
         this.shared = shared;
         owner = new Renewals.Owner(writes.key(0), start);

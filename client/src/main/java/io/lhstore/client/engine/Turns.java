@@ -128,6 +128,15 @@ public final class Turns {
     private void hold(ByteString key, Response granted) {
         engine.tally.turns++;
         held.put(key, granted.getGrant());
+        engine.calls.urgency.timestampWanted();
+    }
+
+    /** Call before each step of an attempt, since others may be waiting for it. */
+    void hurry(long start) {
+        if (!held.isEmpty()) {
+            engine.calls.urgency.holderAt(start);
+            engine.calls.urgency.timestampWanted();
+        }
     }
 
     /** One try for all the turns that are missing. */
@@ -261,6 +270,8 @@ public final class Turns {
     }
 
     private Request.Builder request(ByteString key, boolean release) {
-        return Calls.request(key, ticket).setTurn(Request.Turn.newBuilder().setRelease(release));
+        return Calls.request(key, ticket)
+                .setUrgent(true)
+                .setTurn(Request.Turn.newBuilder().setRelease(release));
     }
 }

@@ -133,7 +133,10 @@ public final class Txn {
             begin(keys, deadline, read::ask);
             return start.then(read::values);
         }
-        return read(keys, deadline, timestamp -> new Values(keys, timestamp, deadline).read());
+        return read(keys, deadline, timestamp -> {
+            turns.hurry(timestamp);
+            return new Values(keys, timestamp, deadline).read();
+        });
     }
 
     /** Has a node take the start and read at it. What that leaves undone is done here. */

@@ -198,14 +198,14 @@ public final class Linked implements Transport {
                 at++;
             }
             if (at == frame.getRequestsCount()) {
-                send(Kind.FRAME, way.route, frame, false);
+                send(Kind.FRAME, way.route, frame);
             } else if (frame.getRequestsCount() == 1) {
-                send(Kind.TIMESTAMPS, way.route, frame, false);
+                send(Kind.TIMESTAMPS, way.route, frame);
             } else {
                 Frame.Builder part = frame.toBuilder();
-                send(Kind.FRAME, way.route, part.removeRequests(at).build(), false);
+                send(Kind.FRAME, way.route, part.removeRequests(at).build());
                 part.clearRequests().addRequests(frame.getRequests(at));
-                send(Kind.TIMESTAMPS, way.route, part.build(), false);
+                send(Kind.TIMESTAMPS, way.route, part.build());
             }
         }
 

@@ -132,6 +132,7 @@ public final class Node {
             return;
         }
         if (ours && from != 0 && from != context.self()) {
+            context.outbox.haste.heard(frame);
             receiveFromPeer(from, frame);
         } else if (from == 0) {
             boolean foreign = membership.isMember() && !ours && frame.getCluster() != 0;

@@ -81,6 +81,7 @@ public final class Coordination {
     }
 
     public void serve(long connection, Request request) {
+        context.outbox.haste.asked(connection, request);
         long id = request.getId();
         // The coordinator has its own form of a commit, and the parsed one would take as much again.
         Request again = request.getCoordinate().hasCommit() ? null : request;

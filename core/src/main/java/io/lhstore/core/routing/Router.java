@@ -64,14 +64,17 @@ public final class Router {
     }
 
     public void fromClient(long connection, Request request) {
+        context.outbox.haste.asked(connection, request);
         accept(request, Source.CLIENT, connection, null);
     }
 
     void fromCoordinator(Request request, Consumer<Response.Builder> answer) {
+        context.outbox.haste.asked(0, request);
         accept(request, Source.COORDINATOR, 0, answer);
     }
 
     public void fromPeer(int node, Request request) {
+        context.outbox.haste.asked(-node, request);
         accept(request, Source.PEER, node, null);
     }
 

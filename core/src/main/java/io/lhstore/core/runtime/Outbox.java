@@ -1,11 +1,13 @@
 package io.lhstore.core.runtime;
 
 import com.google.protobuf.MessageLite;
+import io.lhstore.core.io.Haste;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
@@ -50,6 +52,8 @@ public final class Outbox {
         }
     }
 
+    public final Haste haste;
+
     private final Network network;
     private final Layout layout;
     private final Clock clock;
@@ -68,6 +72,7 @@ public final class Outbox {
         this.clock = clock;
         heartbeatMillis = settings.get(Setting.HEARTBEAT_MILLIS);
         this.counters = counters;
+        haste = new Haste(clock::now);
         flow = new AnswerFlow(this::queuedFor, network::room, settings);
     }
 
@@ -77,7 +82,7 @@ public final class Outbox {
         if (message.getUnhurried() && draft.bytes < Limits.WORTH_SENDING_BYTES) {
             draft.dueAt = Math.min(draft.dueAt, clock.now() + patienceMillis(message));
         } else {
-            leave(draft);
+            hurry(leave(draft).frame, haste.coversRound(message.getGroup()));
         }
     }
 
@@ -93,14 +98,16 @@ public final class Outbox {
     }
 
     public void send(int node, Request request) {
-        forNode(node, request).addRequests(request);
+        boolean urgent = request.hasTimestamps() && haste.coversRound(Groups.ORACLE);
+        forNode(node, request)
+                .addRequests(urgent ? request.toBuilder().setUrgent(true).build() : request);
     }
 
     /** Answers a request that a node forwarded, as {@link #reply} does a client's. */
     public void send(int node, Response response, MessageLite kept, Runnable serveAgain) {
         Response passed = pass(-node, response, kept, serveAgain);
         if (passed != null) {
-            forNode(node, passed).addResponses(passed);
+            hurry(forNode(node, passed).addResponses(passed), haste.covers(-node, passed));
         }
     }
 
@@ -126,7 +133,13 @@ public final class Outbox {
             byConnection.put(connection, draft);
         }
         draft.bytes += response.getSerializedSize();
-        draft.frame.addResponses(response);
+        hurry(draft.frame.addResponses(response), haste.covers(connection, response));
+    }
+
+    private static void hurry(Frame.Builder frame, boolean urgent) {
+        if (urgent) {
+            frame.setUrgent(true);
+        }
     }
 
     /** Serves again what was held back and has room now. */
@@ -160,6 +173,7 @@ public final class Outbox {
         drafts.clear();
         bytesByAddress.clear();
         flow.flushed();
+        haste.endTurn();
     }
 
     private void send(String address, Frame.Builder frame) {

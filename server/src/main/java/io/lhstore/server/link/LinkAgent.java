@@ -46,7 +46,6 @@ public final class LinkAgent implements AutoCloseable {
 
     private static final class Loop extends PacedLoop {
         final AtomicInteger connections = new AtomicInteger();
-        volatile double pressure;
 
         Loop() {
             super(new DefaultThreadFactory("lhstore-link", true));
@@ -58,9 +57,7 @@ public final class LinkAgent implements AutoCloseable {
         }
 
         @Override
-        protected void endTurn() {
-            pressure = policy().pressure();
-        }
+        protected void endTurn() {}
     }
 
     private final @Nullable Tls tls;
@@ -114,7 +111,7 @@ public final class LinkAgent implements AutoCloseable {
         figures.put("threads", loops.stream().filter(loop -> loop.clients() > 0).count());
         figures.put(
                 "flush_pressure_percent",
-                100 * loops.stream().mapToDouble(loop -> loop.pressure).max().orElseThrow());
+                100 * loops.stream().mapToDouble(Loop::pressure).max().orElseThrow());
         return figures;
     }
 

@@ -114,7 +114,7 @@ final class AgentConnection extends TrunkChannel {
             if (channel.eventLoop().inEventLoop()) {
                 timer.answered(frame);
                 synchronized (channel) {
-                    way.send(frame, false);
+                    way.send(frame);
                 }
             } else {
                 channel.eventLoop().execute(() -> sendCounted(frame));

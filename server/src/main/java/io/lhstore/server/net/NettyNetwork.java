@@ -135,7 +135,8 @@ public final class NettyNetwork {
         Map<String, Long> figures = traffic.metrics(
                 connections.size() + agents.size(),
                 socketThreads.inUse(),
-                loop.policy().pressure());
+                Math.max(loop.pressure(), socketThreads.pressure()));
+        figures.put("crowd_pressure_percent", Math.round(100 * loop.policy().crowdPressure()));
         figures.put("link_agents", (long) agents.size());
         figures.put("linked_clients", (long) workers.size());
         return figures;

@@ -52,6 +52,11 @@ final class SocketThreads {
         return inUse.size();
     }
 
+    /** The highest of any thread. */
+    double pressure() {
+        return inUse.stream().mapToDouble(SocketThread::pressure).max().orElse(0);
+    }
+
     /** The longest of any thread. */
     long queueNanos(long now) {
         return inUse.stream().mapToLong(thread -> thread.queueNanos(now)).max().orElse(0);

@@ -29,6 +29,10 @@ public final class Loop {
     private boolean inTurn;
     private long waitingWork;
     private long sendingWork;
+
+    /** A write takes no time until its turn ends, so the policy is told of it as time lost. */
+    private long packetWork;
+
     private long busyMicros;
 
     public Loop(World world, Dice dice, Latency gathering, Runnable flush) {
@@ -37,7 +41,9 @@ public final class Loop {
         this.gathering = gathering;
         this.flush = flush;
         policy = new FlushPolicy(
-                () -> world.now() * NANOS, nanos -> world.after(Math.ceilDiv(nanos, NANOS), () -> submit(() -> {})));
+                () -> world.now() * NANOS,
+                () -> packetWork * NANOS,
+                nanos -> world.after(Math.ceilDiv(nanos, NANOS), () -> submit(() -> {})));
     }
 
     /** Ticks that fall in a pause are merged into one. */
@@ -72,9 +78,10 @@ public final class Loop {
         return busyMicros;
     }
 
-    /** From the flush: the turn ends this much work later. */
+    /** For each write of the flush: the turn ends this much work later. */
     void spend(long work) {
         sendingWork += work;
+        packetWork += Processor.FRAME_OUT;
     }
 
     public void submit(Runnable input) {

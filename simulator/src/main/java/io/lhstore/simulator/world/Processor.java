@@ -16,7 +16,7 @@ public final class Processor {
     static final long TASK = 2;
 
     private static final long FRAME_IN = 35;
-    private static final long FRAME_OUT = 50;
+    static final long FRAME_OUT = 50;
     private static final long MESSAGE = 2;
     private static final long LOG_ENTRY = 6;
     /** It is charged with the answer, so that a refusal is cheaper than the work. */

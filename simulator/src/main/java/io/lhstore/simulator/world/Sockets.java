@@ -74,6 +74,7 @@ public final class Sockets {
     private static Frame joined(Frame earlier, Frame later) {
         Frame both = earlier.toBuilder().mergeFrom(later).build();
         return later.toBuilder()
+                .setUrgent(both.getUrgent())
                 .clearRequests()
                 .clearResponses()
                 .clearRaft()

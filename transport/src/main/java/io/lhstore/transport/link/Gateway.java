@@ -53,12 +53,12 @@ public abstract class Gateway extends Trunk {
             this.route = route;
         }
 
-        public void send(Frame frame, boolean urgent) {
+        public void send(Frame frame) {
             int bytes = frame.getSerializedSize();
             if (gone) {
                 client.left(bytes);
             } else if (bytes <= PIECE_BYTES || (route == AGENT && bytes <= RECORD_BYTES)) {
-                Gateway.this.send(Kind.FRAME, route, frame, urgent);
+                Gateway.this.send(Kind.FRAME, route, frame);
                 client.left(bytes);
             } else {
                 longFrames.add(ByteBuffer.wrap(frame.toByteArray()));
@@ -83,7 +83,7 @@ public abstract class Gateway extends Trunk {
             int length = Math.min(PIECE_BYTES, frame.remaining());
             byte[] piece = Wire.scratch(length);
             frame.get(piece, 0, length);
-            Gateway.this.send(frame.hasRemaining() ? Kind.PIECE : Kind.LAST_PIECE, route, piece, length, true);
+            Gateway.this.send(frame.hasRemaining() ? Kind.PIECE : Kind.LAST_PIECE, route, piece, length, false);
             if (!frame.hasRemaining()) {
                 client.left(longFrames.remove().capacity());
             }

@@ -60,9 +60,9 @@ final class NodeEnd extends Trunk {
         return backlog() <= (bytes <= SHORT_FRAME_BYTES ? FULL_BYTES : CROWDED_BYTES) && !board.isOverShare(backlog());
     }
 
-    void combine(Route route, Frame requests, boolean urgent) throws IOException {
-        batches.add(route, requests, urgent);
-        askForWrite(urgent);
+    void combine(Route route, Frame requests) throws IOException {
+        batches.add(route, requests);
+        askForWrite(false);
     }
 
     @Override
@@ -88,7 +88,7 @@ final class NodeEnd extends Trunk {
                     passTo(route.worker(), route.atWorker());
                     route.worker().checkBacklog(route, kind != Kind.FRAME);
                 } else if (number == Gateway.AGENT && kind == Kind.FRAME) {
-                    batches.share(frame(), isUrgent());
+                    batches.share(frame());
                 }
             }
             case CLOSE -> {

@@ -30,7 +30,6 @@ final class TimestampBatches {
         int count;
         long oldestOpen;
         boolean preview;
-        boolean urgent;
         int ticks;
     }
 
@@ -46,7 +45,7 @@ final class TimestampBatches {
         this.node = node;
     }
 
-    void add(Route route, Frame frame, boolean urgent) throws IOException {
+    void add(Route route, Frame frame) throws IOException {
         Addressee addressee = new Addressee(frame.getCluster(), frame.getToLoop());
         for (int i = 0; i < frame.getRequestsCount() && askers < MOST_ASKERS; i++) {
             Request request = frame.getRequests(i);
@@ -62,7 +61,6 @@ final class TimestampBatches {
             batch.askers.add(new Asker(route, request.getId(), wanted.getCount(), wanted.getPreview()));
             batch.count += wanted.getCount();
             batch.preview |= wanted.getPreview();
-            batch.urgent |= urgent;
             if (wanted.getOldestOpen() != 0 && (batch.oldestOpen == 0 || wanted.getOldestOpen() < batch.oldestOpen)) {
                 batch.oldestOpen = wanted.getOldestOpen();
             }
@@ -87,11 +85,11 @@ final class TimestampBatches {
                 .setCluster(addressee.cluster)
                 .setToLoop(addressee.loop)
                 .addRequests(Request.newBuilder().setId(lastId).setTimestamps(wanted));
-        node.send(Kind.FRAME, Gateway.AGENT, frame.build(), batch.urgent);
+        node.send(Kind.FRAME, Gateway.AGENT, frame.build());
     }
 
     /** Each worker gets the frame that the node would have sent it. */
-    void share(Frame frame, boolean urgent) {
+    void share(Frame frame) {
         Frame.Builder copy = frame.toBuilder();
         for (Response answer : frame.getResponsesList()) {
             boolean preview = answer.getCode() == Response.Code.PREVIEW;
@@ -109,8 +107,7 @@ final class TimestampBatches {
                     worker.send(
                             Kind.FRAME,
                             asker.route.atWorker(),
-                            copy.clearResponses().addResponses(part).build(),
-                            urgent);
+                            copy.clearResponses().addResponses(part).build());
                     worker.checkBacklog(asker.route, false);
                 }
                 next += asker.count;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.CodedOutputStream;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.Wire;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -36,8 +37,8 @@ public abstract class Trunk {
     public interface Socket {
         ByteBuf buffer();
 
-        /** The trunk has something to {@linkplain #take take}. It says so again only if that becomes urgent. */
-        void wantsWrite(boolean urgent);
+        /** The trunk has so many bytes to {@linkplain #take take}. It says so again only if they become urgent, or many. */
+        void wantsWrite(int bytes, boolean urgent);
 
         /** Writes these last bytes if it can, and ends the connection. */
         void close(ByteBuf last);
@@ -193,10 +194,6 @@ public abstract class Trunk {
         return head & LENGTH_MASK;
     }
 
-    protected final boolean isUrgent() {
-        return (head & URGENT) != 0;
-    }
-
     /** Its first {@link #length} bytes count, until this thread next reads or sends anything. */
     protected final byte[] body() throws IOException {
         byte[] bytes = Wire.scratch(length());
@@ -233,7 +230,7 @@ public abstract class Trunk {
     }
 
     /** For a frame of up to {@link #RECORD_BYTES}. */
-    public final void send(Kind kind, int route, Frame frame, boolean urgent) {
+    public final void send(Kind kind, int route, Frame frame) {
         int length = frame.getSerializedSize();
         byte[] bytes = Wire.scratch(length);
         try {
@@ -241,7 +238,7 @@ public abstract class Trunk {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        send(kind, route, bytes, length, urgent);
+        send(kind, route, bytes, length, FlushPolicy.isUrgent(frame));
     }
 
     @SuppressWarnings("EnumOrdinal")
@@ -271,10 +268,11 @@ public abstract class Trunk {
         ByteBuf earlier = out;
         ByteBuf buffer = earlier == null ? socket.buffer() : earlier;
         out = buffer;
-        boolean hurries = !hurried && (urgent || buffer.readableBytes() + bytes >= Limits.WORTH_SENDING_BYTES);
-        if (earlier == null || hurries) {
-            hurried = hurries;
-            socket.wantsWrite(hurries);
+        int before = buffer.readableBytes();
+        boolean fills = before < Limits.WORTH_SENDING_BYTES && before + bytes >= Limits.WORTH_SENDING_BYTES;
+        if (earlier == null || fills || (urgent && !hurried)) {
+            hurried |= urgent;
+            socket.wantsWrite(before + bytes, urgent);
         }
         return buffer.ensureWritable(bytes);
     }

@@ -70,18 +70,19 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
     }
 
     @Override
-    public final void wantsWrite(boolean urgent) {
+    public final void wantsWrite(int bytes, boolean urgent) {
         PacedLoop loop = loop();
-        if (loop.inEventLoop()) {
-            queue(urgent);
-        } else {
-            loop.execute(() -> wantsWrite(urgent));
+        if (!loop.inEventLoop()) {
+            later(() -> wantsWrite(bytes, urgent));
+        } else if (link != null) {
+            loop.policy().queued(link, bytes, urgent);
         }
     }
 
-    private void queue(boolean urgent) {
-        if (link != null) {
-            loop().policy().queued(link, urgent);
+    /** A thread that is ending closes its sockets by itself. */
+    private void later(Runnable task) {
+        if (!loop().isShuttingDown()) {
+            loop().execute(task);
         }
     }
 
@@ -114,7 +115,7 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
 
     @Override
     public final void close(ByteBuf last) {
-        loop().execute(() -> {
+        later(() -> {
             Channel own = channel;
             if (own == null) {
                 last.release();
@@ -136,7 +137,7 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
         Channel own = context.channel();
         channel = own;
         link = Transport.link(own, () -> write(own));
-        queue(true);
+        wantsWrite(0, true);
         synchronized (lock) {
             if (trunk.isClosed()) {
                 close(buffer());

@@ -57,7 +57,7 @@ final class WorkerEnd extends Trunk {
             board.framesPassed++;
             passTo(route.node(), route.atNode());
         } else {
-            route.node().combine(route, frame(), isUrgent());
+            route.node().combine(route, frame());
         }
     }
 

@@ -27,6 +27,7 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     private static final int PAUSE_MILLIS = 150;
 
     public final Voided voided;
+    public final Urgency urgency = new Urgency();
     final Timers timers;
     final Pending pending = new Pending();
     private final Lag lag;
@@ -89,6 +90,7 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         call.firstSentAt = now;
         call.id = nextId++;
         call.request.setId(call.id);
+        urgency.mark(call.request);
         pending.add(call);
         sendWithRoom(call);
     }
