@@ -14,7 +14,8 @@ fi
 mkdir -p "$D"
 all=$(seq -f "$seen.%g:15000" -s, "$NODES")
 for node in ${all//,/ }; do
-  taskset -c "$SERVERS" "$L" node --data "$D/$node" --listen "${node/$seen/$own}" --advertise "$node" --join "$all" --memory "${MEMORY:-3GiB}" >"$D/$node.log" 2>&1 &
+  taskset -c "$SERVERS" "$L" node --data "$D/$node" --listen "${node/$seen/$own}" --advertise "$node" --join "$all" --insecure \
+    --memory "${MEMORY:-3GiB}" >"$D/$node.log" 2>&1 &
   pids+=($!)
 done
 taskset -c "$AGENT" "$L" link --listen 127.0.0.1:15900 >"$D/agent.log" 2>&1 &

@@ -20,6 +20,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -73,6 +74,14 @@ public final class LinkAgent implements AutoCloseable {
 
     /** Returns once it listens. */
     public static LinkAgent start(Address listen, @Nullable Tls tls) {
+        InetSocketAddress socket = listen.resolve();
+        if (socket.isUnresolved()) {
+            throw new UnavailableException("cannot listen on " + listen + ": unknown host");
+        }
+        if (tls == null && !socket.getAddress().isLoopbackAddress()) {
+            throw new IllegalArgumentException(
+                    "refusing to listen on " + listen + " without TLS: use a loopback address, or give --tls DIR");
+        }
         LinkAgent agent = new LinkAgent(tls);
         Loop first = agent.loops.getFirst();
         ChannelFuture bound = new ServerBootstrap()
@@ -86,7 +95,7 @@ public final class LinkAgent implements AutoCloseable {
                     }
                 })
                 .childHandler(new ChannelInboundHandlerAdapter())
-                .bind(listen.resolve())
+                .bind(socket)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             agent.close();
