@@ -99,6 +99,9 @@ All on a machine that others kept overloaded.
 Then an export stopped at a key that it named, with nine holes left on three nodes. I take those for overlaps between the two live replicas, but did not compare their bounds.
 With the fifth node back, a backup took 8 s, the export equalled the one from before, `verify` found nothing, and no node had lost its folder.
 
+**Real values, behind splits.** Three nodes; one was killed while one bucket became four, and the same 12 values were flipped on both others. With the third back, the cluster was healthy within 14 s,
+and after a restart its 1,512 keys equalled the imported ones. Before old replicas gave values, it was still waiting after 71 s. One run of each.
+
 **Seeds.** Of 1,000, 99 rot rows: 29 beside a destroyed machine, and 24 during a move. None fails. Seeds 10, 26 and 277 caught `hole-reads-as-whole`, `mend-forgets-commits` and `mend-from-stale-replica`.
 
 **The commit path** gains one test for a watcher with each change, and a read two looks at an empty list. `RowsBenchmark 40 512 2`, second period, in microseconds of CPU a commit, by turns:
