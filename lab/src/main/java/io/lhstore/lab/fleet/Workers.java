@@ -62,7 +62,7 @@ final class Workers {
                     "link agents",
                     fleet.start(machine, List.of("link", "--listen=" + address, "--cluster=" + fleet.seeds()))
                             .toHandle());
-            // LINK client.link(address);
+            client.link(address);
         }
         try (Clients loader = Clients.connect(1, fleet.client()::connect)) {
             new Crawl(loader, load.data()).load(shard, this::note);
