@@ -13,6 +13,8 @@ final class Server {
     /** The others must still be able to read that the run has ended. */
     private static final Duration LINGER = Duration.ofSeconds(5);
 
+    private static final Duration TIME_TO_REFUSE = Duration.ofSeconds(10);
+
     private final Fleet fleet;
     private final Load load;
     private final int machine;
@@ -27,6 +29,10 @@ final class Server {
 
     void play(Notes notes, Path data) throws IOException, InterruptedException {
         Process node = start(data);
+        if (node.waitFor(TIME_TO_REFUSE)) {
+            throw new IllegalStateException(
+                    "the node of machine " + machine + " did not start: see its file in --logs");
+        }
         Timetable times = notes.await(Notes.TIMETABLE);
         String kind = machine < fleet.control ? "control nodes" : "storage nodes";
         notes.post(Notes.USAGE, machine, Usage.whileCalm(times, fleet.host(machine), Map.of(kind, node.toHandle())));
