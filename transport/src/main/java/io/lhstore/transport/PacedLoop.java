@@ -23,6 +23,7 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
         if (!busy) {
             busy = true;
             busySince = System.nanoTime();
+            policy.beginTurn(busySince);
         }
     }
 
@@ -56,7 +57,7 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
             policy.writeDue();
             busy = false;
             turnTook(System.nanoTime() - busySince);
-            LockSupport.parkNanos(policy.restAfterTurn(busySince, clients()));
+            LockSupport.parkNanos(policy.restAfterTurn(clients()));
         }
         return super.runIo();
     }

@@ -82,6 +82,19 @@ class FlushPolicyTest {
     }
 
     @Test
+    void turnsThatOutlastARoundTripAreSpacedToo() {
+        List<Link> links = links(40, ROUND_TRIP);
+        for (int turn = 0; turn < 1000; turn++) {
+            policy.beginTurn(now);
+            now += ROUND_TRIP + TURN;
+            links.forEach(link -> policy.queued(link, ANSWER));
+            policy.writeDue();
+            var unused = policy.restAfterTurn(2);
+        }
+        assertThat(policy.pressure()).isOne();
+    }
+
+    @Test
     void oneTransactionAtATimeNeverWaitsHoweverManyNodesItHas() {
         starved = 0.5;
         load(links(200, ROUND_TRIP), ROUND_TRIP + TURN);
@@ -109,13 +122,15 @@ class FlushPolicyTest {
     /** Gives each link a frame in every period, for a second, and ends on a beat with nothing waiting. */
     private void load(List<Link> links, long period) {
         for (long end = now + 1_000_000_000; now < end; now += TURN) {
+            policy.beginTurn(now);
             if (now % period == 0) {
                 links.forEach(link -> policy.queued(link, ANSWER));
             }
             policy.writeDue();
-            var unused = policy.restAfterTurn(now, 2);
+            var unused = policy.restAfterTurn(2);
         }
         now += FlushPolicy.GAP_ROUND_TRIPS * ROUND_TRIP;
+        policy.beginTurn(now);
         policy.writeDue();
         alarms.clear();
     }
@@ -168,8 +183,9 @@ class FlushPolicyTest {
     private long restAfterTurns(int turns, long pause, int clients) {
         long rest = 0;
         for (int i = 0; i < turns; i++) {
+            policy.beginTurn(now);
             now += TURN;
-            rest = policy.restAfterTurn(now - TURN, clients);
+            rest = policy.restAfterTurn(clients);
             now += pause;
         }
         return rest;

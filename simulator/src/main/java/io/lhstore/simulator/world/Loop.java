@@ -142,7 +142,7 @@ public final class Loop {
 
     private void takeTurn(Processor on) {
         int count = inputs.size();
-        long start = world.now();
+        policy.beginTurn(world.now() * NANOS);
         inTurn = true;
         afterWork(on, waitingWork, () -> {
             for (int i = 0; i < count && !ended; i++) {
@@ -153,7 +153,7 @@ public final class Loop {
                 flush.run();
                 policy.writeDue();
             }
-            afterWork(on, sendingWork, () -> rest(policy.restAfterTurn(start * NANOS, clients) / NANOS));
+            afterWork(on, sendingWork, () -> rest(policy.restAfterTurn(clients) / NANOS));
         });
         waitingWork = 0;
     }
