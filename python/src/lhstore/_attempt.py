@@ -211,7 +211,7 @@ class Attempt:
                 self.new_turn = True
                 raise ConflictError(f"others are queueing to write {doomed[0]}")
             held = turns.held
-            order.ticket = turns.ticket
+            order.ticket, request.urgent = turns.ticket, bool(held)
         keys = self._writes.primary_first(held, self._start)
         add = order.commit.writes.add
         room = last_put = None
@@ -327,6 +327,8 @@ class Attempt:
     async def _ask(self, request: Message, deadline: float) -> Message:
         self._open_writes()
         request.timestamp = self._start
+        if self._turns and self._turns.held:
+            request.urgent = True
         try:
             response = await self._cluster.call(request, self._generation, deadline)
             if response.code != OK:

@@ -20,13 +20,15 @@ def connect(
     *,
     tls: str | os.PathLike[str] | None = None,
     timeout: float = 30.0,
+    link: str | None = None,
 ) -> "Store":
     """Finds the cluster through any of the addresses: `HOST:PORT`, with commas between them.
 
     `tls` is the `client` folder that `lhstore certs` made. `timeout` is the seconds that each call may take, and for
-    which `transact` keeps rerunning.
+    which `transact` keeps rerunning. `link` is the address of this machine's `lhstore link`: by default the variable
+    `LHSTORE_LINK`, and none if it is empty.
     """
-    return Store(aio.connect(addresses, tls=tls, timeout=timeout))
+    return Store(aio.connect(addresses, tls=tls, timeout=timeout, link=link))
 
 
 class Snapshot:

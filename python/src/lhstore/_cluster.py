@@ -11,6 +11,7 @@ from typing import Any
 from lhstore._connection import TICK_SECONDS, Connection, load_tls, split_address
 from lhstore._encoding import Key, write_handle
 from lhstore._errors import ConflictError, Error, RefusedError, TooOldError, UnavailableError, UnknownOutcomeError
+from lhstore._link import LINKED_BYTES, Agent, LinkedConnection
 from lhstore._names import Names
 from lhstore._schema import CONFLICT, OK, REFUSALS, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
 from lhstore._snapshots import REPORT_SECONDS, OpenSnapshots
@@ -56,8 +57,8 @@ class Doubt:
 class Cluster:
     """Sends everything to one node, and moves on to the next when that fails."""
 
-    def __init__(self, addresses: list[str], tls: Path | None, timeout: float) -> None:
-        for address in addresses:
+    def __init__(self, addresses: list[str], tls: Path | None, timeout: float, link: str = "") -> None:
+        for address in addresses + ([link] if link else []):
             split_address(address)
         self.timeout = timeout
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
@@ -75,6 +76,8 @@ class Cluster:
         self._tls_folder = tls
         self._tls = load_tls(tls) if tls else None
         self._connections: dict[str, Connection] = {}
+        self._agent = Agent(link, tls) if link else None
+        self._linked: dict[str, LinkedConnection] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._closed = False
@@ -124,7 +127,7 @@ class Cluster:
             allowed = left if doubt else min(left, patience)
             if request.HasField("coordinate"):
                 request.coordinate.timeout_millis = min(int(allowed * 1000) + 1, _LONGEST_MILLIS)
-            connection = self._connection()
+            connection = self._way_for(request)
             response = await connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)
             if response is not None and response.code in _FINAL:
                 return response
@@ -188,7 +191,7 @@ class Cluster:
     def post(self, request: Message) -> None:
         """For advice that may be lost."""
         if not self._closed:
-            self._connection().post(request, self.generation)
+            self._way_for(request).post(request, self.generation)
 
     def _chosen(self) -> str:
         """The first address about which a name server has answered, or need not."""
@@ -202,6 +205,23 @@ class Cluster:
             if index < _NAMES_AHEAD:
                 self._names.begin(host)
         return first
+
+    def _way_for(self, request: Message) -> Connection:
+        if self._agent and request.ByteSize() <= LINKED_BYTES:
+            self._in_use = self._chosen()
+            linked = self._through(self._agent, self._in_use)
+            if linked and (linked.opened or not self._agent.doubted):
+                return linked
+        return self._connection()
+
+    def _through(self, agent: Agent, address: str) -> LinkedConnection | None:
+        linked = self._linked.get(address)
+        if linked is None or linked.closed:
+            if self.now() < agent.retry_at:
+                return None
+            linked = LinkedConnection(agent, address, self._names, self._believe, self._leave_if_failed)
+            self._linked[address] = linked
+        return linked
 
     def _connection(self) -> Connection:
         address = self._in_use = self._chosen()
@@ -247,7 +267,7 @@ class Cluster:
         return True
 
     def _close_connections(self, trouble: str) -> None:
-        for connection in self._connections.values():
+        for connection in (*self._connections.values(), *self._linked.values()):
             connection.close(trouble)
 
     def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
@@ -259,8 +279,11 @@ class Cluster:
             # Every deadline depends on the next tick.
             with contextlib.suppress(MemoryError):
                 self._connections = {address: c for address, c in self._connections.items() if not c.closed}
-                for address, connection in list(self._connections.items()):
-                    connection.tick(self.generation, wanted=address == self._in_use)
+                self._linked = {address: c for address, c in self._linked.items() if not c.closed}
+                linked = self._linked.get(self._in_use)
+                wanted = (linked, None if linked and linked.opened else self._connections.get(self._in_use))
+                for connection in (*self._connections.values(), *self._linked.values()):
+                    connection.tick(self.generation, wanted=connection in wanted)
 
     async def find_nodes(self, deadline: float | None = None) -> None:
         """Learns the nodes and picks one at random, so that clients with the same addresses load all alike."""

@@ -39,8 +39,9 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
-def load_tls(folder: Path) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+def load_tls(folder: Path, for_agent: bool = False) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if for_agent else ssl.PROTOCOL_TLS_CLIENT)
+    context.verify_mode = ssl.CERT_REQUIRED
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     # The authority signs for this cluster alone, and only its node certificate may be used by a server.
     context.check_hostname = False
@@ -78,6 +79,9 @@ class _Pending:
 class Connection(asyncio.Protocol):
     """Takes requests at once, and sends all those of one turn of the event loop in one frame."""
 
+    _preamble = _PREAMBLE
+    _frame_target_bytes = _FRAME_TARGET_BYTES
+
     def __init__(
         self,
         address: str,
@@ -93,6 +97,7 @@ class Connection(asyncio.Protocol):
         #: It failed in a way that says the two ends are set up differently.
         self.mismatched = False
         self._names = names
+        self._dialled = address
         self._peer: tuple[str, int] | None = None
         self._believe = believe
         self._answered = answered
@@ -112,7 +117,7 @@ class Connection(asyncio.Protocol):
 
     async def _open(self, tls: ssl.SSLContext | None) -> None:
         try:
-            peers = await self._names.look_up(*split_address(self.address))
+            peers = await self._names.look_up(*split_address(self._dialled))
             self.trouble = "no answer"
             for self._peer in peers[:-1]:
                 with contextlib.suppress(OSError):
@@ -166,15 +171,14 @@ class Connection(asyncio.Protocol):
         parts, self._outgoing = self._outgoing, []
         first = size = 0
         for index, part in enumerate(parts):
-            if size and size + len(part) > _FRAME_TARGET_BYTES:
+            if size and size + len(part) > self._frame_target_bytes:
                 self._write(self._transport, parts[first:index])
                 first, size = index, 0
             size += len(part)
         if size:
             self._write(self._transport, parts[first:])
 
-    @staticmethod
-    def _write(transport: asyncio.Transport, parts: list[bytes]) -> None:
+    def _write(self, transport: asyncio.Transport, parts: list[bytes]) -> None:
         body = b"".join(parts)
         transport.write(_HEADER.pack(len(body), google_crc32c.value(body)) + body)
 
@@ -229,8 +233,11 @@ class Connection(asyncio.Protocol):
         self._transport = cast(asyncio.Transport, transport)
         if certificate := transport.get_extra_info("peercert"):
             self._certified_until = ssl.cert_time_to_seconds(certificate["notAfter"])
-        self._transport.write(_PREAMBLE)
+        self._greet(self._transport)
         self._flush()
+
+    def _greet(self, transport: asyncio.Transport) -> None:
+        transport.write(self._preamble)
 
     def connection_lost(self, exc: Exception | None) -> None:
         mismatched = isinstance(exc, ssl.SSLError) and not isinstance(exc, ssl.SSLEOFError)
@@ -240,30 +247,39 @@ class Connection(asyncio.Protocol):
         self.close(trouble, mismatched)
 
     def data_received(self, data: bytes) -> None:
-        self._silence = 0
+        self._heard()
         incoming = self._incoming
         incoming += data
         if not self._greeted:
-            if not _PREAMBLE.startswith(incoming[: len(_PREAMBLE)]):
+            if not self._preamble.startswith(incoming[: len(_PREAMBLE)]):
                 self.close("it needs TLS, or is no node of lhstore with wire version 1", mismatched=True)
             if self.closed or len(incoming) < len(_PREAMBLE):
                 return
             self._greeted = True
             del incoming[: len(_PREAMBLE)]
+        self._read_frames(incoming)
+
+    def _heard(self) -> None:
+        self._silence = 0
+
+    def _check_length(self, frame_bytes: int) -> None:
+        if frame_bytes > _FRAME_BYTES:
+            self.close("a frame is too long")
+
+    def _read_frames(self, incoming: bytearray) -> None:
         while len(incoming) >= _HEADER.size and not self.closed:
             length, checksum = _HEADER.unpack_from(incoming)
-            if length > _FRAME_BYTES:
-                self.close("a frame is too long")
+            self._check_length(length)
             if len(incoming) < _HEADER.size + length:
                 return
             body = bytes(incoming[_HEADER.size : _HEADER.size + length])
             del incoming[: _HEADER.size + length]
-            self._receive(body, checksum)
+            if google_crc32c.value(body) == checksum:
+                self._receive(body)
+            else:
+                self.close("a frame fails its checksum")
 
-    def _receive(self, body: bytes, checksum: int) -> None:
-        if google_crc32c.value(body) != checksum:
-            self.close("a frame fails its checksum")
-            return
+    def _receive(self, body: bytes) -> None:
         try:
             frame = Frame.FromString(body)
         except DecodeError:

@@ -25,6 +25,7 @@ def connect(
     *,
     tls: str | os.PathLike[str] | None = None,
     timeout: float = 30.0,
+    link: str | None = None,
 ) -> "Store":
     """Like `lhstore.connect`. Await the store, or enter it with `async with`."""
     seeds = [address.strip() for address in (addresses.split(",") if isinstance(addresses, str) else addresses)]
@@ -32,7 +33,8 @@ def connect(
         raise ValueError("give at least one address")
     if not 0 < timeout < math.inf:
         raise ValueError(f"the timeout is a positive number of seconds, not {timeout}")
-    return Store(Cluster(seeds, None if tls is None else Path(tls), timeout))
+    agent = os.environ.get("LHSTORE_LINK", "") if link is None else link
+    return Store(Cluster(seeds, None if tls is None else Path(tls), timeout, agent.strip()))
 
 
 class _Resource:

@@ -8,20 +8,17 @@ import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.util.List;
+import java.util.function.Predicate;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 import javax.security.auth.x500.X500Principal;
 
-/**
- * Which link agents a worker believes. An agent sees all that passes, and could answer in a node's place. So it needs a
- * certificate with the worker's own subject, or one that may do anything.
- */
+/** Between a worker and a link agent, a client's certificate will do for the handshake's server too. */
 final class AgentTrust implements X509TrustManager {
     private final X509TrustManager authority;
-    private final List<X500Principal> trusted;
+    private final Predicate<X500Principal> trusted;
 
-    AgentTrust(InputStream authorities, X509Certificate own) throws GeneralSecurityException, IOException {
+    AgentTrust(InputStream authorities, Predicate<X500Principal> trusted) throws GeneralSecurityException, IOException {
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
         for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(authorities)) {
@@ -30,13 +27,13 @@ final class AgentTrust implements X509TrustManager {
         TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         factory.init(store);
         authority = (X509TrustManager) factory.getTrustManagers()[0];
-        trusted = List.of(own.getSubjectX500Principal(), Tls.subject("admin"), Tls.subject("node"));
+        this.trusted = trusted;
     }
 
     @Override
     public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
         checkClientTrusted(chain, authType);
-        if (!trusted.contains(chain[0].getSubjectX500Principal())) {
+        if (!trusted.test(chain[0].getSubjectX500Principal())) {
             throw new CertificateException("the agent's certificate has fewer rights than this worker's");
         }
     }

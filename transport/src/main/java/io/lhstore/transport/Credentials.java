@@ -19,13 +19,19 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
+import javax.security.auth.x500.X500Principal;
 import org.jspecify.annotations.Nullable;
 
 /** What a TLS folder held at one moment. Every failure is an {@link IllegalArgumentException} for the user. */
 record Credentials(
-        X509Certificate certificate, SslContext connecting, SslContext accepting, Supplier<SslContext> linking) {
+        X509Certificate certificate,
+        SslContext connecting,
+        SslContext accepting,
+        Supplier<SslContext> toAgent,
+        Supplier<SslContext> toWorker) {
     private static final String BEGIN = "-----BEGIN";
 
     record Texts(String authority, String certificate, String key) {
@@ -53,6 +59,8 @@ record Credentials(
         try {
             var certificate = (X509Certificate)
                     CertificateFactory.getInstance("X.509").generateCertificate(pem(texts.certificate));
+            // An agent sees all that passes, and could answer in a node's place.
+            var agents = List.of(certificate.getSubjectX500Principal(), Tls.subject("admin"), Tls.subject("node"));
             return new Credentials(
                     certificate,
                     build(SslContextBuilder.forClient().keyManager(pem(texts.certificate), pem(texts.key)), texts),
@@ -60,7 +68,8 @@ record Credentials(
                             SslContextBuilder.forServer(pem(texts.certificate), pem(texts.key))
                                     .clientAuth(ClientAuth.REQUIRE),
                             texts),
-                    new Linking(texts, certificate));
+                    new Linking(texts, agents::contains),
+                    new Linking(texts, worker -> true));
         } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(folder, String.valueOf(e.getMessage()));
         }
@@ -69,12 +78,12 @@ record Credentials(
     /** Made when it is first needed, since most programs have no agent. */
     private static final class Linking implements Supplier<SslContext> {
         private final Texts texts;
-        private final X509Certificate own;
+        private final Predicate<X500Principal> trusted;
         private @Nullable SslContext context;
 
-        Linking(Texts texts, X509Certificate own) {
+        Linking(Texts texts, Predicate<X500Principal> trusted) {
             this.texts = texts;
-            this.own = own;
+            this.trusted = trusted;
         }
 
         @Override
@@ -83,7 +92,7 @@ record Credentials(
                 if (context == null) {
                     context = restricted(SslContextBuilder.forClient())
                             .keyManager(pem(texts.certificate), pem(texts.key))
-                            .trustManager(new AgentTrust(pem(texts.authority), own))
+                            .trustManager(new AgentTrust(pem(texts.authority), trusted))
                             .build();
                 }
                 return context;

@@ -72,9 +72,14 @@ public final class Tls {
         return secure(channel, current().connecting());
     }
 
-    /** See {@link AgentTrust}. */
+    /** The agent needs a certificate with the worker's own subject, or one that may do anything. */
     public SslHandler connectingToAgent(Channel channel) {
-        return secure(channel, current().linking().get());
+        return secure(channel, current().toAgent().get());
+    }
+
+    /** For an agent whose worker has asked it to begin the handshake. */
+    public SslHandler greetingWorker(Channel channel) {
+        return secure(channel, current().toWorker().get());
     }
 
     public SslHandler accepting(Channel channel) {

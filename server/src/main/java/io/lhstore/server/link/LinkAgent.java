@@ -143,7 +143,7 @@ public final class LinkAgent implements AutoCloseable {
         count(channel, loop);
         Transport.tune(channel);
         if (tls != null) {
-            channel.pipeline().addLast(tls.accepting(channel));
+            channel.pipeline().addLast(new Handshake(tls));
         }
         channel.pipeline().addLast(new ReadTimeoutHandler(GREETING_SECONDS), new Greeting(loop));
         var _ = loop.register(channel);
@@ -178,6 +178,24 @@ public final class LinkAgent implements AutoCloseable {
                 stopped.completeExceptionally(cause);
             }
             super.failed(cause);
+        }
+    }
+
+    /** OpenSSL believes a client's certificate only from the side that begins. A worker that uses it first sends an R. */
+    private static final class Handshake extends ChannelInboundHandlerAdapter {
+        private final Tls tls;
+
+        Handshake(Tls tls) {
+            this.tls = tls;
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            ByteBuf bytes = (ByteBuf) message;
+            boolean reversed = bytes.getByte(bytes.readerIndex()) == 'R';
+            Channel channel = context.channel();
+            context.pipeline().replace(this, null, reversed ? tls.greetingWorker(channel) : tls.accepting(channel));
+            context.fireChannelRead(bytes.skipBytes(reversed ? 1 : 0));
         }
     }
 

@@ -1,0 +1,97 @@
+"""A real link agent, with TLS."""
+
+import asyncio
+import os
+import re
+import signal
+import socket
+import ssl
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+import pytest
+from conftest import ROOT, LocalCluster
+
+import lhstore
+import lhstore.aio
+
+
+class Agent:
+    def __init__(self, tls: Path | None) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            self.address = f"127.0.0.1:{free.getsockname()[1]}"
+        self.tls = tls
+
+    def __enter__(self) -> "Agent":
+        command = [ROOT / "bin/lhstore", "link", "--listen", self.address, *(["--tls", self.tls] if self.tls else [])]
+        self.process = subprocess.Popen(command, stdout=subprocess.PIPE)
+        assert self.process.stdout and b"listening" in self.process.stdout.readline()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.process.kill()
+        self.process.communicate()
+
+    def frames(self) -> float:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+        if self.tls:
+            context.load_cert_chain(self.tls / "tls.crt", self.tls / "tls.key")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+        with opener.open(f"http{'s' if self.tls else ''}://{self.address}/metrics") as page:
+            return float(re.findall(r"^lhstore_link_frames_total (.*)", page.read().decode(), re.M)[0])
+
+    def await_use(self, call: Callable[[], object]) -> None:
+        before, deadline = self.frames(), time.monotonic() + 60
+        while self.frames() < before + 10:
+            assert time.monotonic() < deadline
+            call()
+
+
+@pytest.fixture(scope="module")
+def secured(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
+    with LocalCluster(tmp_path_factory.mktemp("link"), "--nodes", "1", "--replicas", "1", "--tls") as cluster:
+        yield cluster
+
+
+def test_no_commit_fails_while_the_agent_hangs_dies_and_returns(secured: LocalCluster, row: str) -> None:
+    agent = Agent(secured.folder / "certs/client")
+    commits = 0
+
+    def add() -> None:
+        nonlocal commits
+        store.transact(lambda tx: tx.put(row, "", b"%d" % (int(tx.get(row, "") or 0) + 1)))
+        commits += 1
+
+    with lhstore.connect(secured.addresses, tls=agent.tls, link=agent.address) as store:
+        with agent:
+            agent.await_use(add)
+            agent.process.send_signal(signal.SIGSTOP)
+            add()
+            agent.process.send_signal(signal.SIGCONT)
+            agent.await_use(add)
+        add()
+        assert int(store.transact(lambda tx: tx.get(row, ""))) == commits
+
+
+def test_long_values_reach_a_command_through_the_agent(secured: LocalCluster, row: str, monkeypatch) -> None:
+    value = os.urandom(3 << 20)
+
+    async def write_and_read() -> bytes | None:
+        async def put(tx: lhstore.aio.Transaction) -> None:
+            tx.put(row, "", value)
+
+        async with lhstore.aio.connect(secured.addresses, tls=agent.tls) as store:
+            await store.transact(put)
+            while not agent.frames():
+                await store.transact(lambda tx: tx.get(row, "none"))
+            return await store.transact(lambda tx: tx.get(row, ""))
+
+    with Agent(secured.folder / "certs/client") as agent:
+        monkeypatch.setenv("LHSTORE_LINK", agent.address)
+        assert asyncio.run(asyncio.wait_for(write_and_read(), 60)) == value
+        get = ("get", row, "--raw", "--cluster", secured.addresses, "--tls", agent.tls)
+        agent.await_use(lambda: secured.run(*get) == value or pytest.fail("another value"))
