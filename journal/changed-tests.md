@@ -174,3 +174,4 @@ A model that had written none of them read the changes from b658f7cd to 297634f3
 | `OldNodesTest`, `OldReleaseTest`, `FormerMembersFaultsTest`, `BackfillTest` and others | Cases that needed a node older than 0.4.0 are gone. | Justified. But no test is left in which an order that an older node passes on waits for its level, or a client asks again while a node has yet to hear of a level. |
 | `damaged-outlives-erasure.sh`, `last-byte-keeps-damaged.sh`, `early-worker-loses-additions.sh` | Deleted for `DamagedDataWatchTest`, `ReserveTest` and `WholeOrNothingTest`. | **Narrower**: no test fills a real disk beside `damaged/`. |
 | `MendFaultsTest`, `MemoryRows` | A replica that is behind now mends a value. So two cases read the key back where they wrote it again, and the one that waits damages a stretch. A version that has lost only its value still shows its outcome. | Stricter cases. The model is milder there, as real tables are: `DamagedRowsTest` checks that. |
+| `SegmentedLogTest` (two cases), `DataFolderTest.anOldLogBesideNewRowsIsDamage` | They are about marks, so their batches are now large: a small one comes back from its copy. | As strict. New cases tear and lose small batches. |

@@ -266,7 +266,7 @@ class DataFolderTest {
         byte[] oldEnd = Files.readAllBytes(end);
         DataFolder open = folder.reopen(path);
         replay(open.log(), 1);
-        open.log().append(batch(2, 100));
+        open.log().append(batch(2, 100_000));
         open.rows().write(2, List.of());
         open.rows().flush();
         folder.close();

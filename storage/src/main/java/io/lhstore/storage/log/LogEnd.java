@@ -3,25 +3,36 @@ package io.lhstore.storage.log;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.RidingFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The file that says how far the log has been acknowledged. The segments can't: a batch that was lost looks like one
- * whose write was torn. It has two blocks, which are written by turns, so that a torn write leaves the mark before.
+ * whose write was torn. So a small batch is copied here under the same sync, and is still there if its segment loses it.
+ * A large one gets a mark, once it is durable. Marks and copies have two slots each, so a torn one leaves the one before.
  */
 public final class LogEnd implements AutoCloseable {
-    private static final int SLOTS = 2;
+    /** A larger frame's copy would cost more bytes than its mark costs time. */
+    static final int COPY_BYTES = 16 << 10;
 
+    private static final int SLOTS = 2;
+    private static final int COPIES_AT = SLOTS * LogFrame.BLOCK;
+
+    private final Path file;
     private final long salt;
     private final Disk disk;
     private final FileChannel channel;
+    private final RidingFile copies;
     private final MemorySegment block = Arena.ofAuto().allocate(LogFrame.BLOCK, LogFrame.BLOCK);
-    private long sequence = -1;
+    private long marked = -1;
+    private long copied;
     private int newestSlot;
 
     /** Durably marks that nothing is known to have been acknowledged. */
@@ -35,7 +46,8 @@ public final class LogEnd implements AutoCloseable {
         Disk.sync(file.resolveSibling("."));
     }
 
-    LogEnd(Path file, long salt, Disk disk) throws IOException {
+    LogEnd(Path file, Path segments, long salt, Disk disk) throws IOException {
+        this.file = file;
         this.salt = salt;
         this.disk = disk;
         if (!Disk.exists(file) || Files.size(file) < SLOTS * LogFrame.BLOCK) {
@@ -46,33 +58,75 @@ public final class LogEnd implements AutoCloseable {
         try (SegmentReader in = new SegmentReader(file, salt)) {
             for (int slot = 0; slot < SLOTS; slot++) {
                 LogFrame next = in.frameAt((long) slot * LogFrame.BLOCK);
-                if (next != null && next.sequence() - 1 > sequence) {
-                    sequence = next.sequence() - 1;
+                if (next != null && next.sequence() - 1 > marked) {
+                    marked = next.sequence() - 1;
                     newestSlot = slot;
                 }
+                LogFrame copy = in.frameAt(placeOfCopy(slot));
+                copied = Math.max(copied, copy == null ? 0 : copy.sequence());
             }
         }
-        if (sequence < 0) {
+        if (marked < 0) {
             throw new DamagedException(file + " is unreadable", null);
         }
         channel = disk.openForBlocks(file);
+        copies = new RidingFile(file, segments, disk);
     }
 
-    long sequence() {
-        return sequence;
+    /** At a start: the last batch that is known to have been durable. A copy is begun only after the batch before is. */
+    long durable() {
+        return Math.max(marked, copied - 1);
+    }
+
+    /** At a start: the last batch that is known to have been begun. */
+    long begun() {
+        return Math.max(marked, copied);
+    }
+
+    /** A copy that a mark has passed may be of a torn batch, whose sequence another has taken. */
+    @Nullable
+    LogBatch copyOf(long sequence) throws IOException {
+        try (SegmentReader in = new SegmentReader(file, salt)) {
+            return sequence > marked ? in.batchAt(placeOfCopy(sequence), sequence) : null;
+        }
+    }
+
+    /** Before the frame is written to its segment. */
+    void beginCopy(long sequence, ByteBuffer frame) throws IOException {
+        copies.begin(placeOfCopy(sequence), frame);
+    }
+
+    /** Before that segment's sync, which makes both durable. */
+    void finishCopy() throws IOException {
+        copies.finish();
     }
 
     /** The batch must be durable already, or a power loss could leave a mark beyond the log. */
-    void advanceTo(long durable) throws IOException {
-        if (durable > sequence) {
+    void mark(long durable) throws IOException {
+        if (durable > marked) {
             int slot = (newestSlot + 1) % SLOTS;
             encode(durable, salt, block);
-            disk.whenThereIsRoom(
-                    LogFrame.BLOCK, () -> Disk.write(channel, (long) slot * LogFrame.BLOCK, block.asByteBuffer()));
-            disk.syncData(channel);
-            sequence = durable;
+            writeDurably((long) slot * LogFrame.BLOCK, block);
+            marked = durable;
             newestSlot = slot;
         }
+    }
+
+    /** Puts a mark in place of the copies, which hold users' values. It also gives their slots room on the disk. */
+    void eraseCopies(long durable) throws IOException {
+        mark(durable);
+        try (Arena arena = Arena.ofConfined()) {
+            writeDurably(COPIES_AT, arena.allocate(SLOTS * COPY_BYTES, LogFrame.BLOCK));
+        }
+    }
+
+    private void writeDurably(long offset, MemorySegment bytes) throws IOException {
+        disk.whenThereIsRoom(bytes.byteSize(), () -> Disk.write(channel, offset, bytes.asByteBuffer()));
+        disk.syncData(channel);
+    }
+
+    private static long placeOfCopy(long sequence) {
+        return COPIES_AT + sequence % SLOTS * COPY_BYTES;
     }
 
     /** A mark is the frame of an empty batch with the next sequence, since no frame has the sequence 0. */
@@ -82,6 +136,8 @@ public final class LogEnd implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
-        channel.close();
+        try (RidingFile _ = copies) {
+            channel.close();
+        }
     }
 }

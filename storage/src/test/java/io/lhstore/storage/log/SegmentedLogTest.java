@@ -38,6 +38,9 @@ class SegmentedLogTest extends LogContract {
     private static final long SALT = 0x1234_5678_9abc_def0L;
     private static final int SECTOR = 512;
 
+    /** It gets a mark, and no copy. */
+    private static final int LARGE = LogEnd.COPY_BYTES;
+
     @TempDir
     Path path;
 
@@ -186,14 +189,8 @@ class SegmentedLogTest extends LogContract {
             Files.write(end, endBefore);
             double loss = Math.pow(random.nextDouble(), 3);
             for (Map.Entry<Path, byte[]> file : contents().entrySet()) {
-                byte[] now = file.getValue();
                 byte[] old = before.getOrDefault(file.getKey(), new byte[0]);
-                byte[] padded = Arrays.copyOf(old, now.length);
-                for (int at = 0; at < now.length; at += SECTOR) {
-                    if (random.nextDouble() < loss) {
-                        System.arraycopy(padded, at, now, at, SECTOR);
-                    }
-                }
+                byte[] now = tear(old, file.getValue(), loss, random);
                 Files.write(file.getKey(), random.nextInt(5) == 0 ? Arrays.copyOf(now, old.length) : now);
             }
             log = restart();
@@ -208,17 +205,92 @@ class SegmentedLogTest extends LogContract {
         assertThat(lost).isBetween(50, 240);
     }
 
+    private static byte[] tear(byte[] old, byte[] now, double loss, Random random) {
+        byte[] padded = Arrays.copyOf(old, now.length);
+        for (int at = 0; at < now.length; at += SECTOR) {
+            if (random.nextDouble() < loss) {
+                System.arraycopy(padded, at, now, at, SECTOR);
+            }
+        }
+        return now;
+    }
+
+    /** What was replayed stays, and what was dropped never comes back in place of its successor. */
+    @Test
+    void aSmallBatchAndItsCopyMayBothBeTorn() throws IOException {
+        Random random = new Random(3);
+        Path segment = path.resolve("0.segment");
+        List<LogBatch> kept = new ArrayList<>();
+        Log log = started(kept);
+        for (int crash = 0; crash < 40; crash++) {
+            kept.add(withText(kept.size() + 1, "k".repeat(crash % 8 == 0 ? LARGE : 100)));
+            log.append(kept.getLast());
+            Map<Path, byte[]> before = Map.of(segment, Files.readAllBytes(segment), end, Files.readAllBytes(end));
+            LogBatch torn = batch(kept.size() + 1, 3000);
+            log.append(torn);
+            for (Path file : List.of(segment, end)) {
+                Files.write(file, tear(before.get(file), Files.readAllBytes(file), random.nextDouble(0.6), random));
+            }
+            log = restart();
+            List<LogBatch> replayed = replay(log, 0);
+            if (replayed.size() > kept.size()) {
+                kept.add(torn);
+            }
+            assertThat(replayed.equals(kept)).as("crash %d", crash).isTrue();
+        }
+        assertThat(kept).hasSizeBetween(50, 75);
+    }
+
+    @Test
+    void aSmallBatchTakesOneSyncWhereFilesAreOverwrittenInPlace() throws IOException {
+        Log log = started(batches(1, 2, 100));
+        disk.syncs.set(0);
+        log.append(batch(3, 10_000));
+        assertThat(disk.syncs).hasValue(Files.getFileStore(path).type().matches("ext4|xfs") ? 1 : 2);
+    }
+
+    /** The segment goes back to how it was some acknowledged batches ago. S is a small one, and L a large one. */
+    @ParameterizedTest
+    @CsvSource({"S, true", "SS, true", "SSS, false", "L, false", "LS, false", "SL, false"})
+    void lostBatchesComeBackOrAreDamage(String lost, boolean comeBack) throws IOException {
+        Path segment = path.resolve("0.segment");
+        List<LogBatch> batches = new ArrayList<>(batches(1, 3, 100));
+        Log log = started(batches);
+        byte[] before = Files.readAllBytes(segment);
+        for (int i = 0; i < lost.length(); i++) {
+            batches.add(batch(batches.size() + 1, lost.charAt(i) == 'S' ? 10_000 : LARGE));
+            log.append(batches.getLast());
+        }
+        Files.write(segment, before);
+        if (comeBack) {
+            assertThat(replay(restart(), 0).equals(batches)).isTrue();
+            assertThat(replay(restart(), 0).equals(batches)).isTrue();
+            Files.write(segment, before);
+        }
+        assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void aFreshStartErasesTheCopies() throws IOException {
+        Log log = started(List.of(withText(1, "secret".repeat(2000)), withText(2, "secret")));
+        assertThat(Files.readString(end, ISO_8859_1)).contains("secret");
+        log.startAfresh();
+        assertThat(Files.readString(end, ISO_8859_1)).doesNotContain("secret");
+        FaultyDisk.truncate(path.resolve("0.segment"), places().getLast().offset);
+        assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
+    }
+
     @Test
     void aTornMarkIsNoDamageAndTheReplayMarksItsBatch() throws IOException {
         Log log = started(List.of());
         for (int sequence = 1; sequence <= 4; sequence++) {
             byte[] before = Files.readAllBytes(end);
-            log.append(batch(sequence, 100));
+            log.append(batch(sequence, LARGE));
             FaultyDisk.overwrite(end, Arrays.mismatch(before, Files.readAllBytes(end)), new byte[SECTOR]);
             log = restart();
-            assertThat(replay(log, 0)).isEqualTo(batches(1, sequence, 100));
+            assertThat(replay(log, 0)).isEqualTo(batches(1, sequence, LARGE));
         }
-        FaultyDisk.truncate(path.resolve("0.segment"), 3 * LogFrame.BLOCK);
+        FaultyDisk.truncate(path.resolve("0.segment"), places().getLast().offset);
         assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
     }
 
@@ -226,7 +298,7 @@ class SegmentedLogTest extends LogContract {
     void aBatchWhoseSyncFailedIsNotMarked() throws IOException {
         Log log = started(batches(1, 2, 100));
         disk.failNextSync.set(true);
-        assertThatThrownBy(() -> log.append(batch(3, 100))).hasMessageContaining("Input/output error");
+        assertThatThrownBy(() -> log.append(batch(3, LARGE))).hasMessageContaining("Input/output error");
         FaultyDisk.truncate(path.resolve("0.segment"), 2 * LogFrame.BLOCK);
         assertThat(replay(restart(), 0)).isEqualTo(batches(1, 2, 100));
     }

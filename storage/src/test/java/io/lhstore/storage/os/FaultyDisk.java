@@ -8,11 +8,13 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** The real disk, with syncs that can be made to fail once, and ways to spoil files. */
 public final class FaultyDisk extends Disk {
     public final AtomicBoolean failNextSync = new AtomicBoolean();
     public final AtomicBoolean failNextSyncOfNames = new AtomicBoolean();
+    public final AtomicInteger syncs = new AtomicInteger();
 
     public FaultyDisk(Path folder) throws IOException {
         super(folder);
@@ -23,6 +25,7 @@ public final class FaultyDisk extends Disk {
         if (failNextSync.getAndSet(false)) {
             throw new IOException("Input/output error");
         }
+        syncs.incrementAndGet();
         super.syncData(file);
     }
 
