@@ -1,5 +1,6 @@
 package io.lhstore.raft;
 
+import java.util.function.Predicate;
 import io.lhstore.protocol.wire.Configuration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ final class Attendance {
 
     /** Whether the voters are a quorum in these standings. */
     boolean areQuorum(Function<Progress, Standing> agreement) {
-        return Quorum.reached(log.configuration(), node -> agreement.apply(Objects.requireNonNull(progress(node))));
+        return Quorum.reached(log.configuration(), node -> agreement.apply(Objects.requireNonNull(progress(node))), host);
     }
 
     /** The highest index or round that a quorum has agreed to, or the one that is already known if that is higher. */
@@ -57,8 +58,9 @@ final class Attendance {
         long best = known;
         for (Progress voter : voters) {
             Reach reach = reaches.apply(voter);
-            best = higherIfAgreed(reaches, best, reach.counted);
-            if (reach.proven < reach.counted) {
+            best = higherIfAgreed(reaches, best, reach.any);
+            if (reach.proven < reach.any) {
+                best = higherIfAgreed(reaches, best, reach.counted);
                 best = higherIfAgreed(reaches, best, reach.intact);
                 best = higherIfAgreed(reaches, best, reach.proven);
             }
@@ -71,15 +73,26 @@ final class Attendance {
     }
 
     boolean hasRoom() {
-        return healthyVoters().filter(node -> !host.isFull(node)).count() >= Quorum.majority(voters.size());
+        return suffice(voter -> !host.isFull(voter.node));
+    }
+
+    /** Whether the healthy voters that pass the test can commit without the others. */
+    boolean suffice(Predicate<Progress> test) {
+        return areQuorum(voter -> isHealthy(voter) && test.test(voter) ? Standing.PROVEN : Standing.VOID);
+    }
+
+    boolean isOfPair(Progress replica) {
+        return log.configuration().getBench().getPairList().contains(replica.node);
+    }
+
+    /** Whether it is a voter that the pair does without. */
+    boolean isBenched(Progress replica) {
+        return Benching.isBenched(log.configuration()) && replica.voter && !isOfPair(replica);
     }
 
     /** Whether a majority that has room, and so without any full node, is proven and has acknowledged the entry. */
     boolean isSafeWithoutFullNodes(long index) {
-        return voters.stream()
-                        .filter(voter -> isHealthy(voter) && !host.isFull(voter.node) && voter.match.any >= index)
-                        .count()
-                >= Quorum.majority(voters.size());
+        return suffice(voter -> !host.isFull(voter.node) && voter.match.any >= index);
     }
 
     void track(long logged) {
@@ -115,10 +128,7 @@ final class Attendance {
     void reviewMissed(Progress follower) {
         boolean missed = follower.voter
                 && follower.match.any < raft.commit()
-                && voters.stream()
-                                .filter(voter -> voter.match.any >= raft.commit() && isHealthy(voter))
-                                .count()
-                        < Quorum.majority(voters.size());
+                && !suffice(voter -> voter.match.any >= raft.commit());
         follower.missedSince = missed ? Math.min(follower.missedSince, host.now()) : Long.MAX_VALUE;
     }
 

@@ -12,12 +12,14 @@ final class Candidate {
     /** Whether its requests have been sent. Those of a vote wait for the disk. */
     boolean asked;
 
+    private final RaftHost host;
     private final Configuration configuration;
     private final Map<Integer, Long> earlierBoots;
     private final Map<Integer, RaftMessage> votes = new HashMap<>();
 
     /** @param earlierBoots for some nodes, a start that was heard from before this campaign began */
-    Candidate(boolean preVote, long term, Configuration configuration, Map<Integer, Long> earlierBoots) {
+    Candidate(boolean preVote, long term, Configuration configuration, Map<Integer, Long> earlierBoots, RaftHost host) {
+        this.host = host;
         this.preVote = preVote;
         this.term = term;
         this.configuration = configuration;
@@ -30,12 +32,12 @@ final class Candidate {
 
     /** Whether the votes are a quorum if each is taken at its word. That is reason enough for another campaign. */
     boolean isBacked() {
-        return Quorum.reached(configuration, this::standing);
+        return Quorum.reached(configuration, this::standing, host);
     }
 
     /** Whether they are one without the unproven votes of starts that may be younger than the campaign. */
     boolean isWon() {
-        return Quorum.reached(configuration, voter -> mayBeLate(voter) ? Standing.VOID : standing(voter));
+        return Quorum.reached(configuration, voter -> mayBeLate(voter) ? Standing.VOID : standing(voter), host);
     }
 
     /** The starts that are older than any later campaign. */

@@ -113,7 +113,7 @@ final class Elections {
             raft.enterTerm(raft.term() + 1, raft.self());
         }
         Candidate campaign =
-                new Candidate(preVote, preVote ? raft.term() + 1 : raft.term(), log.configuration(), earlierBoots);
+                new Candidate(preVote, preVote ? raft.term() + 1 : raft.term(), log.configuration(), earlierBoots, host);
         candidate = campaign;
         RaftMessage request = raft.message(preVote ? Kind.PRE_VOTE : Kind.VOTE)
                 .setTerm(campaign.term)

@@ -24,6 +24,7 @@ public final class Leader {
     private final Attendance members;
     private final Replication replication;
     private final Rounds rounds;
+    private final Benching benching;
     private long logged;
 
     /** Somebody waits for the entries up to here. Later ones may take a heartbeat or two to commit. */
@@ -45,6 +46,7 @@ public final class Leader {
         members = new Attendance(raft, log, host);
         replication = new Replication(this, raft, log, host, members);
         rounds = new Rounds(raft, host, members);
+        benching = new Benching(log, host, members);
         firstIndex = append(LogEntry.newBuilder());
         markIfUnproven(members.self, raft.boot(), raft.isProven());
     }
@@ -70,21 +72,30 @@ public final class Leader {
     }
 
     public boolean mayReconfigure() {
-        return isCurrent() && log.configurationIndex() <= raft.applied() && successor == null;
+        return isCurrent() && log.reconfiguredAt() <= raft.applied() && successor == null && !benching.isUnderWay();
     }
 
-    /** The new configuration adds or removes at most one voter. */
+    /**
+     * The new configuration adds or removes at most one voter, or replaces one that {@link #isBenched}. If it lacks one of
+     * the pair, this only ends the bench, and the caller asks again.
+     */
     public void reconfigure(Configuration configuration) {
         if (!mayReconfigure()) {
             throw new IllegalStateException("one configuration change at a time");
         }
-        append(LogEntry.newBuilder().setConfiguration(configuration));
+        append(LogEntry.newBuilder().setConfiguration(benching.towards(configuration)));
         members.track(logged);
     }
 
     /** Whether the replica answers, is proven and is being sent the newest entries. */
     public boolean isHealthy(int node) {
         return members.isHealthy(node);
+    }
+
+    /** Whether that node is a voter that the others have agreed to do without. */
+    public boolean isBenched(int node) {
+        Progress progress = members.progress(node);
+        return progress != null && members.isBenched(progress);
     }
 
     /** When that follower was last known to run. */
@@ -260,6 +271,7 @@ public final class Leader {
                 .filter(node -> node != members.self.node && host.isFit(node))
                 .toList();
         heir = host.chooseHeir(fit);
+        stepBench();
         heartbeat();
         if (!members.self.voter && isCurrent() && log.configurationIndex() <= raft.commit()) {
             members.voters().stream()
@@ -407,10 +419,22 @@ public final class Leader {
         }
     }
 
-    /** Not while a successor campaigns: one more entry would cost it the election, and it will make its own marker. */
+    /** One more entry would cost it the election. It will make its own markers, and its own steps of a bench. */
+    private boolean successorCampaigns() {
+        return successor != null && campaignMillis == 0;
+    }
+
+    private void stepBench() {
+        boolean lastIsCommitted = raft.commit() >= Math.max(firstIndex, log.reconfiguredAt());
+        Configuration next = lastIsCommitted && !successorCampaigns() ? benching.next() : null;
+        if (next != null) {
+            append(LogEntry.newBuilder().setConfiguration(next));
+            host.benchChanged(next);
+        }
+    }
+
     private void markIfUnproven(Progress replica, long boot, boolean proven) {
-        boolean successorCampaigns = successor != null && campaignMillis == 0;
-        if (!proven && !successorCampaigns && replica.markedBoot != boot) {
+        if (!proven && !successorCampaigns() && replica.markedBoot != boot) {
             replica.markedBoot = boot;
             append(LogEntry.newBuilder()
                     .setMarker(Marker.newBuilder().setNode(replica.node).setBoot(boot)));
@@ -421,6 +445,9 @@ public final class Leader {
         long index = members.highestAgreed(p -> p.match, raft.commit());
         if (index >= firstIndex) {
             raft.commitThrough(index);
+        }
+        if (benching.isUnderWay()) {
+            stepBench();
         }
         finishHandOver();
     }

@@ -1,5 +1,6 @@
 package io.lhstore.raft;
 
+import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Configuration;
 import java.util.function.IntFunction;
 
@@ -11,6 +12,9 @@ import java.util.function.IntFunction;
  *
  * <p>Disks go back in time one after another, so unproven answers may be added up only if all their starts were running
  * at one moment. Callers therefore count one only for a question that was asked after they first heard of its start.
+ *
+ * <p>That is the <em>ordinary</em> quorum. Every phase of a {@linkplain Benching bench} needs the whole pair as well, and once
+ * benched, an intact pair needs nobody else. One that was given up counts like an emptied one that agrees to everything.
  */
 final class Quorum {
     private Quorum() {}
@@ -20,14 +24,27 @@ final class Quorum {
     }
 
     /** @param agreement the standing in which a node has agreed, and {@link Standing#VOID} if it has not */
-    static boolean reached(Configuration configuration, IntFunction<Standing> agreement) {
+    static boolean reached(Configuration configuration, IntFunction<Standing> agreement, RaftHost host) {
+        Bench bench = configuration.getBench();
+        boolean pairIsEnough = bench.getPhase() == Bench.Phase.BENCHED;
+        for (int i = 0; i < bench.getPairCount(); i++) {
+            Standing standing = agreement.apply(bench.getPair(i));
+            if (standing == Standing.VOID && !host.isGivenUp(bench.getPair(i))) {
+                return false;
+            }
+            pairIsEnough &= standing.isIntact();
+        }
+        return pairIsEnough || isOrdinary(configuration, agreement);
+    }
+
+    private static boolean isOrdinary(Configuration configuration, IntFunction<Standing> agreement) {
         int voters = configuration.getVotersCount();
         int any = 0;
         int intact = 0;
         int proven = 0;
         for (int i = 0; i < voters; i++) {
             Standing standing = agreement.apply(configuration.getVoters(i));
-            any += standing != Standing.VOID ? 1 : 0;
+            any += standing.isCounted() ? 1 : 0;
             intact += standing.isIntact() ? 1 : 0;
             proven += standing == Standing.PROVEN ? 1 : 0;
         }

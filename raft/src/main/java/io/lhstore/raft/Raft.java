@@ -21,6 +21,9 @@ public final class Raft {
     /** To replace the log from here on is to drop its base too. */
     private static final long WHOLE_LOG = 0;
 
+    /** Room for a bench's own entries and some markers. Without them, the benched replica would need a snapshot. */
+    private static final int RESTING_TAIL_BYTES = 1024;
+
     private final int group;
     private final int self;
     private final RaftHost host;
@@ -278,8 +281,14 @@ public final class Raft {
         if (hollow) {
             return leaderId == 0;
         }
-        return log.oldest() == log.last()
+        return (log.oldest() == log.last() || keepsLittleForBenched())
                 && (leading != null ? leading.isIdle() : leaderId != 0 && host.isBeating(leaderId));
+    }
+
+    private boolean keepsLittleForBenched() {
+        return Benching.isBenched(configuration())
+                && applied == log.last()
+                && log.bytes(log.oldest(), applied) <= RESTING_TAIL_BYTES;
     }
 
     /** Whether it leads a group with a replica on that node, or follows that node. */

@@ -1,5 +1,6 @@
 package io.lhstore.raft;
 
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.RaftMessage;
 import java.util.List;
@@ -46,6 +47,19 @@ public interface RaftHost {
 
     /** Whether its beats are coming. When that changes, the groups that it is in must be ticked again. */
     boolean isBeating(int node);
+
+    /** Whether that node is unlikely to answer soon, so that it should be benched. */
+    default boolean isAway(int node) {
+        return false;
+    }
+
+    /** Whether that node will never answer again from the disk that it had, so that no pair need wait for it. */
+    default boolean isGivenUp(int node) {
+        return false;
+    }
+
+    /** This leader has appended a step of a bench. */
+    default void benchChanged(Configuration configuration) {}
 
     /** How much longer than a fast one that node, which may be this one, takes to log something and answer. */
     default long allowanceMillis(int node) {

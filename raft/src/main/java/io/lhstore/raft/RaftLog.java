@@ -5,7 +5,6 @@ import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogPoint;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -21,8 +20,17 @@ final class RaftLog {
     /** {@code end} counts the bytes of all entries up to this one. */
     private record Slot(LogEntry entry, long end) {}
 
+    /** {@code index} is that of the last entry which was more than a step of a bench. */
+    private record InForce(Configuration configuration, long index) {
+        InForce followedBy(Configuration next, long nextIndex) {
+            boolean onlyBench = !next.getBench().equals(configuration.getBench())
+                    && Benching.open(next).equals(Benching.open(configuration));
+            return new InForce(next, onlyBench ? index : nextIndex);
+        }
+    }
+
     private final List<Slot> slots = new ArrayList<>();
-    private final NavigableMap<Long, Configuration> configurations = new TreeMap<>();
+    private final NavigableMap<Long, InForce> configurations = new TreeMap<>();
     private long baseIndex;
     private long baseTerm;
     private long baseEnd;
@@ -36,7 +44,7 @@ final class RaftLog {
         dropSpilledThrough(baseIndex);
         slots.clear();
         configurations.clear();
-        configurations.put(base.getConfigurationIndex(), base.getConfiguration());
+        configurations.put(base.getConfigurationIndex(), new InForce(base.getConfiguration(), base.getConfigurationIndex()));
         baseIndex = base.getIndex();
         baseTerm = base.getTerm();
     }
@@ -98,27 +106,37 @@ final class RaftLog {
 
     /** A configuration is in force from the moment that it is in the log. */
     Configuration configuration() {
+        return newest().configuration;
+    }
+
+    private InForce newest() {
         return configurations.lastEntry().getValue();
     }
 
+    /** Steps of a bench don't count: they are the group's own affair, and would otherwise each change the table. */
     long configurationIndex() {
+        return newest().index;
+    }
+
+    /** As {@link #configurationIndex}, but those steps count for as long as they may be uncommitted. */
+    long reconfiguredAt() {
         return configurations.lastKey();
     }
 
     LogPoint point(long index) {
-        Map.Entry<Long, Configuration> inForce = Objects.requireNonNull(configurations.floorEntry(index));
+        InForce inForce = Objects.requireNonNull(configurations.floorEntry(index)).getValue();
         return LogPoint.newBuilder()
                 .setIndex(index)
                 .setTerm(term(index))
-                .setConfiguration(inForce.getValue())
-                .setConfigurationIndex(inForce.getKey())
+                .setConfiguration(inForce.configuration)
+                .setConfigurationIndex(inForce.index)
                 .build();
     }
 
     void append(LogEntry entry) {
         slots.add(new Slot(entry, offset(last()) + entry.getSerializedSize()));
         if (entry.hasConfiguration()) {
-            configurations.put(last(), entry.getConfiguration());
+            configurations.put(last(), newest().followedBy(entry.getConfiguration(), last()));
         }
     }
 

@@ -26,15 +26,18 @@ final class Reach {
         if (number <= proven) {
             return Standing.PROVEN;
         }
-        if (number < since || number > counted) {
+        if (number < since || number > any) {
             return Standing.VOID;
+        }
+        if (number > counted) {
+            return Standing.ADRIFT;
         }
         return number <= intact ? Standing.RESTARTED : Standing.EMPTIED;
     }
 
     void raise(long number, Standing standing) {
         any = Math.max(any, number);
-        if (standing != Standing.VOID) {
+        if (standing.isCounted()) {
             counted = Math.max(counted, number);
         }
         if (standing.isIntact()) {

@@ -44,8 +44,11 @@ final class Replication {
         return true;
     }
 
-    /** A follower whose node beats needs one only for news. A large tail to drop is news. */
+    /** A follower whose node beats needs one only for news. A large tail to drop is news. A benched one is tried once a rest. */
     boolean needsNoHeartbeat(Progress follower) {
+        if (follower.probing && members.isBenched(follower) && !host.isBeating(follower.node)) {
+            return follower.toldCommit >= 0;
+        }
         return host.isBeating(follower.node)
                 && follower.answered
                 && follower.match.any == log.last()
@@ -63,7 +66,7 @@ final class Replication {
         boolean settled = raft.isProven()
                 && members.self.voter
                 && !leader.isHandingOver()
-                && log.configurationIndex() <= raft.commit();
+                && log.reconfiguredAt() <= raft.commit();
         Progress first = members.progress(leader.heir());
         if (!settled || first == null || !isPrompt(first)) {
             sendToAll();
@@ -129,8 +132,7 @@ final class Replication {
         boolean paced = false;
         if (lagging) {
             // Otherwise the commits wait for this replica.
-            paced = members.healthyVoters().count()
-                    >= Quorum.majority(members.voters().size());
+            paced = members.suffice(_ -> true);
             window = Math.ceilDiv(
                     paced && host.isCold(follower.node) ? window * COLD_WINDOW / WINDOW : window,
                     groupsLaggingWith(follower));

@@ -4,8 +4,11 @@ import io.lhstore.protocol.wire.RaftMessage;
 
 /** How far a replica's word can be relied on, from least to most. Every vote and acknowledgement carries it. */
 enum Standing {
-    /** Emptied or one of too few voters, and the configuration may be one that the group has left. Its word counts for nothing. */
+    /** It has not answered, or the question may be older than its start. */
     VOID,
+
+    /** Emptied or one of too few voters, and the configuration may be one that the group has left. It is part of no ordinary quorum. */
+    ADRIFT,
     /** An earlier disk of its node may have held this group, and it has not been proven since. Survives restarts. */
     EMPTIED,
     /** Nothing is known to be lost, but the disk that it started on could be an old copy. */
@@ -16,9 +19,13 @@ enum Standing {
     /** For a message that {@link Raft#weigh} has seen. */
     static Standing of(RaftMessage sender) {
         if (sender.getOldestConfiguration() != 0) {
-            return VOID;
+            return ADRIFT;
         }
         return sender.getProven() ? PROVEN : sender.getEmptied() ? EMPTIED : RESTARTED;
+    }
+
+    boolean isCounted() {
+        return this != VOID && this != ADRIFT;
     }
 
     boolean isIntact() {

@@ -217,6 +217,11 @@ final class Mover {
                     .ifPresent(caughtUp -> {
                         List<Integer> promoted = new ArrayList<>(voters);
                         promoted.add(caughtUp);
+                        without(voters, wanted).stream()
+                                .filter(voter -> leader.isBenched(voter) && !hasUnbornChild(replica))
+                                .filter(voter -> voter != context.self())
+                                .findFirst()
+                                .ifPresent(promoted::remove);
                         reconfigure(replica, leader, placement, promoted, without(missing, promoted));
                     });
         } else if (voters.size() > wanted.size()) {

@@ -46,6 +46,7 @@ public final class Replicas {
     final EventLog events;
     final Fallbacks fallbacks;
     final Beats beats;
+    final Absentees absentees;
     final LeaseQuota leases;
     final Rota rota;
     final ConfirmedTable confirmedTable;
@@ -87,6 +88,7 @@ public final class Replicas {
         fallbacks = new Fallbacks(context);
         rota = new Rota(context, this, tuning);
         beats = new Beats(context, tuning, rota::rouseSharedWith, this::replaceLeadersOn);
+        absentees = new Absentees(context, beats);
         sender = new SnapshotSender(context);
         tails = new Tails(context, rota.active(), sender);
         receiver = new SnapshotReceiver(context, this);
@@ -159,6 +161,11 @@ public final class Replicas {
     public void trust(Replica replica) {
         replica.raft().trust();
         replica.advance();
+    }
+
+    /** An operator says that this node is lost for good, so no pair waits for it. */
+    public void giveUp(int node) {
+        absentees.giveUp(node);
     }
 
     public void receive(int from, RaftMessage message) {

@@ -44,6 +44,8 @@ public enum Counter {
     ELECTIONS_WON,
     LEADER_TRANSFERS,
     CONFIGURATION_CHANGES,
+    /** Times that a group which this node led benched the replicas that were away. */
+    BENCHES,
     SPLITS,
     SPLITS_INTO_BLANK_CHILD,
     SPLITS_OVER_TOMBSTONE,
