@@ -1,11 +1,11 @@
 package io.lhstore.raft;
 
-import java.util.function.Predicate;
 import io.lhstore.protocol.wire.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +50,8 @@ final class Attendance {
 
     /** Whether the voters are a quorum in these standings. */
     boolean areQuorum(Function<Progress, Standing> agreement) {
-        return Quorum.reached(log.configuration(), node -> agreement.apply(Objects.requireNonNull(progress(node))), host);
+        return Quorum.reached(
+                log.configuration(), node -> agreement.apply(Objects.requireNonNull(progress(node))), host);
     }
 
     /** The highest index or round that a quorum has agreed to, or the one that is already known if that is higher. */

@@ -59,7 +59,8 @@ final class Benching {
         if (wanted.getVotersList().equals(now.getVotersList())) {
             return benched;
         }
-        return in(Phase.LEAVING, wanted.getVotersList().containsAll(now.getBench().getPairList()) ? benched : now);
+        return in(
+                Phase.LEAVING, wanted.getVotersList().containsAll(now.getBench().getPairList()) ? benched : now);
     }
 
     /** With more than a bare majority left, restarts stop nothing, and a bench would only make the group frailer. */
@@ -71,7 +72,8 @@ final class Benching {
                 .filter(voter -> !isAway(voter))
                 .map(voter -> voter.node)
                 .toList();
-        if (pair.size() != Quorum.majority(now.getVotersCount()) || !pair.stream().allMatch(this::isReliable)) {
+        if (pair.size() != Quorum.majority(now.getVotersCount())
+                || !pair.stream().allMatch(this::isReliable)) {
             return null;
         }
         return now.toBuilder()

@@ -112,8 +112,8 @@ final class Elections {
         if (!preVote) {
             raft.enterTerm(raft.term() + 1, raft.self());
         }
-        Candidate campaign =
-                new Candidate(preVote, preVote ? raft.term() + 1 : raft.term(), log.configuration(), earlierBoots, host);
+        Candidate campaign = new Candidate(
+                preVote, preVote ? raft.term() + 1 : raft.term(), log.configuration(), earlierBoots, host);
         candidate = campaign;
         RaftMessage request = raft.message(preVote ? Kind.PRE_VOTE : Kind.VOTE)
                 .setTerm(campaign.term)

@@ -44,7 +44,8 @@ final class RaftLog {
         dropSpilledThrough(baseIndex);
         slots.clear();
         configurations.clear();
-        configurations.put(base.getConfigurationIndex(), new InForce(base.getConfiguration(), base.getConfigurationIndex()));
+        configurations.put(
+                base.getConfigurationIndex(), new InForce(base.getConfiguration(), base.getConfigurationIndex()));
         baseIndex = base.getIndex();
         baseTerm = base.getTerm();
     }
@@ -124,7 +125,8 @@ final class RaftLog {
     }
 
     LogPoint point(long index) {
-        InForce inForce = Objects.requireNonNull(configurations.floorEntry(index)).getValue();
+        InForce inForce =
+                Objects.requireNonNull(configurations.floorEntry(index)).getValue();
         return LogPoint.newBuilder()
                 .setIndex(index)
                 .setTerm(term(index))

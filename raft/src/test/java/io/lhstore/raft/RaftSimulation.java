@@ -33,6 +33,7 @@ final class RaftSimulation {
     final Map<String, Integer> counts = new TreeMap<>();
 
     boolean beatsAlways;
+    boolean benches;
     private final boolean trustEveryDisk;
     final List<SimulatedReplica> replicas = new ArrayList<>();
     private final List<Consumer<SimulatedReplica>> actions = new ArrayList<>();
@@ -118,6 +119,11 @@ final class RaftSimulation {
             often(20, this::strand);
             often(40, this::meetStraggler);
         }
+        benches = !trustEveryDisk && random.nextBoolean();
+        if (benches) {
+            often(20, leading(this::missAllThatCanBeSpared));
+            often(10, replica -> replica.away = List.of());
+        }
     }
 
     void run() {
@@ -137,6 +143,7 @@ final class RaftSimulation {
         straggler = null;
         cutOff = 0;
         replicas.forEach(replica -> replica.fit = true);
+        replicas.forEach(replica -> replica.away = List.of());
         long before = lastApplied();
         for (int round = 0; round < HEALING_ROUNDS; round++) {
             for (SimulatedReplica replica : replicas) {
@@ -186,6 +193,18 @@ final class RaftSimulation {
             committed.add(entry);
             count(entry.getPayloadCase().toString());
             if (entry.hasConfiguration()) {
+                if (configuration.hasBench()) {
+                    boolean same = configuration
+                            .getVotersList()
+                            .equals(entry.getConfiguration().getVotersList());
+                    count(
+                            same
+                                    ? configuration.getBench().getPhase() + " to "
+                                            + entry.getConfiguration()
+                                                    .getBench()
+                                                    .getPhase()
+                                    : "benches left with other voters");
+                }
                 configuration = entry.getConfiguration();
                 configurationIndex = index;
             }
@@ -235,10 +254,35 @@ final class RaftSimulation {
 
     private void tick(SimulatedReplica replica) {
         replica.clock += SimulatedReplica.TUNING.heartbeatMillis();
+        if (benches) {
+            replica.raft.repeatHeartbeat();
+        }
         replica.raft.tick();
         if (replica.raft.leading() != null) {
             replica.raft.leading().nudgeRound();
         }
+    }
+
+    /** The leader hears only a bare majority for a while. The steps that follow its first are left to chance. */
+    private void missAllThatCanBeSpared(SimulatedReplica replica, Leader leader) {
+        List<Integer> pair = new ArrayList<>(replica.raft.configuration().getVotersList());
+        List<Integer> away = new ArrayList<>();
+        for (int spare = (pair.size() - 1) / 2; spare > 0; spare--) {
+            away.add(pair.remove(random.nextInt(pair.size())));
+        }
+        replica.away = away;
+        if (pair.contains(replica.id) && !replica.raft.configuration().hasBench()) {
+            hearOnly(replica, pair);
+        }
+    }
+
+    /** Ends with the leader's tick, whose entries nobody has been given yet. */
+    void hearOnly(SimulatedReplica leader, List<Integer> nodes) {
+        leader.clock += 3 * SimulatedReplica.TUNING.electionMillis();
+        leader.raft.repeatHeartbeat();
+        leader.raft.leading().heartbeat();
+        exchange(network, nodes);
+        tick(leader);
     }
 
     private void propose(Leader leader) {
@@ -263,6 +307,10 @@ final class RaftSimulation {
         List<Integer> learners = new ArrayList<>(replica.raft.configuration().getLearnersList());
         if (learners.removeIf(id -> id == node)) {
             voters.add(node);
+            voters.stream()
+                    .filter(id -> leader.isBenched(id) && random.nextBoolean())
+                    .findFirst()
+                    .ifPresent(voters::remove);
         } else if (!voters.removeIf(id -> id == node)) {
             learners.add(node);
         }

@@ -36,6 +36,12 @@ final class SimulatedReplica implements RaftHost {
     boolean fit = true;
     long clock;
 
+    /** Any nodes, whatever has become of them: safety must not rest on it. */
+    List<Integer> away = List.of();
+
+    int givenUp;
+    long oldestConfiguration;
+
     private final RaftSimulation simulation;
     private final Deque<Unsynced> unsynced = new ArrayDeque<>();
     private final List<Read> reads = new ArrayList<>();
@@ -237,12 +243,27 @@ final class SimulatedReplica implements RaftHost {
     /** The beats of every other node seem to come, whatever has become of it: safety must not rest on them. */
     @Override
     public long beatHeardAt(int node) {
-        return isBeating(node) ? clock : Long.MIN_VALUE / 2;
+        return simulation.beatsAlways ? clock : Long.MIN_VALUE / 2;
     }
 
     @Override
     public boolean isBeating(int node) {
-        return simulation.beatsAlways;
+        return simulation.beatsAlways || (simulation.benches && !isAway(node));
+    }
+
+    @Override
+    public long oldestConfiguration() {
+        return oldestConfiguration;
+    }
+
+    @Override
+    public boolean isAway(int node) {
+        return away.contains(node);
+    }
+
+    @Override
+    public boolean isGivenUp(int node) {
+        return node == givenUp;
     }
 
     @Override

@@ -3,9 +3,7 @@ package io.lhstore.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.raft.SimulatedReplica.Disk;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -16,14 +14,13 @@ import org.junit.jupiter.params.provider.EnumSource;
  * Replica 1 asks a question and is cut off, and the group goes on without it. Then two disks go back in time and answer
  * it, the second only after the first is proven again. That is within the promise, so their answers must not add up.
  */
-class SuccessiveOldDisksTest {
+class SuccessiveOldDisksTest extends GroupScript {
     enum Question {
         ENTRY,
         ROUND,
         VOTE
     }
 
-    private RaftSimulation group;
     private List<Disk> copies;
     private long committedThen;
     private long round;
@@ -135,19 +132,12 @@ class SuccessiveOldDisksTest {
 
     /** The first of them wins, if need be in a second term, and commits with the others. */
     private void elect(int... nodes) {
-        for (int tries = 0; tries < 2 && raft(nodes[0]).leading() == null; tries++) {
-            raft(nodes[0]).takeOver();
-            talk(nodes);
-        }
+        wins(nodes);
         lead(nodes);
     }
 
     private void reconfigure(List<Integer> voters, List<Integer> learners) {
-        raft(2).leading()
-                .reconfigure(Configuration.newBuilder()
-                        .addAllVoters(voters)
-                        .addAllLearners(learners)
-                        .build());
+        raft(2).leading().reconfigure(members(voters, learners));
         lead(2, 3, 4);
     }
 
@@ -158,17 +148,5 @@ class SuccessiveOldDisksTest {
             talk(nodes);
         }
         assertThat(raft(nodes[0]).commit()).isEqualTo(raft(nodes[0]).lastIndex());
-    }
-
-    private void talk(int... nodes) {
-        group.exchange(group.network, Arrays.stream(nodes).boxed().toList());
-    }
-
-    private SimulatedReplica replica(int node) {
-        return group.replicas.get(node - 1);
-    }
-
-    private Raft raft(int node) {
-        return replica(node).raft;
     }
 }

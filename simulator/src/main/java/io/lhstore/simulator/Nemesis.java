@@ -38,6 +38,8 @@ final class Nemesis {
     /** Some checkpoints are longer, and some shorter. */
     private static final long FULL_CHECKPOINT_BYTES = 4000;
 
+    private static final List<Fault> BESIDE_ABSENCE = List.of(Fault.OLD_DISK, Fault.EMPTY_DISK, Fault.DESTRUCTION);
+
     private final Cluster cluster;
     private final World world;
     private final Wires wires;
@@ -137,7 +139,10 @@ final class Nemesis {
         if (healed || host.isDestroyed()) {
             return;
         }
-        Fault fault = dice.pick(faults);
+        inflict(dice.pick(faults), host);
+    }
+
+    private void inflict(Fault fault, Host host) {
         Runnable repair = cause(fault, host);
         if (repair != null) {
             world.note(host.name(), "fault " + fault.name().toLowerCase(Locale.ROOT));
@@ -149,7 +154,7 @@ final class Nemesis {
             long duration = dice.chance(scenario.briefShare())
                     ? dice.scaled(MILLI, 300 * MILLI)
                     : dice.scaled(SECOND / 2, 5 * SECOND);
-            world.after(duration, () -> repair(traced));
+            world.after(duration + (fault == Fault.ABSENCE ? timeToBench() : 0), () -> repair(traced));
         }
     }
 
@@ -211,7 +216,41 @@ final class Nemesis {
             case SLOW_NODE -> slow(host);
             case FLAPPING -> limps.flap(host, scenario.settings().get(Setting.DOWN_MILLIS) * MILLI / 2, 250 * MILLI);
             case SLANDER -> limps.slander(host);
+            case ABSENCE -> keepAway(host);
         };
+    }
+
+    private long timeToBench() {
+        return (scenario.settings().get(Setting.DOWN_MILLIS)
+                        + scenario.settings().get(Setting.ELECTION_MILLIS))
+                * MILLI;
+    }
+
+    /** One that was only taken for dead returns proven, and so can make a majority with either of the pair. */
+    private Runnable keepAway(Host host) {
+        Runnable comeBack;
+        if (dice.nextBoolean()) {
+            host.kill();
+            comeBack = host::start;
+        } else {
+            comeBack = host.pause();
+            world.after(200 * MILLI, () -> wires.reset(host.self().getAddress()));
+        }
+        world.after(timeToBench() + dice.scaled(MILLI, SECOND), () -> strikeBeside(host));
+        return () -> {
+            strikeBeside(host);
+            comeBack.run();
+            world.after(dice.scaled(10 * MILLI, SECOND), () -> strikeBeside(host));
+        };
+    }
+
+    private void strikeBeside(Host away) {
+        Host other = dice.pick(cluster.hosts());
+        if (!healed && !other.isDestroyed() && !away.loops().contains(other)) {
+            List<Fault> possible = new ArrayList<>(List.of(Fault.KILL, Fault.SIGTERM, Fault.PARTITION));
+            faults.stream().filter(BESIDE_ABSENCE::contains).forEach(possible::add);
+            inflict(dice.pick(possible), other);
+        }
     }
 
     private Runnable slow(Host host) {

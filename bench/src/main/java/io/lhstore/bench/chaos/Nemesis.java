@@ -42,7 +42,8 @@ final class Nemesis {
         FLIP_ROWS_OF_TWO,
         FLIP_LOGS,
         REPLACE_NODE,
-        DRAIN_NODE
+        DRAIN_NODE,
+        RESTART_BESIDE_DEAD
     }
 
     private static final List<Fault> ON_TOP =
@@ -119,7 +120,8 @@ final class Nemesis {
     private void inflict(Fault fault, int node) {
         requireNoCrash();
         switch (fault) {
-            case WIPE, OLD_DISK, FLIP_ROWS, FLIP_ROWS_OF_TWO, REPLACE_NODE, DRAIN_NODE -> Patience.awaitHealth(admin);
+            case WIPE, OLD_DISK, FLIP_ROWS, FLIP_ROWS_OF_TWO, REPLACE_NODE, DRAIN_NODE, RESTART_BESIDE_DEAD ->
+                Patience.awaitHealth(admin);
             default -> {}
         }
         journal.count(fault.name());
@@ -161,6 +163,7 @@ final class Nemesis {
                 members.forEach(this::kill);
                 members.forEach(member -> flippedBits.inLog(cluster.data(member)));
             }
+            case RESTART_BESIDE_DEAD -> restartBeside(node);
             case REPLACE_NODE -> replace(node);
             case DRAIN_NODE -> {
                 add();
@@ -169,6 +172,27 @@ final class Nemesis {
                 }
             }
         }
+    }
+
+    /** The node stays dead, and every group must serve again with no operator. */
+    private void restartBeside(int dead) {
+        kill(dead);
+        Patience.await("the groups of node " + dead + " doing without it", () -> {
+            Status status = admin.status();
+            return status.exposed() == 0 ? null : status.exposed() + " groups are not ready: " + status.problems();
+        });
+        List<Integer> restarted = random.nextInt(3) == 0
+                ? members.stream().filter(node -> node != dead).toList()
+                : List.of(anyMemberBut(dead));
+        journal.say("  " + restarted + " restarted beside it");
+        restarted.forEach(random.nextBoolean() ? cluster::stop : cluster::kill);
+        restarted.parallelStream().forEach(cluster::start);
+        Patience.await("a leader for every group", () -> {
+            Status status = admin.status();
+            return status.leaderless() + status.exposed() == 0
+                    ? null
+                    : status.problems().toString();
+        });
     }
 
     private void separate(List<Integer> side) {
@@ -191,10 +215,7 @@ final class Nemesis {
 
     /** The case that plain Raft gets wrong: the node forgets commits, and then meets only one that missed them. */
     private void loseDisk(int node, Runnable loss) {
-        int lagging = Stream.generate(this::anyMember)
-                .filter(other -> other != node)
-                .findFirst()
-                .orElseThrow();
+        int lagging = anyMemberBut(node);
         separate(List.of(lagging));
         Patience.sleep(FAILOVER);
         kill(node);
@@ -239,7 +260,7 @@ final class Nemesis {
         journal.say("scrubbed");
     }
 
-    /** No fault may come on top: with one node gone for good, a restart of another needs an operator's trust. */
+    /** No fault may come on top: with one node gone for good, a restart of another within seconds needs an operator's trust. */
     private void replace(int node) {
         add();
         if (members.size() > firstSize) {
@@ -335,6 +356,13 @@ final class Nemesis {
 
     private int anyMember() {
         return members.get(random.nextInt(members.size()));
+    }
+
+    private int anyMemberBut(int node) {
+        return Stream.generate(this::anyMember)
+                .filter(other -> other != node)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void rest(int mostMillis) {

@@ -11,7 +11,10 @@ import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Location;
 import io.lhstore.client.admin.Lock;
 import io.lhstore.client.admin.Verification;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -156,13 +159,60 @@ public final class AdminCommands {
                 "",
                 "If the disk is in fact an old copy, acknowledged commits can be lost."
             },
-            footer = "  lhstore node trust 2")
-    public static final class Trust extends OnNode {
+            footer = {"  lhstore node trust 2", "  lhstore node trust --all", "  lhstore node trust --all --lost 3"})
+    public static final class Trust extends AdminCommand {
+        @Parameters(paramLabel = "ID", arity = "0..1", description = "The node's id, as status shows it.")
+        @Nullable
+        Integer id;
+
+        @Option(names = "--all", description = "Every restarted node for which a group waits.")
+        boolean all;
+
+        @Option(
+                names = "--lost",
+                paramLabel = "ID",
+                split = ",",
+                description = "With --all: end the benches that wait for these nodes. Their disks must never return.")
+        List<Integer> lost = new ArrayList<>();
+
+        @Override
+        public Integer call() throws IOException {
+            if (all == (id != null) || !(all || lost.isEmpty())) {
+                throw new BadInputException("give either a node's ID, or --all and perhaps --lost");
+            }
+            return super.call();
+        }
+
         @Override
         public int run(Admin admin) {
-            admin.trust(id);
-            System.out.println("the disk of node " + id + " is trusted");
+            List<Integer> trusted = new ArrayList<>();
+            if (id != null) {
+                admin.trust(id);
+                trusted.add(id);
+            } else {
+                admin.trustAll(lost, nodes -> {
+                    warn(nodes);
+                    trusted.addAll(nodes);
+                });
+            }
+            trusted.forEach(node -> System.out.println("the disk of node " + node + " is trusted"));
+            lost.forEach(node -> System.out.println("no bench waits for node " + node + " any more"));
+            if (trusted.isEmpty() && lost.isEmpty()) {
+                System.out.println(
+                        "no group waits only for a restarted node, so none is trusted: see `lhstore status`");
+            }
             return Exit.DONE;
+        }
+
+        private void warn(List<Integer> restarted) {
+            if (!restarted.isEmpty()) {
+                System.out.println(
+                        "Groups wait for the restarted nodes " + restarted + ". If one of those disks is an old"
+                                + " copy, the commits that only it and a missing node held are lost.");
+            }
+            lost.forEach(
+                    node -> System.out.println("Node " + node + " is given up. Empty its folder before it ever starts"
+                            + " again: beside an old copy of another disk, it could undo later commits."));
         }
     }
 }

@@ -77,7 +77,7 @@ public final class StatusCommand extends AdminCommand {
                 health    %s
                 may fail  %s%d more %s%s without loss of service
                 file      %,d buckets: level %d, split pointer %,d
-                replicas  %d of each bucket; %s%,d under-replicated, %s%,d without a leader, %,d moving
+                replicas  %d of each bucket; %s%,d under-replicated, %s%,d without a leader, %,d moving%s
                 locks     %,d
                 forwards  %,d once, %,d twice, %,d refused for needing a third
                 scrub     %s
@@ -98,6 +98,7 @@ public final class StatusCommand extends AdminCommand {
                 upTo,
                 status.leaderless(),
                 status.moving(),
+                status.benched() == 0 ? "" : ", %,d with a replica benched".formatted(status.benched()),
                 status.locks(),
                 status.forwards().one(),
                 status.forwards().two(),

@@ -5,6 +5,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -493,10 +495,45 @@ public final class Admin {
             }
             return found;
         });
-        Start.Builder process = Start.newBuilder().setNode(id).setNumber(info.getStart());
-        order(
-                info.getMember().getAddress(),
-                AdminRequest.newBuilder().setTrust(true).setAddressee(process));
+        orderProcess(info, AdminRequest.newBuilder().setTrust(true));
+    }
+
+    /**
+     * As {@link #trust}, for every restarted node for which a group waits. Needs no quorum.
+     *
+     * @param lost nodes that benched groups wait for, and that will never return with their disks. If one does, commits may be lost
+     * @param announce is given the nodes before any of them is trusted
+     */
+    public void trustAll(Collection<Integer> lost, Consumer<List<Integer>> announce) {
+        Survey survey = cluster.awaitLate(cluster.survey(Cluster.FULL), cluster.timeoutMillis());
+        Layout layout = survey.layout();
+        List<Integer> gone = loops(layout, lost).stream().map(Member::getId).toList();
+        Outages outages = Diagnosis.outages(survey, gone);
+        for (int node : lost) {
+            if (loops(layout, List.of(node)).stream()
+                    .noneMatch(loop -> outages.needed().contains(loop.getId()))) {
+                throw new RefusedException(
+                        survey.info(node) != null
+                                ? "node " + node + " answers, so it is not lost"
+                                : "giving up node " + node + " would end no bench: see `lhstore status`");
+            }
+        }
+        announce.accept(outages.restarted().stream()
+                .map(id -> Loops.nodeOf(id, layout))
+                .distinct()
+                .toList());
+        for (NodeInfo info : survey.infos()) {
+            boolean doubted = outages.restarted().contains(info.getMember().getId());
+            if (doubted || !gone.isEmpty()) {
+                orderProcess(info, AdminRequest.newBuilder().setTrust(doubted).addAllLost(gone));
+            }
+        }
+    }
+
+    private void orderProcess(NodeInfo info, AdminRequest.Builder request) {
+        Start.Builder process =
+                Start.newBuilder().setNode(info.getMember().getId()).setNumber(info.getStart());
+        order(info.getMember().getAddress(), request.setAddressee(process));
     }
 
     /** Afterwards, every new timestamp is above this one. */

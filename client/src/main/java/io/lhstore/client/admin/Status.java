@@ -17,6 +17,8 @@ import java.util.Map;
  * @param underReplicated groups with a replica that is missing, silent, unproven or catching up
  * @param leaderless groups that serve nothing just now
  * @param moving groups on their way to other nodes
+ * @param benched groups that have benched the replicas which are away: the others may restart, and all of them are needed
+ * @param exposed groups that a restart just now could leave waiting for a node that is down. A bench ends that within seconds
  * @param mayFail how many more nodes, whichever they are, may fail with every group still serving
  * @param zonesMayFail the same for whole zones
  * @param oracleLeader a node id, or 0
@@ -39,6 +41,8 @@ public record Status(
         int underReplicated,
         int leaderless,
         int moving,
+        int benched,
+        int exposed,
         int mayFail,
         int zonesMayFail,
         long safePoint,

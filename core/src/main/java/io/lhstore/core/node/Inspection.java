@@ -34,6 +34,8 @@ final class Inspection {
             boolean leads = leader != null && leader.isCurrent();
             if (leads) {
                 info.addLeads(replica.group());
+                info.setBenchedCount(
+                        info.getBenchedCount() + (replica.raft().configuration().hasBench() ? 1 : 0));
             }
             if (machine instanceof Bucket bucket) {
                 info.setReplicaCount(info.getReplicaCount() + 1).setBytes(info.getBytes() + replica.bytes());
@@ -56,6 +58,7 @@ final class Inspection {
             if (what.getAllReplicas()
                     || described.getLeader() == 0
                     || !described.getProven()
+                    || (leads && described.getConfiguration().hasBench())
                     || described.getAilingCount() > 0) {
                 info.addReplicas(described);
             }

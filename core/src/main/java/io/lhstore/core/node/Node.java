@@ -383,7 +383,8 @@ public final class Node {
                     Code.INVALID,
                     "this is node " + context.self() + ", and not the process that the order was meant for");
         }
-        return trustDisk()
+        order.getLostList().forEach(replicas::giveUp);
+        return !order.getTrust() || trustDisk()
                 ? Response.newBuilder()
                 : refusal(Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
     }

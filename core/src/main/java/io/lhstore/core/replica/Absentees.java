@@ -34,16 +34,19 @@ final class Absentees {
     boolean isAway(int node) {
         if (context.layout.featureLevel() < FEATURE_LEVEL
                 || context.settings.isOn(Setting.TRUST_DISK)
-                || beats.isBeating(node)
-                || !isMissedByAll(node)) {
+                || beats.isBeating(node)) {
             return false;
         }
         long silence = context.now() - Math.max(startedAt, beats.heardAt(node));
-        return context.peers.isGone(node) || silence >= SILENCE * context.settings.get(Setting.DOWN_MILLIS);
+        long downMillis = context.settings.get(Setting.DOWN_MILLIS);
+        // If only this node's link to it is cut, it can still take this node's place. So somebody else must miss it
+        // too.
+        return context.peers.isGone(node)
+                ? silence >= downMillis && (isDown(node) || context.peers.isMissedElsewhere(node))
+                : silence >= SILENCE * downMillis && isDown(node);
     }
 
-    /** If only this node's link to it is cut, it can still take this node's place. */
-    private boolean isMissedByAll(int node) {
+    private boolean isDown(int node) {
         Member member = context.layout.member(node);
         return member != null
                 && (member.getState() != Member.State.UP || member.getImpairment() == Impairment.DISK_STUCK);

@@ -90,7 +90,7 @@ public final class Replicas {
         beats = new Beats(context, tuning, rota::rouseSharedWith, this::replaceLeadersOn);
         absentees = new Absentees(context, beats);
         sender = new SnapshotSender(context);
-        tails = new Tails(context, rota.active(), sender);
+        tails = new Tails(context, rota.active(), all, sender);
         receiver = new SnapshotReceiver(context, this);
         mover = new Mover(context, this);
         confirmedTable = new ConfirmedTable(context);

@@ -29,11 +29,14 @@ final class Tails {
     private final Context context;
     private final SnapshotSender sender;
     private final Collection<Replica> replicas;
+    private final Collection<Replica> all;
     private final long memoryLimit;
     private final long diskLimit;
     private final Period expiry;
 
-    Tails(Context context, Collection<Replica> replicas, SnapshotSender sender) {
+    /** @param replicas those that are not resting. The others have at most a few entries, for a benched replica */
+    Tails(Context context, Collection<Replica> replicas, Collection<Replica> all, SnapshotSender sender) {
+        this.all = all;
         this.sender = sender;
         this.context = context;
         this.replicas = replicas;
@@ -44,7 +47,7 @@ final class Tails {
 
     void limit() {
         if (expiry.isDue()) {
-            replicas.stream()
+            all.stream()
                     .filter(replica -> !sender.needsTail(replica))
                     .forEach(replica -> replica.raft().tail().expire());
         }

@@ -19,6 +19,11 @@ final class Waits {
         if (replica.raft().leaderId() != 0) {
             return name + " is changing its leader";
         }
+        if (replica.raft().configuration().hasBench()) {
+            return name + " has no leader: it has benched a replica that was away, and needs each of its nodes "
+                    + replica.raft().configuration().getBench().getPairList()
+                    + ". `lhstore status` says whether to start a node, to run `lhstore node trust`, or to recover";
+        }
         return name + " has no leader: too few of its nodes "
                 + replica.raft().configuration().getVotersList()
                 + " are up with their data. A node that has restarted can't stand in for one that is down, because its"

@@ -33,6 +33,7 @@ public final class Peers {
         State state = State.PRESENT;
         long since;
         long heardAt;
+        long missedAt;
         long strainedUntil;
         int startDelayMillis;
         boolean deletionsWait;
@@ -64,6 +65,9 @@ public final class Peers {
         peer.startDelayMillis = frame.getStartDelayMillis();
         peer.deletionsWait = frame.getDeletionsWait();
         peer.diskAtFloor = frame.getDiskAtFloor();
+        for (int i = 0; i < frame.getSilentCount(); i++) {
+            peer(frame.getSilent(i)).missedAt = now;
+        }
         if (frame.getStrained()) {
             peer.strainedUntil = now + FLAG_MILLIS;
         }
@@ -80,6 +84,11 @@ public final class Peers {
 
     public long heardAt(int node) {
         return peer(node).heardAt;
+    }
+
+    /** Whether another node has called it silent since it was last heard here. */
+    public boolean isMissedElsewhere(int node) {
+        return peer(node).missedAt > heardAt(node);
     }
 
     /** It did not answer: try others first for a while. */

@@ -48,6 +48,7 @@ final class LoopFigures {
         figures.put("replicas_unproven", readings.unproven());
         figures.put("replicas_leaderless", readings.leaderless());
         figures.put("leaders", node.getLeaderCount());
+        figures.put("groups_benched", node.getBenchedCount());
         figures.put("locks", node.getLockCount());
         figures.put("data_bytes", node.getBytes());
         figures.put("log_retained_bytes", node.getLogBytes());

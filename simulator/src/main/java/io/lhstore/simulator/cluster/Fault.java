@@ -44,5 +44,7 @@ public enum Fault {
     /** A node that crashes again soon after each start. */
     FLAPPING,
     /** Reports that call a sound node slow. */
-    SLANDER
+    SLANDER,
+    /** A node is away until it is benched. Then others restart or lose their disks, and it returns to only some. */
+    ABSENCE
 }

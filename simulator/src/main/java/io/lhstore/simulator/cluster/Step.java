@@ -1,5 +1,6 @@
 package io.lhstore.simulator.cluster;
 
+import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -14,6 +15,8 @@ public enum Step {
     VOTE,
     HAND_OVER,
     RECONFIGURATION,
+    /** A group enters a bench or leaves it. */
+    BENCH_CHANGE,
     MARKER,
     SPLIT,
     /** The first election of a split's child. */
@@ -33,6 +36,11 @@ public enum Step {
             case VOTE -> raft(frame, message -> message.getKind() == Kind.VOTED);
             case HAND_OVER -> raft(frame, message -> message.getKind() == Kind.TAKE_OVER);
             case RECONFIGURATION -> entry(frame, LogEntry::hasConfiguration);
+            case BENCH_CHANGE ->
+                entry(
+                        frame,
+                        entry -> entry.getConfiguration().hasBench()
+                                && entry.getConfiguration().getBench().getPhase() != Bench.Phase.BENCHED);
             case MARKER -> entry(frame, LogEntry::hasMarker);
             case SPLIT ->
                 peer(

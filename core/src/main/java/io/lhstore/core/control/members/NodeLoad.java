@@ -57,6 +57,9 @@ public final class NodeLoad {
     /** Its zone is waited for until then. */
     long zoneAwaitedUntil = Long.MIN_VALUE;
 
+    /** It is down with most of its zone. Its buckets wait for that, but the oracle and the control group are tiny. */
+    public boolean inLostZone;
+
     /** Why its repair is put off, or null. */
     public @Nullable String reprieve;
 

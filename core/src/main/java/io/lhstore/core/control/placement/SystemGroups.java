@@ -72,7 +72,17 @@ public final class SystemGroups {
             long size, List<NodeLoad> eligible, List<NodeLoad> fixed, List<NodeLoad> current, boolean dedicatedFirst) {
         List<NodeLoad> candidates = new ArrayList<>(eligible);
         List<NodeLoad> chosen = new ArrayList<>(fixed);
+        // A lost zone keeps a seat that would give another a majority, since that may be the next to go once it is
+        // back.
+        boolean keepsSpread = eligible.stream().anyMatch(host -> host.inLostZone)
+                && eligible.stream()
+                                .map(host -> host.member.getZone())
+                                .distinct()
+                                .count()
+                        >= SMALL;
         Comparator<NodeLoad> preference = Comparator.comparing((NodeLoad host) -> host.member.getLost())
+                .thenComparing(host ->
+                        host.inLostZone || (keepsSpread && 2 * (count(chosen, host::sharesZone) + 1) > size))
                 .thenComparing(host -> dedicatedFirst && !dedicated(host))
                 .thenComparingLong(host -> count(chosen, host::sharesMachine))
                 .thenComparingLong(host -> count(chosen, host::sharesZone))

@@ -1,0 +1,186 @@
+package io.lhstore.client.admin.survey;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Bench;
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Member;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Says why groups have no leader, and gathers the nodes about which they wait for an operator's word. */
+public final class Outages {
+    private static final String IF_GONE = " If that can never be, see `lhstore recover`.";
+
+    private final Survey survey;
+    private final Layout layout;
+    private final Voters replicas;
+    private final Set<Integer> late;
+    private final Collection<Integer> lost;
+    private final SortedSet<Integer> restarted = new TreeSet<>();
+    private final SortedSet<Integer> needed = new TreeSet<>();
+    private boolean majorityLost;
+    private boolean refillWaits;
+
+    /** @param lost the loops that the operator is about to give up */
+    public Outages(Survey survey, Voters replicas, Set<Integer> late, Collection<Integer> lost) {
+        this.lost = lost;
+        this.survey = survey;
+        this.layout = survey.layout();
+        this.replicas = replicas;
+        this.late = late;
+    }
+
+    /** The loops whose disks the groups so far wait to have trusted. */
+    public SortedSet<Integer> restarted() {
+        return restarted;
+    }
+
+    /** The loops that are down, and that a bench needs though a majority is up. */
+    public SortedSet<Integer> needed() {
+        return needed;
+    }
+
+    /** Whether an empty disk may not be filled without an operator. */
+    public boolean holdUpRefills() {
+        return majorityLost || refillWaits;
+    }
+
+    public String whyNoLeader(int group, Configuration configuration, List<Integer> down, List<Integer> unproven) {
+        List<Integer> voters = configuration.getVotersList();
+        int majority = voters.size() / 2 + 1;
+        int up = voters.size() - down.size();
+        List<Integer> emptied =
+                voters.stream().filter(id -> replicas.isEmptied(group, id)).toList();
+        if (voters.size() - emptied.size() < majority) {
+            majorityLost = true;
+            return "a majority is lost, since " + replicas.nodes(emptied)
+                    + " came back empty. It waits rather than serve"
+                    + " without commits that only they held. Keep the other disks. If the old disks still exist, put"
+                    + " them back, one node at a time. Otherwise see `lhstore recover`.";
+        }
+        if (down.stream().anyMatch(late::contains)) {
+            return "no node that answered is the leader. It may be one that did not answer in time.";
+        }
+        if (up < majority) {
+            return "unavailable, with a majority of the replicas down. Start " + replicas.nodes(down) + "." + IF_GONE;
+        }
+        List<Integer> blank = voters.stream()
+                .filter(id -> replicas.isBlank(group, id) || emptied.contains(id))
+                .toList();
+        List<Integer> doubted =
+                unproven.stream().filter(id -> !blank.contains(id)).toList();
+        List<Integer> absent = configuration.getBench().getPairList().stream()
+                .filter(id -> down.contains(id) && !isRemoved(id))
+                .sorted()
+                .toList();
+        if (!absent.isEmpty() && up - blank.size() >= majority) {
+            needed.addAll(absent);
+            if (!lost.containsAll(absent)) {
+                return awaitPair(absent);
+            }
+        }
+        if (needsConfirmedTable(voters, emptied, doubted) && down.isEmpty() && replicas.leaderOf(Groups.CONTROL) == 0) {
+            refillWaits = true;
+            if (group != Groups.CONTROL && controlMayElect()) {
+                return "waiting for the control group to elect a leader.";
+            }
+            if (emptied.isEmpty()) {
+                return "waiting under the restart rule: " + replicas.nodes(doubted)
+                        + " restarted before the replicas that a"
+                        + " recovery gave up were replaced, so the group may since have grown to nodes that an old"
+                        + " disk would not know. Start any other nodes; or, only" + trust(doubted);
+            }
+            return "waiting under the restart rule: " + replicas.nodes(emptied) + " came back empty while "
+                    + replicas.nodes(doubted)
+                    + " restarted, so the group may since have moved to nodes that these have forgotten. Start any"
+                    + " other nodes; or, only" + trust(doubted);
+        }
+        if (pairSuffices(configuration, id -> !down.contains(id) && !emptied.contains(id))
+                || up - emptied.size() > majority
+                || down.isEmpty()
+                || (blank.isEmpty() && doubted.isEmpty())) {
+            List<Integer> copying =
+                    voters.stream().filter(id -> replicas.isCopying(group, id)).toList();
+            return (copying.isEmpty()
+                            ? "electing a leader"
+                            : "waiting for a snapshot to reach " + replicas.nodes(copying))
+                    + ". If this lasts, check the disks and the network between the nodes.";
+        }
+        if (up - blank.size() < majority || doubted.isEmpty()) {
+            return "waiting under the restart rule: " + replicas.nodes(blank)
+                    + " came back empty or needs a snapshot, so "
+                    + replicas.nodes(down) + " may have the only copy of some commits. Start " + replicas.nodes(down)
+                    + ", and keep that disk." + IF_GONE;
+        }
+        boolean givenUp = down.stream().allMatch(id -> layout.member(id) == null || isRemoved(id));
+        return "waiting under the restart rule: " + replicas.nodes(doubted) + " restarted without "
+                + replicas.nodes(down)
+                + ", and a restarted disk could be an old copy. "
+                + (givenUp ? "Only" : "Start " + replicas.nodes(down) + "; or, only")
+                + trust(doubted);
+    }
+
+    /** Until then, an emptied replica counts as missing, and so does a restarted one among too few voters. */
+    private boolean needsConfirmedTable(List<Integer> voters, List<Integer> emptied, List<Integer> doubted) {
+        return !doubted.isEmpty()
+                && (areTooFew(voters)
+                        || (!emptied.isEmpty() && voters.size() - emptied.size() <= voters.size() / 2 + 1));
+    }
+
+    private static boolean pairSuffices(Configuration configuration, Predicate<Integer> intact) {
+        Bench bench = configuration.getBench();
+        return bench.getPhase() == Bench.Phase.BENCHED
+                && bench.getPairList().stream().allMatch(intact);
+    }
+
+    private boolean areTooFew(List<Integer> voters) {
+        return Groups.areTooFew(voters.size(), layout.parameters().getReplicas());
+    }
+
+    /** Whether it has a quorum without an operator, so that no disk need be trusted for its sake. */
+    private boolean controlMayElect() {
+        Configuration configuration =
+                replicas.configurationOf(Objects.requireNonNull(layout.placement(Groups.CONTROL)));
+        List<Integer> voters = configuration.getVotersList();
+        List<Integer> intact = voters.stream()
+                .filter(id -> survey.info(id) != null || late.contains(id))
+                .filter(id -> !replicas.isEmptied(Groups.CONTROL, id) && !replicas.isBlank(Groups.CONTROL, id))
+                .toList();
+        int majority = voters.size() / 2 + 1;
+        return pairSuffices(configuration, intact::contains)
+                || intact.stream()
+                                .filter(id -> !replicas.isUnproven(Groups.CONTROL, id))
+                                .count()
+                        >= majority
+                || (!areTooFew(voters) && (intact.size() > majority || intact.size() == voters.size()));
+    }
+
+    private String trust(List<Integer> doubted) {
+        restarted.addAll(doubted);
+        return " if the restarted disk is surely current, run "
+                + replicas.ofUsers(doubted)
+                        .map(id -> "`lhstore node trust " + id + "`")
+                        .collect(Collectors.joining(" and "))
+                + ".";
+    }
+
+    private boolean isRemoved(int node) {
+        Member member = layout.member(node);
+        return member != null && member.getState() == Member.State.REMOVED;
+    }
+
+    private String awaitPair(List<Integer> absent) {
+        String nodes = replicas.nodes(absent);
+        return "waiting for " + nodes + ", which every commit has needed since another replica was benched. Start "
+                + nodes + "; or, only if it is lost for good, run `lhstore node trust --all --lost "
+                + replicas.ofUsers(absent).map(String::valueOf).collect(Collectors.joining(","))
+                + "`. Commits can then be lost if a restarted disk is an old copy, or if that node ever returns with its disk.";
+    }
+}

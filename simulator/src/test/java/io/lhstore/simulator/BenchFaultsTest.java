@@ -1,0 +1,276 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.client.admin.Status;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.simulator.cluster.Advice;
+import io.lhstore.simulator.world.Disk;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A node is away for long enough to be benched, and then something happens to the others. */
+class BenchFaultsTest extends Script {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void allOthersLosePowerBesideADeadNode(int loops) {
+        loopsEach = loops;
+        start(3, 8);
+        put("k/", "kept");
+        Host dead = leader(Groups.CONTROL);
+        dead.kill();
+        seconds(4);
+        assertThat(status().benched()).isEqualTo(10);
+
+        restart(cluster.running());
+
+        assertThat(get("k/")).isEqualTo("kept");
+        put("k/", "later");
+        eventually("every group serves", () -> status().leaderless() == 0);
+        dead.start();
+    }
+
+    @Test
+    void anOldDiskFromBeforeTheBenchAndItsSplitsLosesNothing() {
+        settings = settings.with(Setting.TAIL_BYTES, 0).with(Setting.TAIL_DISK_BYTES, 0);
+        start(3, 1);
+        Host forgetful = leader(0);
+        Disk old = forgetful.disk().copy();
+        Host dead = bench(followers(0).getFirst());
+        growTo(4);
+        String key = keyIn(3, 4, "k");
+        put(key, "kept");
+
+        forgetful.crash();
+        forgetful.replaceDisk(old);
+        restart(cluster.running());
+        forgetful.start();
+
+        assertThat(get(key)).isEqualTo("kept");
+        assertThat(counter("snapshots_installed")).isPositive();
+        dead.start();
+    }
+
+    @Test
+    void anEmptiedOneOfThePairWaitsForTheBenchedNodeAndNoOperator() {
+        start(3, 1);
+        Runnable reconnect = isolate(cluster.host(3).port());
+        seconds(17);
+        put("k/", "kept");
+        restartEmpty(cluster.host(2));
+        seconds(3);
+        CompletableFuture<String> read = read(client(), "k/");
+        seconds(5);
+        assertThat(read).isNotDone();
+
+        reconnect.run();
+
+        assertThat(await(read)).isEqualTo("kept");
+    }
+
+    @Test
+    void silenceIsBenchedLaterThanDeath() {
+        start(3, 1);
+        Runnable resume = cluster.host(3).pause();
+        seconds(14);
+        assertThat(counter("benches")).isZero();
+        seconds(2);
+        assertThat(counter("benches")).isEqualTo(3);
+        resume.run();
+    }
+
+    @Test
+    void aReplicaThatOnlyItsLeaderMissesCanStillSucceedIt() {
+        controlNodes = 3;
+        start(3, 1);
+        Host leader = leader(0);
+        List<Wires.Port> ends = List.of(leader.port(), followers(0).getFirst().port());
+        Wires.Cut cut = cluster.wires.cut(ends, ends, false);
+        seconds(20);
+
+        leader.kill();
+
+        put("k/", "served");
+        cut.repair();
+        leader.start();
+    }
+
+    @Test
+    void eachNodeMayStopAsSoonAsTheLastIsProven() {
+        start(3, 8);
+        for (Host host : cluster.hosts()) {
+            host.terminate();
+            seconds(5);
+            assertThat(status().benched()).isEqualTo(10);
+            put("k/", host.name());
+            host.start();
+            eventually(
+                    "it is proven",
+                    () -> host.isUp()
+                            && host.inspect().getReplicasList().stream().allMatch(replica -> replica.getProven()));
+        }
+        assertThat(counter("snapshots_sent")).isZero();
+    }
+
+    @Test
+    void idleBucketsRestOnTheBenchAndLeaveTheTableAlone() {
+        start(3, 60);
+        int followed = 0;
+        while (leader(followed) == cluster.host(3)) {
+            followed++;
+        }
+        var placement = cluster.layout.placement(followed);
+        Host dead = bench(cluster.host(3));
+        seconds(5);
+        long[] messages = {0};
+        cluster.wires.tap((from, to, frame) -> {
+            messages[0] += frame.getRaftList().stream()
+                    .filter(message -> message.getGroup() > 0)
+                    .count();
+            return frame;
+        });
+
+        seconds(10);
+
+        // In each rest of 2 s: a try of the benched, a heartbeat, its repetition, and an answer.
+        assertThat(messages[0]).isLessThanOrEqualTo(60 * 5 * 4);
+        dead.start();
+        world.run(500 * MILLI);
+        assertThat(status().benched()).isZero();
+        assertThat(counter("snapshots_sent")).isZero();
+        assertThat(cluster.layout.placement(followed)).isEqualTo(placement);
+    }
+
+    @Test
+    void aRepairOutlastsARestartAtEachOfItsSteps() {
+        controlNodes = 3;
+        settings = settings.with(Setting.REPAIR_MILLIS, 3000);
+        start(4, 1);
+        put("k/", "kept");
+        int dead = id(bench(followers(0).getFirst()));
+        for (Configuration seen = configuration(0); seen.hasBench(); seen = configuration(0)) {
+            Configuration last = seen;
+            Hold<RaftMessage> step = hold(
+                    RaftMessage.class,
+                    message -> message.getGroup() == 0
+                            && message.getEntriesList().stream()
+                                    .anyMatch(entry -> entry.hasConfiguration()
+                                            && !entry.getConfiguration().equals(last)));
+            until("the next step is sent", step::hasCaught);
+            world.run(50 * MILLI);
+            step.stopCatching();
+            restart(List.of(leader(0)));
+        }
+
+        assertThat(get("k/")).isEqualTo("kept");
+        assertThat(configuration(0).getVotersList()).hasSize(3).doesNotContain(dead);
+        cluster.host(dead).start();
+    }
+
+    @Test
+    void oneOfThePairIsLostAndStatusEndsTheBench() {
+        start(3, 2);
+        Host benched = bench(cluster.host(3));
+        put("k/", "kept");
+        cluster.host(2).kill();
+        benched.start();
+        seconds(5);
+        assertThat(status().problems().getFirst())
+                .contains("`lhstore node trust --all --lost 2`", "ever returns with its disk");
+        Runnable reconnect = isolate(cluster.host(2).port());
+        restartEmpty(cluster.host(2));
+        seconds(1);
+
+        Advice.trust(cluster, List.of(cluster.host(1), benched));
+
+        assertThat(get("k/")).isEqualTo("kept");
+        reconnect.run();
+    }
+
+    @Test
+    void aRecoveryRebuildsFromTheBenchedReplica() {
+        controlNodes = 3;
+        start(5, 1);
+        put("k/", "kept");
+        seconds(2);
+        List<Host> pair = List.of(leader(0), followers(0).getLast());
+        Host benched = bench(followers(0).getFirst());
+        pair.forEach(Host::destroy);
+        benched.start();
+        seconds(5);
+
+        new Rescuer(cluster).recover();
+
+        assertThat(await(read(client(), "k/"))).isEqualTo("kept");
+    }
+
+    @Test
+    void theOracleAndTheControlGroupOutlastAZoneAndThenANode() {
+        zones = 3;
+        start(9, 1);
+        List<Host> oracle = cluster.layout.replicas(Groups.ORACLE).stream()
+                .map(cluster::host)
+                .toList();
+        String fullest = oracle.stream()
+                .map(host -> host.self().getZone())
+                .filter(zone -> in(zone, oracle).size() == 2)
+                .findFirst()
+                .orElseThrow();
+        in(fullest, cluster.hosts()).forEach(Host::crash);
+        world.run(6 * SECOND);
+
+        leader(Groups.ORACLE).kill();
+
+        assertThat(timestamp()).isPositive();
+        assertThat(leader(Groups.CONTROL).isUp()).isTrue();
+        List<Host> voters = configuration(Groups.ORACLE).getVotersList().stream()
+                .map(cluster::host)
+                .toList();
+        assertThat(voters).allMatch(host -> in(host.self().getZone(), voters).size() <= 2);
+        cluster.hosts().forEach(Host::start);
+    }
+
+    @Test
+    void nothingIsBenchedWhileAnOlderProgramMayRun() {
+        featureLevel = 4;
+        start(3, 1);
+        cluster.host(3).kill();
+        seconds(10);
+        assertThat(counter("benches")).isZero();
+        cluster.host(3).start();
+    }
+
+    private static List<Host> in(String zone, List<Host> hosts) {
+        return hosts.stream().filter(host -> host.self().getZone().equals(zone)).toList();
+    }
+
+    private Host bench(Host host) {
+        host.kill();
+        eventually("its groups have benched it", () -> status().exposed() == 0);
+        return host;
+    }
+
+    private static void restart(List<Host> hosts) {
+        hosts.forEach(Host::crash);
+        hosts.forEach(Host::start);
+    }
+
+    private Configuration configuration(int group) {
+        return replica(leader(group), group).orElseThrow().getConfiguration();
+    }
+
+    private Status status() {
+        return Status.of(
+                cluster.layout, cluster.running().stream().map(Host::inspect).toList());
+    }
+}
