@@ -78,7 +78,10 @@ class OperatorCommandsTest {
         assertThat(ailing.code()).isEqualTo(1);
         assertThat(ailing.out()).contains("NOT HEALTHY", "down", "0 more nodes");
 
-        // With node 2 still down, nothing shows that the restarted node 3 has lost no commit.
+        restartBesideNode2AndThenLoseNode3();
+
+        // No bench came between the two deaths, so nothing shows that the restarted node 3 has lost no commit.
+        kill(2);
         kill(3);
         cli.run("cluster", "start", "3", "--dir", "d").ok();
         cli.run("get", "kept", "--timeout", "3s").fails(3);
@@ -116,6 +119,28 @@ class OperatorCommandsTest {
             }
             return top.join().ok();
         }
+    }
+
+    private void restartBesideNode2AndThenLoseNode3() throws Exception {
+        await(now -> now.get("benched").asInt() > 0 && now.get("exposed").asInt() == 0);
+        assertThat(cli.run("status").ok()).contains("with a replica benched");
+        kill(3);
+        cli.run("cluster", "start", "3", "--dir", "d").ok();
+        assertThat(cli.run("get", "kept").ok()).isEqualTo("1\n");
+        assertThat(cli.run("node", "trust", "--all").ok()).contains("none is trusted");
+
+        kill(3);
+        cli.run("cluster", "start", "2", "--dir", "d").ok();
+        await(now -> now.get("benched").asInt() == 0
+                && now.get("problems").toString().contains("`lhstore node trust --all --lost 3`"));
+        cli.run("node", "trust").fails(2, "--all");
+        cli.run("node", "trust", "2", "--lost", "3").fails(2, "--all");
+        cli.run("node", "trust", "--all", "--lost", "1").fails(2, "not lost");
+        assertThat(cli.run("node", "trust", "--all", "--lost", "3").ok())
+                .containsSubsequence("old copy", "Empty its folder", "node 2 is trusted");
+        assertThat(cli.run("get", "kept").ok()).isEqualTo("1\n");
+        cli.run("cluster", "start", "3", "--dir", "d").ok();
+        await(now -> now.get("healthy").asBoolean());
     }
 
     private void kill(int node) throws IOException {

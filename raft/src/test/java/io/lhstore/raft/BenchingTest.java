@@ -71,6 +71,9 @@ class BenchingTest extends GroupScript {
         bench();
         Disk old = replica(1).disk;
         if (noticed) {
+            raft(1).repeatHeartbeat();
+            raft(1).leading().heartbeat();
+            talk(1, 3);
             replica(1).away = List.of(2);
             raft(1).tick();
             raft(1).tick();

@@ -195,7 +195,7 @@ final class Diagnosis {
         boolean tooFew =
                 Groups.isBucket(group) && voters.size() < layout.parameters().getReplicas();
 
-        underReplicated += sound < voters.size() || tooFew ? 1 : 0;
+        underReplicated += sound < voters.size() || tooFew || configuration.hasBench() ? 1 : 0;
         boolean benched = configuration.getBench().getPhase() == Bench.Phase.BENCHED && sound >= majority;
         exposed += !down.isEmpty() && sound <= majority && !benched ? 1 : 0;
         moving += placement.getTargetCount() > 0 ? 1 : 0;
