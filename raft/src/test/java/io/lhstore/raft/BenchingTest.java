@@ -127,7 +127,8 @@ class BenchingTest extends GroupScript {
         Disk old = replica(1).disk;
         beginToLeave();
         // In two terms, as many as the restarted pair will take.
-        boolean won = wins(1, 3) && wins(1, 3);
+        wins(1, 3);
+        boolean won = wins(1, 3);
         restart(1, old);
 
         assertThat(wins(2, 1)).isTrue();

@@ -26,7 +26,7 @@ class LostNodesIssuesTest extends Script {
     private static final String UNANSWERED = "starts that nobody answered";
 
     @KnownIssue("a majority serves")
-    void aBucketServesAfterARestartWhileAnotherReplicaIsDown() {
+    void aBucketServesAfterARestartBeforeASilentReplicaIsBenched() {
         controlNodes = 3;
         start(3, 1);
         put(KEY, "value");

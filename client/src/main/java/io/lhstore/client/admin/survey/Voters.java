@@ -41,6 +41,17 @@ public final class Voters {
         return leaders.getOrDefault(group, 0);
     }
 
+    /** Whether some leader has yet to end a bench of that node. */
+    public boolean isBenchedAnywhere(int node) {
+        return leaders.entrySet().stream()
+                .map(leader -> replica(leader.getKey(), leader.getValue()))
+                .filter(Objects::nonNull)
+                .map(NodeInfo.Replica::getConfiguration)
+                .anyMatch(members -> members.hasBench()
+                        && members.getVotersList().contains(node)
+                        && !members.getBench().getPairList().contains(node));
+    }
+
     public NodeInfo.@Nullable Replica replica(int group, int node) {
         return reported.get(new ReplicaOf(group, node));
     }

@@ -1,0 +1,1 @@
+# Benching: a restart beside a dead node
