@@ -268,7 +268,7 @@ final class RaftSimulation {
         List<Integer> pair = new ArrayList<>(replica.raft.configuration().getVotersList());
         List<Integer> away = new ArrayList<>();
         for (int spare = (pair.size() - 1) / 2; spare > 0; spare--) {
-            away.add(pair.remove(random.nextInt(pair.size())));
+            away.add(pair.remove(/* index */ random.nextInt(pair.size())));
         }
         replica.away = away;
         if (pair.contains(replica.id) && !replica.raft.configuration().hasBench()) {

@@ -7,6 +7,7 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
+import io.lhstore.client.admin.survey.Voters;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.Keys;
@@ -283,6 +284,8 @@ public final class Admin {
             return Optional.of(name + "does not answer as a member: see its log.");
         } else if (member.getState() == Member.State.DOWN) {
             return Optional.of(name + "answers, but the control group does not hear from it.");
+        } else if (new Voters(survey).isBenchedAnywhere(member.getId())) {
+            return Optional.of(name + "is still benched.");
         }
         boolean behind = info.getRefilling()
                 || info.getCondition().getCopyingCount() > 0
