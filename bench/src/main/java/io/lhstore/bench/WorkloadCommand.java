@@ -174,10 +174,13 @@ abstract class WorkloadCommand extends ReportingCommand {
         @Option(names = "--scores", paramLabel = "N", description = "Default: ten for each page.")
         private @Nullable Integer scores;
 
+        @Option(names = "--begin", description = "Use begin() and commit(), in place of transact().")
+        private boolean begins;
+
         @Override
         Workload workload(Clients clients) {
             Dataset data = Dataset.crawl(pages);
-            return new Crawl(clients, scores == null ? data : data.withScores(scores));
+            return new Crawl(new Clients(clients.stores(), begins), scores == null ? data : data.withScores(scores));
         }
     }
 

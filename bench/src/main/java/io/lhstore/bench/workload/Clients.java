@@ -1,5 +1,6 @@
 package io.lhstore.bench.workload;
 
+import io.lhstore.client.ConflictException;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
@@ -22,13 +23,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** lhstore, reached through one or more clients, each with its own image and connections. */
-public record Clients(List<Store> stores) implements Target, AutoCloseable {
+public record Clients(List<Store> stores, boolean begins) implements Target, AutoCloseable {
     private static final byte[] LINK = Dataset.LINK.getBytes(StandardCharsets.UTF_8);
 
-    public Clients {
+    private static final int MOST_RERUNS = 100;
+
+public Clients {
         if (stores.isEmpty()) {
             throw new IllegalArgumentException("there must be at least one client");
         }
+    }
+
+    public Clients(List<Store> stores) {
+        this(stores, false);
     }
 
     public static Clients connect(int count, Supplier<Store> connect) {
@@ -90,14 +97,27 @@ public record Clients(List<Store> stores) implements Target, AutoCloseable {
     int transact(long client, Consumer<Transaction> body) {
         Store store = store(client);
         var attempts = new AtomicInteger();
-        try {
-            return store.transact(tx -> {
+        try { return begins ? beginUntilCommitted(store, body) : store.transact(tx -> {
                 int reruns = attempts.getAndIncrement();
                 body.accept(tx);
                 return reruns;
             });
         } catch (CommitUnknownException e) {
             throw new UnknownOutcome(e, () -> store.outcome(e.handle()).committed());
+        }
+    }
+
+    private static int beginUntilCommitted(Store store, Consumer<Transaction> body) {
+        for (int reruns = 0; ; reruns++) {
+            try (Transaction tx = store.begin()) {
+                body.accept(tx);
+                tx.commit();
+                return reruns;
+            } catch (ConflictException e) {
+                if (reruns == MOST_RERUNS) {
+                    throw e;
+                }
+            }
         }
     }
 
