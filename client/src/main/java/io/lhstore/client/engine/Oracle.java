@@ -125,6 +125,10 @@ final class Oracle {
         return timestamp >= fence || fenceOf != calls.cluster();
     }
 
+    int openSnapshots() {
+        return open.size();
+    }
+
     void release(Start snapshot) {
         open.remove(snapshot);
     }

@@ -43,8 +43,8 @@ public final class Txn {
     private final Set<ByteString> contended = new LinkedHashSet<>();
 
     private @Nullable Commit commit;
-    /** The keys of its first read, if a node took that. */
-    private List<ByteString> delegated = List.of();
+    /** The first keys that it has read while a node would take its commit. One of them must be that commit's primary. */
+private final List<ByteString> primaries = new ArrayList<>(0);
 
     private @Nullable Writes written;
     /** It has its start, or is on the way to one. */
@@ -128,7 +128,7 @@ public final class Txn {
     /** The values of these encoded keys, in the same order. */
     public CompletableFuture<List<Optional<ByteString>>> get(List<ByteString> keys) {
         long deadline = engine.deadline();
-        if (!begun && attempts != null && engine.delegation.takesFirstRead(keys)) {
+        if (!begun && attempts != null && engine.delegation.takes(keys.size())) {
             FirstRead read = new FirstRead(keys, deadline);
             begin(keys, deadline, read::ask);
             return start.then(read::values);
@@ -176,7 +176,7 @@ public final class Txn {
             if (values.size() < keys.size()) {
                 return new Values(keys, timestamp, deadline).read();
             }
-            delegated = keys;
+            primaries.addAll(keys);
             return CompletableFuture.completedFuture(values);
         }
     }
@@ -194,7 +194,7 @@ public final class Txn {
             if (response.hasValue()) {
                 values.set(index, Optional.of(response.getValue()));
             }
-            if (response.getContended() && attempts != null) {
+            if (response.getContended()) {
                 contended.add(keys.get(index));
             }
             return readFailure(response);
@@ -202,6 +202,10 @@ public final class Txn {
 
         @Override
         protected List<Optional<ByteString>> found() {
+            // A rerun may hold turns, which a coordinator would not know of.
+            if (ticket != null && engine.delegation.takes(primaries.size() + keys.size())) {
+                primaries.addAll(keys);
+            }
             return values;
         }
     }
@@ -309,7 +313,7 @@ public final class Txn {
         if (doomed != null) {
             return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
         }
-        var arranged = contended.isEmpty() ? Delegation.arrange(writes, delegated) : null;
+        var arranged = contended.isEmpty() ? Delegation.arrange(writes, primaries) : null;
         Commit made = arranged == null
                 ? Commit.of(engine, timestamp, writes, turns, deadline)
                 : Commit.shared(engine, timestamp, arranged, turns, deadline);

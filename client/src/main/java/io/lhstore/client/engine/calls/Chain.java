@@ -25,7 +25,7 @@ public final class Chain<T extends Chain.Link<T>> {
         return size == 0;
     }
 
-    int size() {
+    public int size() {
         return size;
     }
 
