@@ -1,5 +1,6 @@
 package io.lhstore.transport;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.UnknownFieldSet;
 import io.lhstore.protocol.Fields;
 import io.lhstore.protocol.Limits;
@@ -49,14 +50,47 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     }
 
     @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        if (context.pipeline().get(SslHandler.class) == null) {
+            context.channel().config().setRecvByteBufAllocator(ThreadReads.INSTANCE);
+        }
+    }
+
+    /** Whole frames are read where they lie. Only the beginning of one is kept, as a copy. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+        ByteBuf in = (ByteBuf) message;
+        if (actualReadableBytes() > 0) {
+            super.channelRead(context, in);
+            return;
+        }
+        try {
+            for (Frame frame = next(in); frame != null; frame = next(in)) {
+                context.fireChannelRead(frame);
+            }
+            if (in.isReadable()) {
+                super.channelRead(context, context.alloc().ioBuffer(in.readableBytes()).writeBytes(in));
+            }
+        } finally {
+            in.release();
+        }
+    }
+
+    @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+        Frame frame = next(in);
+        if (frame != null) {
+            out.add(frame);
+        }
+    }
+
+    private @Nullable Frame next(ByteBuf in) {
         if (failed) {
             in.skipBytes(in.readableBytes());
         } else if (!greeted) {
             readPreamble(in);
-        } else if (in.readableBytes() >= Wire.HEADER_BYTES) {
-            readFrame(in, out);
         }
+        return greeted && in.readableBytes() >= Wire.HEADER_BYTES ? readFrame(in) : null;
     }
 
     private void readPreamble(ByteBuf in) {
@@ -76,21 +110,19 @@ public final class FrameDecoder extends ByteToMessageDecoder {
         greeted = true;
     }
 
-    private void readFrame(ByteBuf in, List<Object> out) {
+    private @Nullable Frame readFrame(ByteBuf in) {
         long claimed = in.getUnsignedInt(in.readerIndex());
         if (claimed > Limits.FRAME_BYTES) {
             throw fail("a frame of " + claimed + " bytes is over the limit of " + Limits.FRAME_BYTES);
         }
         int length = (int) claimed;
-        if (in.readableBytes() < Wire.HEADER_BYTES + length) {
-            return;
-        }
+        if (in.readableBytes() < Wire.HEADER_BYTES + length) { return null; }
         lastFrameBytes = length;
         int checksum = in.skipBytes(Integer.BYTES).readInt();
         try {
             Frame frame =
                     length <= Wire.SCRATCH_BYTES ? parseShort(in, length, checksum) : parseLong(in, length, checksum);
-            out.add(withoutOwnUnknownFields(frame));
+            return withoutOwnUnknownFields(frame);
         } catch (IOException e) {
             throw fail("a frame is malformed: " + e.getMessage());
         }

@@ -36,11 +36,15 @@ final class Liveness extends ChannelOutboundHandlerAdapter {
 
     @Override
     public void flush(ChannelHandlerContext context) {
+        aboutToSend();
+        context.flush();
+    }
+
+    void aboutToSend() {
         sentLately = true;
         if (!sending) {
             review();
         }
-        context.flush();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The last review finds the channel closed.

@@ -1,5 +1,6 @@
 package io.lhstore.client.driver;
 
+import io.lhstore.transport.FrameSender;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
@@ -110,7 +111,8 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
         /** Once it is connected. */
         private FlushPolicy.@Nullable Link link;
 
-        private @Nullable Backlog backlog;
+        private @Nullable FrameSender sender;
+private @Nullable Backlog backlog;
         private boolean answered;
         private boolean readWholeFrame;
 
@@ -124,7 +126,12 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
             Channel channel = connecting.channel();
             connecting.addListener(attempt -> {
                 if (attempt.isSuccess()) {
-                    link = Transport.link(channel, channel::flush);
+                    sender = new FrameSender(channel, (frames, bytes, failure) -> {
+                        if (failure != null) {
+                            failed(failure);
+                        }
+                    });
+                    link = Transport.link(channel, sender::flush);
                     backlog = new Backlog(channel);
                     untilConnected.forEach(this::send);
                     untilConnected.clear();
@@ -140,13 +147,12 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
         }
 
         void send(Frame frame) {
-            if (link != null && backlog != null && connecting != null) {
+            if (link != null && backlog != null && sender != null) {
                 if (loops.size() > 1) {
                     link.share();
                 }
                 backlog.add(frame.getSerializedSize());
-                var unused =
-                        connecting.channel().write(frame, connecting.channel().voidPromise());
+                sender.add(frame);
                 loop.policy().queued(link, frame);
             } else {
                 untilConnected.add(frame);
@@ -163,7 +169,7 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
 
         void close() {
             if (connecting != null && connecting.channel().isRegistered()) {
-                var unused = connecting.channel().flush().close();
+                if (sender != null) { sender.flush(); } var unused = connecting.channel().close();
             }
         }
 
@@ -192,7 +198,9 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
         }
 
         @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) { failed(failure); }
+
+ private void failed(Throwable failure) {
             if (failure instanceof Error) {
                 // Netty's buffers and queues are as little to be trusted after one as the engine is.
                 loop.fail(failure);

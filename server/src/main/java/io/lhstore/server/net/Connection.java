@@ -129,8 +129,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
         ((PacedLoop) channel.eventLoop()).policy().queued(link, frame);
     }
 
+    /** The socket may have moved on while its frames waited. */
     private void flush() {
-        queue.flush(toPeer);
+        if (channel.eventLoop().inEventLoop()) {
+            queue.flush(toPeer);
+        } else {
+            channel.eventLoop().execute(this::flush);
+        }
     }
 
     /** Once a second. */
@@ -184,7 +189,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         Frame frame = (Frame) message;
-        if (!isOpen() || frame.equals(KEEP_ALIVE)) {
+        if (!isOpen() || (frame.getRequestsCount() == 0 && frame.equals(KEEP_ALIVE))) {
             return;
         }
         sweepsSinceUse = 0;
@@ -302,6 +307,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     }
 
     ChannelFuture closing() {
-        return channel.flush().close();
+        flush(); return channel.close();
     }
 }

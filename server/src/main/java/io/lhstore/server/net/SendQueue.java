@@ -1,5 +1,7 @@
 package io.lhstore.server.net;
 
+import io.lhstore.transport.FrameSender;
+import org.jspecify.annotations.Nullable;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.netty.channel.Channel;
@@ -18,13 +20,17 @@ final class SendQueue {
     private final Runnable drained;
     private final Consumer<Throwable> failed;
     private final AtomicLong bytes = new AtomicLong();
+    private final FrameSender sender;
     private int unwritten;
+
+    /** Whose share of the memory the unwritten frames are counted in. */
+    private boolean forPeer;
 
     SendQueue(Channel channel, Traffic traffic, Runnable drained, Consumer<Throwable> failed) {
         this.channel = channel;
         this.traffic = traffic;
         this.drained = drained;
-        this.failed = failed;
+        this.failed = failed; sender = new FrameSender(channel, this::left);
     }
 
     long bytes() {
@@ -49,23 +55,27 @@ final class SendQueue {
 
     /** From the socket's thread, for a frame that has been counted. It leaves at the next {@link #flush}. */
     void add(Frame frame, boolean forPeer) {
-        int size = frame.getSerializedSize();
+        this.forPeer = forPeer;
         unwritten++;
-        channel.write(frame).addListener(written -> {
-            unwritten--;
-            count(-size, forPeer);
-            reviewReading(forPeer);
-            if (!written.isSuccess()) {
-                failed.accept(written.cause());
-            } else if (size >= LARGE_FRAME_BYTES) {
-                drained.run();
-            }
-        });
+        sender.add(frame);
+    }
+
+    private void left(int frames, int size, @Nullable Throwable failure) {
+        unwritten -= frames;
+        count(-size, forPeer);
+        reviewReading(forPeer);
+        if (failure != null) {
+            failed.accept(failure);
+        } else if (size >= LARGE_FRAME_BYTES) {
+            drained.run();
+        }
     }
 
     void flush(boolean forPeer) {
-        channel.flush();
-        reviewReading(forPeer);
+        sender.flush();
+        if (unwritten > 0) {
+            reviewReading(forPeer);
+        }
     }
 
     /** A client that does not take its answers gets to ask nothing more. Two peers doing that would deadlock. */
