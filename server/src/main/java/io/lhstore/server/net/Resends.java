@@ -11,9 +11,15 @@ import java.util.concurrent.atomic.LongAdder;
  * do not: a busy connection repairs a loss at once, while a client's quiet one waits 200 ms for it.
  */
 final class Resends {
+    /** A question costs a tenth of what a frame does. So a node that sends much asks only once in several frames. */
+    private static final int QUESTIONS_PER_PERIOD = 100;
+
+    private static final int MOST_FRAMES_PER_QUESTION = 8;
+
     private final LongAdder sent = new LongAdder();
     private final LongAdder resent = new LongAdder();
     private volatile int period;
+ private volatile int framesPerQuestion;
 
     /** For one loop. */
     final class Reader {
@@ -28,12 +34,14 @@ final class Resends {
         /** Since the last call. */
         @SuppressWarnings("NonAtomicVolatileUpdate") // No other thread writes it.
         Segments take() {
-            if (setsPeriods) {
-                period++;
-            }
+            
             Segments now = new Segments(sent.sum(), resent.sum());
             Segments since = new Segments(now.sent() - before.sent(), now.resent() - before.resent());
             before = now;
+            if (setsPeriods) {
+                period++;
+                framesPerQuestion = (int) Math.min(since.sent() / QUESTIONS_PER_PERIOD, MOST_FRAMES_PER_QUESTION);
+            }
             return since;
         }
     }
@@ -46,7 +54,7 @@ final class Resends {
         private long resentBefore;
 
         void sending(Channel channel, int frameBytes) {
-            if (readIn != period && channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            if (frames >= framesPerQuestion && readIn != period && channel instanceof EpollSocketChannel socket && socket.isActive()) {
                 readIn = period;
                 EpollTcpInfo info = socket.tcpInfo();
                 note(info.totalRetrans(), info.sndMss());
