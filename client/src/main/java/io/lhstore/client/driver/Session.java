@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Session extends Driver {
     private static final int EVENTS_PER_STEP = 4096;
 
+    /** An alarm that would ring this much too soon is set anew: the engine has no calls left, and need not be woken. */
+    private static final long EARLY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
     final Lane lane;
 
     /** Other threads may use only the methods that say so. */
@@ -236,14 +239,14 @@ final class Session extends Driver {
     }
 
     private void setAlarm(long next) {
-        if (next >= alarmAt) {
+        if (next >= alarmAt && next - alarmAt < EARLY_NANOS) {
             return;
         }
         if (alarm != null) {
             alarm.cancel(false);
         }
         alarmAt = next;
-        alarm = loop.schedule(this::ring, next - nanos(), TimeUnit.NANOSECONDS);
+        alarm = next == Long.MAX_VALUE ? null : loop.schedule(this::ring, next - nanos(), TimeUnit.NANOSECONDS);
     }
 
     private void ring() {

@@ -130,7 +130,7 @@ final class Oracle {
     }
 
     void release(Start snapshot) {
-        open.remove(snapshot);
+        open.remove(snapshot); if (isIdle()) { checker.rest(); }
     }
 
     void flush() {

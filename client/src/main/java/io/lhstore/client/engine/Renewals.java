@@ -51,7 +51,7 @@ final class Renewals {
     }
 
     void stop(Owner owner) {
-        owners.remove(owner);
+        owners.remove(owner); if (owners.isEmpty()) { checker.rest(); }
     }
 
     private boolean renewDue() {

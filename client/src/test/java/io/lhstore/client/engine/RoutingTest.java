@@ -198,6 +198,18 @@ class RoutingTest {
     }
 
     @Test
+    void aFinishedTransactionLeavesNothingToWakeTheEngineFor() {
+        CompletableFuture<Long> commit = script.engine.begin().commit(Script.writes("a"));
+        script.issueTimestamps();
+        script.grant(script.expectPrewrites("1 prewrite a").get(0));
+        script.accept("1 commit a");
+        script.expect();
+
+        assertThat(commit).isCompleted();
+        assertThat(script.engine.nextTick()).isGreaterThan(10_000);
+    }
+
+    @Test
     void anIdleEngineClosesItsConnectionsAndWantsNoTicks() {
         script.pass(80_000);
         assertThat(script.closed).containsExactly("2");

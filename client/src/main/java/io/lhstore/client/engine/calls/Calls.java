@@ -144,7 +144,11 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         if (call.askingRoom != null) {
             cancel(call.askingRoom);
         }
-        return pending.remove(call);
+        boolean wasPending = pending.remove(call);
+        if (pending.isEmpty()) {
+            sweeper.rest();
+        }
+        return wasPending;
     }
 
     /**

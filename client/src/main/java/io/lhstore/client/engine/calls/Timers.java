@@ -1,7 +1,10 @@
 package io.lhstore.client.engine.calls;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The engine's time, in milliseconds from any origin, and what is due when. */
 public final class Timers {
@@ -16,7 +19,8 @@ public final class Timers {
     public final class Chore {
         private final long period;
         private final BooleanSupplier work;
-        private boolean scheduled;
+        private @Nullable Timer timer;
+        private boolean resting;
 
         private Chore(long period, BooleanSupplier work) {
             this.period = period;
@@ -24,14 +28,21 @@ public final class Timers {
         }
 
         public void wake() {
-            if (!scheduled) {
-                scheduled = true;
-                after(period, this::run);
+            resting = false;
+            if (timer == null) {
+                timer = timer(period, this::run);
+                chores.add(this);
             }
         }
 
+        /** Until it is woken, its next run would find nothing to do. That run keeps its place, but is worth no tick. */
+        public void rest() {
+            resting = true;
+        }
+
         private void run() {
-            scheduled = false;
+            timer = null;
+            chores.remove(this);
             if (work.getAsBoolean()) {
                 wake();
             }
@@ -39,20 +50,28 @@ public final class Timers {
     }
 
     private final PriorityQueue<Timer> queue = new PriorityQueue<>();
+
+    /** The few that have a run ahead. */
+    private final List<Chore> chores = new ArrayList<>();
+
     private long now;
     private long sequence;
+
+    /** Nothing is due before this. */
+    private long earliest = Long.MAX_VALUE;
 
     public long now() {
         return now;
     }
 
+    /** When the next tick is needed. */
     public long next() {
-        Timer first = queue.peek();
+        Timer first = first(false);
         return first == null ? Long.MAX_VALUE : first.due;
     }
 
     public void after(long millis, Runnable action) {
-        queue.add(new Timer(now + millis, sequence++, action));
+        queue.add(timer(millis, action));
     }
 
     public Chore chore(long period, BooleanSupplier work) {
@@ -61,8 +80,32 @@ public final class Timers {
 
     public void advance(long millis) {
         now = millis;
-        while (next() <= now) {
-            queue.remove().action.run();
+        while (earliest <= now) {
+            Timer first = first(true);
+            earliest = first == null ? Long.MAX_VALUE : first.due;
+            if (first != null && first.due <= now) {
+                if (first.equals(queue.peek())) {
+                    queue.remove();
+                }
+                first.action.run();
+            }
         }
+    }
+
+    private Timer timer(long millis, Runnable action) {
+        earliest = Math.min(earliest, now + millis);
+        return new Timer(now + millis, sequence++, action);
+    }
+
+    private @Nullable Timer first(boolean evenResting) {
+        Timer first = queue.peek();
+        for (int i = 0; i < chores.size(); i++) {
+            Chore chore = chores.get(i);
+            Timer timer = chore.timer;
+            if (timer != null && (evenResting || !chore.resting) && (first == null || timer.compareTo(first) < 0)) {
+                first = timer;
+            }
+        }
+        return first;
     }
 }
