@@ -162,9 +162,14 @@ public final class Directory {
                 return next;
             }
         }
+        int owner = context.layout.owner(hash);
+        Replica named = replica(owner);
+        if (named != null && holds(named, position)) {
+            return owner;
+        }
         // Both are ancestors of the true owner, or the owner itself, so the larger is the nearer.
         Replica holder = replicas.holding(position);
-        int owner = Math.max(context.layout.owner(hash), holder == null ? 0 : holder.group());
+        owner = Math.max(owner, holder == null ? 0 : holder.group());
         // A replica here may have split before the table heard of it, and the child be elsewhere already.
         for (Replica local = replica(owner); local != null && !holds(local, position); local = replica(owner)) {
             Machine split = local.machine();

@@ -1,48 +1,79 @@
 package io.lhstore.core.txn.view;
 
 import io.lhstore.core.runtime.Call;
-import java.util.ArrayList;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls that wait for one event. A call that waits long is sent back and comes again, so those that have their answers
  * are dropped: otherwise the list would grow for as long as the event keeps them waiting.
  */
 public final class Waiters {
-    private record Waiter(Call call, Runnable action) {}
+    private static final class Waiter {
+        final Call call;
+        final Runnable action;
+
+        @Nullable
+        Waiter next;
+
+        Waiter(Call call, Runnable action) {
+            this.call = call;
+            this.action = action;
+        }
+    }
 
     private static final int FEW = 16;
 
-    private List<Waiter> waiters = new ArrayList<>();
+    private @Nullable Waiter first;
+    private @Nullable Waiter last;
+    private int size;
     private int tidyAt = FEW;
 
     public void add(Call call, Runnable action) {
-        if (waiters.size() >= tidyAt) {
+        if (size >= tidyAt) {
             dropAnswered();
         }
-        waiters.add(new Waiter(call, action));
+        append(new Waiter(call, action));
     }
 
     public void dropAnswered() {
-        waiters.removeIf(waiter -> waiter.call.isAnswered());
-        tidyAt = Math.max(FEW, 2 * waiters.size());
+        for (Waiter waiter = takeAll(), next; waiter != null; waiter = next) {
+            next = waiter.next;
+            waiter.next = null;
+            if (!waiter.call.isAnswered()) {
+                append(waiter);
+            }
+        }
+        tidyAt = Math.max(FEW, 2 * size);
     }
 
     public boolean isEmpty() {
-        return waiters.isEmpty();
+        return first == null;
     }
 
     /** The event has come. */
     public void release() {
-        if (waiters.isEmpty()) {
-            return;
-        }
-        List<Waiter> released = waiters;
-        waiters = new ArrayList<>();
-        for (Waiter waiter : released) {
+        for (Waiter waiter = takeAll(); waiter != null; waiter = waiter.next) {
             if (!waiter.call.isAnswered()) {
                 waiter.action.run();
             }
         }
+    }
+
+    private void append(Waiter waiter) {
+        if (last == null) {
+            first = waiter;
+        } else {
+            last.next = waiter;
+        }
+        last = waiter;
+        size++;
+    }
+
+    private @Nullable Waiter takeAll() {
+        Waiter all = first;
+        first = null;
+        last = null;
+        size = 0;
+        return all;
     }
 }
