@@ -1,6 +1,5 @@
 package io.lhstore.transport;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.UnknownFieldSet;
 import io.lhstore.protocol.Fields;
 import io.lhstore.protocol.Limits;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the preamble, then frames, which share no memory with any buffer. After bad input it throws one {@link
@@ -69,7 +69,8 @@ public final class FrameDecoder extends ByteToMessageDecoder {
                 context.fireChannelRead(frame);
             }
             if (in.isReadable()) {
-                super.channelRead(context, context.alloc().ioBuffer(in.readableBytes()).writeBytes(in));
+                super.channelRead(
+                        context, context.alloc().ioBuffer(in.readableBytes()).writeBytes(in));
             }
         } finally {
             in.release();
@@ -116,7 +117,9 @@ public final class FrameDecoder extends ByteToMessageDecoder {
             throw fail("a frame of " + claimed + " bytes is over the limit of " + Limits.FRAME_BYTES);
         }
         int length = (int) claimed;
-        if (in.readableBytes() < Wire.HEADER_BYTES + length) { return null; }
+        if (in.readableBytes() < Wire.HEADER_BYTES + length) {
+            return null;
+        }
         lastFrameBytes = length;
         int checksum = in.skipBytes(Integer.BYTES).readInt();
         try {

@@ -20,7 +20,7 @@ public final class FrameEncoder extends MessageToByteEncoder<Frame> {
     @Override
     protected ByteBuf allocateBuffer(ChannelHandlerContext context, Frame frame, boolean preferDirect) {
         int length = frame.getSerializedSize();
- if (length > Limits.FRAME_BYTES) {
+        if (length > Limits.FRAME_BYTES) {
             throw new TooLongFrameException("a frame of " + length + " bytes is over the limit");
         }
         return context.alloc().ioBuffer(Wire.PREAMBLE_BYTES + Wire.HEADER_BYTES + length);

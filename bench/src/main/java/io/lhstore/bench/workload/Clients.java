@@ -1,7 +1,7 @@
 package io.lhstore.bench.workload;
 
-import io.lhstore.client.ConflictException;
 import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.ConflictException;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
@@ -28,7 +28,7 @@ public record Clients(List<Store> stores, boolean begins) implements Target, Aut
 
     private static final int MOST_RERUNS = 100;
 
-public Clients {
+    public Clients {
         if (stores.isEmpty()) {
             throw new IllegalArgumentException("there must be at least one client");
         }
@@ -97,11 +97,14 @@ public Clients {
     int transact(long client, Consumer<Transaction> body) {
         Store store = store(client);
         var attempts = new AtomicInteger();
-        try { return begins ? beginUntilCommitted(store, body) : store.transact(tx -> {
-                int reruns = attempts.getAndIncrement();
-                body.accept(tx);
-                return reruns;
-            });
+        try {
+            return begins
+                    ? beginUntilCommitted(store, body)
+                    : store.transact(tx -> {
+                        int reruns = attempts.getAndIncrement();
+                        body.accept(tx);
+                        return reruns;
+                    });
         } catch (CommitUnknownException e) {
             throw new UnknownOutcome(e, () -> store.outcome(e.handle()).committed());
         }

@@ -1,6 +1,5 @@
 package io.lhstore.client.driver;
 
-import io.lhstore.transport.FrameSender;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
@@ -8,6 +7,7 @@ import io.lhstore.transport.Address;
 import io.lhstore.transport.Backlog;
 import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.FrameDecoder;
+import io.lhstore.transport.FrameSender;
 import io.lhstore.transport.Tls;
 import io.lhstore.transport.Transport;
 import io.netty.channel.Channel;
@@ -112,7 +112,7 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
         private FlushPolicy.@Nullable Link link;
 
         private @Nullable FrameSender sender;
-private @Nullable Backlog backlog;
+        private @Nullable Backlog backlog;
         private boolean answered;
         private boolean readWholeFrame;
 
@@ -169,7 +169,10 @@ private @Nullable Backlog backlog;
 
         void close() {
             if (connecting != null && connecting.channel().isRegistered()) {
-                if (sender != null) { sender.flush(); } var unused = connecting.channel().close();
+                if (sender != null) {
+                    sender.flush();
+                }
+                var unused = connecting.channel().close();
             }
         }
 
@@ -198,9 +201,11 @@ private @Nullable Backlog backlog;
         }
 
         @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) { failed(failure); }
+        public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+            failed(failure);
+        }
 
- private void failed(Throwable failure) {
+        private void failed(Throwable failure) {
             if (failure instanceof Error) {
                 // Netty's buffers and queues are as little to be trusted after one as the engine is.
                 loop.fail(failure);

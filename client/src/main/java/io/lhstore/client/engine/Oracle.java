@@ -130,7 +130,10 @@ final class Oracle {
     }
 
     void release(Start snapshot) {
-        open.remove(snapshot); if (isIdle()) { checker.rest(); }
+        open.remove(snapshot);
+        if (isIdle()) {
+            checker.rest();
+        }
     }
 
     void flush() {

@@ -51,7 +51,10 @@ final class Renewals {
     }
 
     void stop(Owner owner) {
-        owners.remove(owner); if (owners.isEmpty()) { checker.rest(); }
+        owners.remove(owner);
+        if (owners.isEmpty()) {
+            checker.rest();
+        }
     }
 
     private boolean renewDue() {

@@ -44,7 +44,7 @@ public final class Txn {
 
     private @Nullable Commit commit;
     /** The first keys that it has read while a node would take its commit. One of them must be that commit's primary. */
-private final List<ByteString> primaries = new ArrayList<>(0);
+    private final List<ByteString> primaries = new ArrayList<>(0);
 
     private @Nullable Writes written;
     /** It has its start, or is on the way to one. */

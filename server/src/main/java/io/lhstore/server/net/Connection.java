@@ -307,6 +307,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     }
 
     ChannelFuture closing() {
-        flush(); return channel.close();
+        flush();
+        return channel.close();
     }
 }

@@ -19,7 +19,7 @@ final class Resends {
     private final LongAdder sent = new LongAdder();
     private final LongAdder resent = new LongAdder();
     private volatile int period;
- private volatile int framesPerQuestion;
+    private volatile int framesPerQuestion;
 
     /** For one loop. */
     final class Reader {
@@ -34,7 +34,7 @@ final class Resends {
         /** Since the last call. */
         @SuppressWarnings("NonAtomicVolatileUpdate") // No other thread writes it.
         Segments take() {
-            
+
             Segments now = new Segments(sent.sum(), resent.sum());
             Segments since = new Segments(now.sent() - before.sent(), now.resent() - before.resent());
             before = now;
@@ -54,7 +54,10 @@ final class Resends {
         private long resentBefore;
 
         void sending(Channel channel, int frameBytes) {
-            if (frames >= framesPerQuestion && readIn != period && channel instanceof EpollSocketChannel socket && socket.isActive()) {
+            if (frames >= framesPerQuestion
+                    && readIn != period
+                    && channel instanceof EpollSocketChannel socket
+                    && socket.isActive()) {
                 readIn = period;
                 EpollTcpInfo info = socket.tcpInfo();
                 note(info.totalRetrans(), info.sndMss());

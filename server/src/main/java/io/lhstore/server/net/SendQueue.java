@@ -1,12 +1,12 @@
 package io.lhstore.server.net;
 
-import io.lhstore.transport.FrameSender;
-import org.jspecify.annotations.Nullable;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.transport.FrameSender;
 import io.netty.channel.Channel;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The frames that one connection has been given and the kernel has not taken. Any thread may count one. */
 final class SendQueue {
@@ -30,7 +30,8 @@ final class SendQueue {
         this.channel = channel;
         this.traffic = traffic;
         this.drained = drained;
-        this.failed = failed; sender = new FrameSender(channel, this::left);
+        this.failed = failed;
+        sender = new FrameSender(channel, this::left);
     }
 
     long bytes() {
