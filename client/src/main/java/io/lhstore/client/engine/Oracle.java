@@ -131,9 +131,6 @@ final class Oracle {
 
     void release(Start snapshot) {
         open.remove(snapshot);
-        if (isIdle()) {
-            checker.rest();
-        }
     }
 
     void flush() {
@@ -144,6 +141,10 @@ final class Oracle {
             reported = oldestOpen;
             reportedAt = timers.now();
             calls.start(round.call);
+        }
+        if (isIdle()) {
+            oldestOpen = 0;
+            checker.rest();
         }
     }
 

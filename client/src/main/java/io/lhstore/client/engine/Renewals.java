@@ -47,12 +47,11 @@ final class Renewals {
     void start(Owner owner) {
         owner.renewedAt = timers.now();
         owners.add(owner);
-        checker.wake();
+        checker.wakeBy(timers.now() + Limits.LOCK_RENEWAL_MILLIS - CHECK_MILLIS);
     }
 
     void stop(Owner owner) {
-        owners.remove(owner);
-        if (owners.isEmpty()) {
+        if (owners.remove(owner) && owners.isEmpty()) {
             checker.rest();
         }
     }

@@ -23,6 +23,8 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     static final int GOODBYE_MILLIS = 1000;
 
     private static final int SWEEP_MILLIS = 25;
+    /** Nothing but a deadline can be due this soon after the first call, and most calls have ended by then. */
+    private static final int FIRST_SWEEP_MILLIS = 100;
     /** A sweep that comes this long after the last shows that this process was paused. */
     private static final int PAUSE_MILLIS = 150;
 
@@ -84,9 +86,10 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         }
         long now = timers.now();
         if (pending.isEmpty()) {
-            sweptAt = now;
-            sweeper.wake();
+            // The longer wait for the first sweep is no pause.
+            sweptAt = now + FIRST_SWEEP_MILLIS - SWEEP_MILLIS;
         }
+        sweeper.wakeBy(Math.max(now + SWEEP_MILLIS, Math.min(now + FIRST_SWEEP_MILLIS, call.deadline)));
         call.firstSentAt = now;
         call.id = nextId++;
         call.request.setId(call.id);
@@ -144,11 +147,7 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         if (call.askingRoom != null) {
             cancel(call.askingRoom);
         }
-        boolean wasPending = pending.remove(call);
-        if (pending.isEmpty()) {
-            sweeper.rest();
-        }
-        return wasPending;
+        return pending.remove(call);
     }
 
     /**
@@ -232,9 +231,12 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     /** Sends what has gathered. */
     public final void flush() {
         sendGathered();
-        if (closed != null && !closed.isDone() && pending.isEmpty()) {
-            hangUp();
-            closed.complete(null);
+        if (pending.isEmpty()) {
+            sweeper.rest();
+            if (closed != null && !closed.isDone()) {
+                hangUp();
+                closed.complete(null);
+            }
         }
     }
 

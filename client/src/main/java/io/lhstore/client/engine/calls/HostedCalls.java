@@ -13,9 +13,6 @@ import java.util.function.Consumer;
 public final class HostedCalls extends Calls {
     private static final String NODE = "the coordinator";
 
-    /** At the most. It is below the age at which nodes ask about a lock that is in nobody's way. */
-    private static final int LINGER_MILLIS = 900;
-
     private final Consumer<Request> node;
     private final List<Request> gathered = new ArrayList<>();
     private final Timers.Chore lingerEnd;
@@ -25,8 +22,8 @@ public final class HostedCalls extends Calls {
     public HostedCalls(Timers timers, Backoff backoff, Tally tally, Consumer<Request> node) {
         super(timers, new Lag(timers), backoff, tally);
         this.node = node;
-        lingerEnd = timers.chore(LINGER_MILLIS, () -> {
-            urgent |= !gathered.isEmpty();
+        lingerEnd = timers.chore(Peers.LINGER_MILLIS, () -> {
+            urgent = true;
             return false;
         });
     }
@@ -72,6 +69,7 @@ public final class HostedCalls extends Calls {
     void sendGathered() {
         if (urgent) {
             urgent = false;
+            lingerEnd.rest();
             for (int i = 0; i < gathered.size(); i++) {
                 node.accept(gathered.get(i));
             }

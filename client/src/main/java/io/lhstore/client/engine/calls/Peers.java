@@ -44,9 +44,8 @@ public final class Peers {
     private static final int MOST_DOUBLINGS = 3;
 
     /** Below the age at which nodes ask about a lock that is in nobody's way. */
-    private static final int LINGER_MILLIS = 1000;
+    static final int LINGER_MILLIS = 900;
 
-    private static final int LINGER_CHECK_MILLIS = 100;
     private static final int IDLE_MILLIS = 60_000;
 
     /** Long enough for the table to call a node down that is cut off. */
@@ -72,7 +71,7 @@ public final class Peers {
         this.lag = new Lag(timers);
         this.transport = transport;
         this.tally = tally;
-        this.lingerEnd = timers.chore(LINGER_CHECK_MILLIS, this::hurryLingering);
+        this.lingerEnd = timers.chore(LINGER_MILLIS, this::hurryLingering);
         this.idleCheck = timers.chore(IDLE_MILLIS / 4, this::closeIdle);
     }
 
@@ -100,7 +99,7 @@ public final class Peers {
     /** The request rides with the next frame for this peer, or goes alone within a second. */
     void sendSoon(Peer peer, Request request) {
         if (peer.outbox.isEmpty()) {
-            lingering.put(peer, timers.now());
+            lingering.putIfAbsent(peer, timers.now());
             lingerEnd.wake();
         }
         peer.outbox.add(request);
@@ -128,11 +127,14 @@ public final class Peers {
     }
 
     private boolean hurryLingering() {
-        long overdue = timers.now() + LINGER_CHECK_MILLIS - LINGER_MILLIS;
-        lingering.entrySet().stream()
-                .takeWhile(since -> since.getValue() <= overdue)
-                .forEach(since -> hurry(since.getKey()));
-        return !lingering.isEmpty();
+        for (Map.Entry<Peer, Long> since : lingering.entrySet()) {
+            if (since.getValue() + LINGER_MILLIS > timers.now()) {
+                lingerEnd.wakeBy(since.getValue() + LINGER_MILLIS);
+                break;
+            }
+            hurry(since.getKey());
+        }
+        return false;
     }
 
     void flush(long cluster) {
@@ -148,6 +150,9 @@ public final class Peers {
             peer.outbox.clear();
         }
         urgent.clear();
+        if (lingering.isEmpty()) {
+            lingerEnd.rest();
+        }
     }
 
     /** On a slow link they would wait behind prewrites for longer than a lock lasts. */

@@ -108,6 +108,10 @@ public final class RemoteCalls extends Calls {
     private void answer(Call call, Peer peer, int node, Response response) {
         router.learn(call, node, response);
         boolean latest = call.peer == peer;
+        if (latest && call.retries == 0 && peer.line.waitingBytes == call.bytes) {
+            // Nothing else is on its way there, and no sweep may come to find that out.
+            peer.line.arrivedBytes = peer.line.queuedBytes;
+        }
         // An earlier copy's refusal says nothing about the copy that is under way.
         if (!deliver(call, response, latest ? call.sentAt : call.firstSentAt, peer.address) && latest) {
             boolean fromLeader = node != 0 && response.getRoute().getLeader() == node;
