@@ -46,6 +46,8 @@ public final class Coordination {
     private Coordinator.@Nullable Factory factory;
     private @Nullable Run run;
     private boolean inviting;
+ private boolean isSmall;
+ private long countedIn = -1;
 
     /** The work of one generation. What a recovery cuts short gets no answer, as if this node had died. */
     private final class Run {
@@ -185,13 +187,12 @@ public final class Coordination {
     }
 
     public void tick() {
-        inviting = context.surroundings.clients() >= LEAST_CLIENTS
-                && context.layout.members().stream()
+        if (countedIn != context.layout.version()) { countedIn = context.layout.version(); isSmall = context.layout.members().stream()
                                 .filter(member -> member.getState() != Member.State.REMOVED)
                                 .filter(member -> Loops.index(member.getAddress()) == 0)
                                 .limit(MOST_NODES + 1)
                                 .count()
-                        <= MOST_NODES;
+                        <= MOST_NODES; } inviting = isSmall && context.surroundings.clients() >= LEAST_CLIENTS;
         Run current = current();
         if (current != null) {
             current.coordinator.tick(context.now());

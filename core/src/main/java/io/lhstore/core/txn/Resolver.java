@@ -36,6 +36,9 @@ final class Resolver {
     /** By start timestamp. */
     private final Map<Long, Set<Cell>> asking = new HashMap<>();
 
+    /** Until then no lock is wanted or old enough to ask about, so a sweep need not look at any. */
+    private long quietUntil;
+
     Resolver(Tenure tenure, Cells cells) {
         this.tenure = tenure;
         this.cells = cells;
@@ -50,7 +53,7 @@ final class Resolver {
         return cell.isSecondary();
     }
 
-    private void chase(Cell cell) {
+    private void chase(Cell cell) { quietUntil = 0;
         if (chases(cell)) {
             ask(cell);
         }
@@ -66,12 +69,20 @@ final class Resolver {
     }
 
     void sweep() {
+        cells.turns.dropAnswered();
+        if (context.now() < quietUntil) {
+            return;
+        }
+        quietUntil = context.now() + expiryMillis;
         for (Cell cell : cells.all()) {
+            if (cell.lock == null) {
+                continue;
+            }
+            quietUntil = cell.wanted ? 0 : Math.min(quietUntil, cell.lockedAt + expiryMillis);
             if (cell.lockWaiters != null) {
                 cell.lockWaiters.dropAnswered();
             }
-            Turns.dropAnswered(cell);
-            if (cell.lock != null && isDue(cell, context.now() - cell.lockedAt)) {
+            if (isDue(cell, context.now() - cell.lockedAt)) {
                 ask(cell);
             }
         }

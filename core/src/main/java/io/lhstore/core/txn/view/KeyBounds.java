@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 /** For each key or row, an upper bound on the timestamps recorded for it. They share slots, so it can only be too high. */
 public final class KeyBounds {
     private final long[] highest;
+ private boolean hasRows;
 
     /** The number of slots is a power of two. */
     public KeyBounds(int slots) {
@@ -23,11 +24,11 @@ public final class KeyBounds {
 
     /** Of the key, or a prefix of it, only the position counts. */
     void recordRow(ByteString key, long timestamp) {
-        raise(rowSlot(key), timestamp);
+        hasRows = true; raise(rowSlot(key), timestamp);
     }
 
     long rowBound(ByteString key) {
-        return highest[rowSlot(key)];
+        return hasRows ? highest[rowSlot(key)] : 0;
     }
 
     private void raise(int slot, long timestamp) {

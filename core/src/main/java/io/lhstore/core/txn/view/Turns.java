@@ -109,9 +109,11 @@ public final class Turns {
     }
 
     /** Asking again keeps the place, since that goes by the ticket. */
-    public static void dropAnswered(Cell cell) {
-        if (cell.turns != null) {
-            cell.turns.waiting.values().removeIf(waiter -> waiter.call.isAnswered());
+    public void dropAnswered() {
+        for (Cell cell : contended) {
+            if (cell.turns != null) {
+                cell.turns.waiting.values().removeIf(waiter -> waiter.call.isAnswered());
+            }
         }
     }
 
