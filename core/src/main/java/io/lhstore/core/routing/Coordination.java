@@ -1,5 +1,6 @@
 package io.lhstore.core.routing;
 
+import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
@@ -53,11 +54,11 @@ public final class Coordination {
     private final class Run {
         final long generation = context.generation();
         final Coordinator coordinator;
-        List<Response> answers = new ArrayList<>();
+        List<Answer> answers = new ArrayList<>();
         /** Empty, except while the coordinator takes what were the answers. */
-        List<Response> spare = new ArrayList<>();
+        List<Answer> spare = new ArrayList<>();
 
-        final Consumer<Response.Builder> listener = response -> answers.add(response.build());
+        final Consumer<Answer> listener = answer -> answers.add(answer);
         boolean served;
 
         Run(Coordinator.Factory factory) {
@@ -211,7 +212,7 @@ public final class Coordination {
         }
         current.served = false;
         do {
-            List<Response> answers = current.answers;
+            List<Answer> answers = current.answers;
             current.answers = current.spare;
             current.spare = answers;
             current.coordinator.exchange(answers);

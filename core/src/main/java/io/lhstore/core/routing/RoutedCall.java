@@ -1,5 +1,6 @@
 package io.lhstore.core.routing;
 
+import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.core.admission.Claim;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.protocol.wire.Request;
@@ -26,12 +27,14 @@ final class RoutedCall extends Claim implements Runnable {
     private final Router router;
 
     /** The client's connection or the peer's id. */
-    private final long sender;
+    final long sender;
 
-    /** For a sender in this process. */
+    /** For this node's own question. */
     private final @Nullable Consumer<Response.Builder> listener;
 
-    private boolean answered;
+    @Nullable Consumer<Answer> coordinator;
+
+private boolean answered;
 
     int group;
 
@@ -101,6 +104,17 @@ final class RoutedCall extends Claim implements Runnable {
         }
     }
 
+    /** Replies with the answer to its forward. A coordinator needs no route, and so no copy of it. */
+    void passBack(Response response) {
+        if (coordinator == null || answered || response.getCode() != Response.Code.OK) {
+            reply(response.toBuilder());
+        } else {
+            answered = true;
+            router.forget(this);
+            coordinator.accept(new Answer(request().getId(), response));
+        }
+    }
+
     void send(Response.Builder response) {
         Request request = request();
         if (request.getId() == 0 && source != Source.SELF) {
@@ -109,7 +123,7 @@ final class RoutedCall extends Claim implements Runnable {
         response.setId(request.getId());
         if (listener != null) {
             listener.accept(response);
-        } else if (source == Source.CLIENT) {
+        } else if (coordinator != null) { coordinator.accept(new Answer(request.getId(), response.build())); } else if (source == Source.CLIENT) {
             router.outbox().reply(sender, response.build(), request, this);
         } else {
             router.outbox().send((int) sender, response.build(), request, this);

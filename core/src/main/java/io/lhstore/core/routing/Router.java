@@ -1,5 +1,6 @@
 package io.lhstore.core.routing;
 
+import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.oracle.Relay;
 import io.lhstore.core.replica.Replica;
@@ -68,9 +69,9 @@ public final class Router {
         accept(request, Source.CLIENT, connection, null);
     }
 
-    void fromCoordinator(Request request, Consumer<Response.Builder> answer) {
+    void fromCoordinator(Request request, Consumer<Answer> coordinator) {
         context.outbox.haste.asked(0, request);
-        accept(request, Source.COORDINATOR, 0, answer);
+        RoutedCall call = new RoutedCall(request, Source.COORDINATOR, 0, null, context.now(), this); call.coordinator = coordinator; accept(call);
     }
 
     public void fromPeer(int node, Request request) {
@@ -95,7 +96,7 @@ public final class Router {
         if (response.getRoute().getRefusedThird() && directory.leaderOf(call.group) == context.self()) {
             takeBack(call);
         } else {
-            call.reply(response.toBuilder());
+            call.passBack(response);
         }
     }
 
@@ -214,8 +215,10 @@ public final class Router {
     }
 
     void accept(Request request, Source source, long sender, @Nullable Consumer<Response.Builder> listener) {
-        RoutedCall call = new RoutedCall(request, source, sender, listener, context.now(), this);
-        call.fromSibling = source == Source.PEER && context.siblings.contains((int) sender);
+        accept(new RoutedCall(request, source, sender, listener, context.now(), this)); }
+
+private void accept(RoutedCall call) { Request request = call.request(); Source source = call.source;
+        call.fromSibling = source == Source.PEER && context.siblings.contains((int) call.sender);
         if (!admission.enter(call)) {
             return;
         }

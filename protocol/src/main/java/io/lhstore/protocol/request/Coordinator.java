@@ -18,6 +18,9 @@ public interface Coordinator {
         Coordinator open(long seed, long roomBytes, Consumer<Request> node);
     }
 
+    /** To the request with this id. The response may have another, if it is a leader's answer to a forward. */
+    record Answer(long id, Response response) {}
+
     static ByteString keyOf(KeyName name) {
         return name.getEncoded().isEmpty()
                 ? Keys.encode(name.getRow().toByteArray(), name.getColumn().toByteArray())
@@ -39,5 +42,5 @@ public interface Coordinator {
     void sweep(SweepStep step);
 
     /** Takes the node's answers, and passes it the requests that have gathered. */
-    void exchange(List<Response> answers);
+    void exchange(List<Answer> answers);
 }

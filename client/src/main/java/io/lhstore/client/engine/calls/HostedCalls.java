@@ -52,8 +52,7 @@ public final class HostedCalls extends Calls {
     @Override
     void detach(Call call) {}
 
-    public void receive(Response response) {
-        Call call = pending.get(response.getId());
+    public void receive(long id, Response response) { Call call = pending.get(id);
         if (call != null && !deliver(call, response, call.sentAt, NODE)) {
             retryAfter(response, call, NODE);
         }

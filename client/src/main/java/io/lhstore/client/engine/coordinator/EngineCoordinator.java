@@ -66,9 +66,7 @@ public final class EngineCoordinator implements Coordinator {
     }
 
     @Override
-    public void exchange(List<Response> answers) {
-        for (Response answer : answers) {
-            calls.receive(answer);
+    public void exchange(List<Answer> answers) { for (Answer answer : answers) { calls.receive(answer.id(), answer.response());
         }
         engine.flush();
         if (bug != null) {

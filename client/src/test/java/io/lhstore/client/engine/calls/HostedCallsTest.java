@@ -35,8 +35,7 @@ class HostedCallsTest {
         assertThat(sent).hasSize(1);
 
         ((HostedCalls) engine.calls)
-                .receive(Response.newBuilder()
-                        .setId(sent.get(0).getId())
+                .receive(sent.get(0).getId(), Response.newBuilder()
                         .setCode(Response.Code.RETRY)
                         .setDetail("no leader")
                         .build());
