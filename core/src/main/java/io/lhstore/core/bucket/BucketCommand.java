@@ -67,6 +67,9 @@ public sealed interface BucketCommand {
     /** That sweep is over. */
     record Swept(long job) implements BucketCommand {}
 
+    /** Any of the others as it was logged, so that the leader applies just what its followers read. */
+    record Encoded(Command command) implements BucketCommand {}
+
     static BucketCommand decode(CommandOrBuilder command) {
         return switch (command.getKind()) {
             case LOCK -> new Lock(command instanceof Command.Builder builder ? builder.build() : (Command) command);
@@ -113,7 +116,7 @@ public sealed interface BucketCommand {
 
     default Command encode() {
         return switch (this) {
-            case Lock(Command lock) -> lock;
+            case Lock(Command lock) -> lock; case Encoded(Command command) -> command;
             case Commit(long lock, long commit, long excusal) ->
                 of(Kind.COMMIT)
                         .setLock(lock)

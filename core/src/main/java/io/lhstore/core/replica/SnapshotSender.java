@@ -104,10 +104,7 @@ final class SnapshotSender {
     }
 
     private long oldestMillis() {
-        return transfers.stream()
-                .mapToLong(transfer -> context.now() - transfer.startedAt)
-                .max()
-                .orElse(0);
+        long oldest = 0; for (Transfer transfer : transfers) { oldest = Math.max(oldest, context.now() - transfer.startedAt); } return oldest;
     }
 
     void describe(GroupFact.Builder fact) {
@@ -128,9 +125,7 @@ final class SnapshotSender {
     }
 
     void tick() {
-        context.unsentLockBytes = transfers.stream()
-                .mapToLong(transfer -> transfer.unsentState.keptBytes())
-                .sum();
+        context.unsentLockBytes = 0; for (Transfer transfer : transfers) { context.unsentLockBytes += transfer.unsentState.keptBytes(); }
         context.disk.observeCopyAge(oldestMillis());
         long earned = bytesPerSecond * (context.now() - allowanceAt) / 1000;
         allowance = Math.min(Math.max(partBytes, earned), allowance + earned);

@@ -60,6 +60,21 @@ class EntryReaderTest {
     }
 
     @Test
+    void anEntryIsWrittenAsTheLibraryWould() {
+        List<BucketCommand> commands = List.of(
+                new BucketCommand.Lock(put(1, 200).build()),
+                new BucketCommand.Commit(1, 20, 0),
+                new BucketCommand.Commit(1L << 40, Long.MAX_VALUE, -1),
+                new BucketCommand.Rollback(ByteString.copyFromUtf8("other"), 11, 0));
+        EntryWriter writer = new EntryWriter();
+        for (BucketCommand command : commands) {
+            assertThat(writer.add(command)).isEqualTo(command.encode().getSerializedSize());
+        }
+
+        assertThat(writer.encode().toByteArray()).isEqualTo(entry(commands.stream().map(BucketCommand::encode).toList()));
+    }
+
+    @Test
     void anUnknownFieldIsSkipped() {
         Command lock = lock(1).build();
         ByteString unknown = UnknownFieldSet.newBuilder()

@@ -1,5 +1,6 @@
 package io.lhstore.core.txn.view;
 
+import io.lhstore.core.bucket.EntryWriter;
 import io.lhstore.protocol.wire.Commands;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +15,7 @@ public final class Batch {
 
     final Waiters untilApplied = new Waiters();
     final Waiters untilWritten = new Waiters();
-    Commands.Builder commands = Commands.newBuilder();
+    EntryWriter commands = new EntryWriter();
     List<Cell> cells = new ArrayList<>();
     long bytes;
     public boolean applied;

@@ -1,5 +1,6 @@
 package io.lhstore.core.txn.view;
 
+import io.lhstore.core.bucket.EntryWriter;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * Any other, such as secondary commits, rides with the next one or goes with the next heartbeat.
  */
 public final class Proposals {
-    private static final Commands.Builder SPENT = Commands.newBuilder();
+    private static final EntryWriter SPENT = new EntryWriter();
 
     private final Bucket bucket;
     private final Tenure tenure;
@@ -42,16 +43,14 @@ public final class Proposals {
     }
 
     public Batch add(BucketCommand decided, @Nullable Cell cell) {
-        Command command = decided.encode();
+        
         if (open != null && open.bytes >= batchBytes) {
             flush(true);
         }
         if (open == null) {
             open = new Batch(++opened);
         }
-        open.commands.addCommands(command);
-        open.bytes += command.getSerializedSize();
-        unappliedBytes += command.getSerializedSize();
+        int bytes = open.commands.add(decided); open.bytes += bytes; unappliedBytes += bytes;
         if (cell != null) {
             open.cells.add(cell);
             cell.lastBatch = open;
@@ -114,8 +113,7 @@ public final class Proposals {
 
     /** The commands of a large entry are not kept beside its bytes. */
     private void propose(Batch batch) {
-        Commands commands = batch.commands.build();
-        ByteString entry = commands.toByteString();
+        List<BucketCommand> commands = batch.commands.commands(); ByteString entry = batch.commands.encode();
         boolean isLarge = entry.size() >= EntryReader.LARGE_BYTES;
         tenure.proposeUnhurried(
                 entry, isLarge ? null : replica -> bucket.apply(commands, replica), () -> applied(batch, isLarge));
