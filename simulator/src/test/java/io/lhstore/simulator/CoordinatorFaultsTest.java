@@ -211,6 +211,24 @@ class CoordinatorFaultsTest extends Script {
         assertThat(counter("coordinated_commits") - before).isEqualTo(nodes == 3 ? 1 : 0);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void aTransactionThatTookItsOwnStartIsHandedOverUnlessManyAreOpen(int others) {
+        start(3, BUCKETS);
+        cluster.crowd = 2000;
+        seconds(1);
+        Client client = client(Options.DEFAULT);
+        IntStream.range(0, others).forEach(_ -> begin(client));
+        Recorded txn = begin(client);
+        await(on(client, () -> txn.get(List.of(PRIMARY))));
+        txn.write(PRIMARY, "new");
+        txn.write(OTHER, "new");
+        await(on(client, txn::commit));
+
+        assertThat(counter("coordinated_commits")).isEqualTo(others == 0 ? 1 : 0);
+        assertThat(List.of(get(PRIMARY), get(OTHER))).containsOnly("new");
+    }
+
     @Test
     void aThinClientWaitsItsTurn() {
         start(3, BUCKETS);

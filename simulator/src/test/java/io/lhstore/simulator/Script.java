@@ -50,7 +50,8 @@ import org.junit.jupiter.api.AfterEach;
 abstract class Script {
     private static final int BUCKET_BYTES = 100_000;
 
-    final World world = new World(Long.getLong("seed", 1), System.getProperty("trace") == null ? null : System.out::println);
+    final World world =
+            new World(Long.getLong("seed", 1), System.getProperty("trace") == null ? null : System.out::println);
     final History history = new History();
     Settings settings = Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 1024);
     int replicas = 3;

@@ -116,7 +116,8 @@ public sealed interface BucketCommand {
 
     default Command encode() {
         return switch (this) {
-            case Lock(Command lock) -> lock; case Encoded(Command command) -> command;
+            case Lock(Command lock) -> lock;
+            case Encoded(Command command) -> command;
             case Commit(long lock, long commit, long excusal) ->
                 of(Kind.COMMIT)
                         .setLock(lock)

@@ -32,7 +32,7 @@ public final class EntryWriter {
         } else {
             Command encoded = command.encode();
             size = encoded.getSerializedSize();
-            
+
             commands.add(command instanceof BucketCommand.Lock ? command : new BucketCommand.Encoded(encoded));
         }
         bytes += computeUInt32Size(Commands.COMMANDS_FIELD_NUMBER, size) + size;

@@ -104,7 +104,11 @@ final class SnapshotSender {
     }
 
     private long oldestMillis() {
-        long oldest = 0; for (Transfer transfer : transfers) { oldest = Math.max(oldest, context.now() - transfer.startedAt); } return oldest;
+        long oldest = 0;
+        for (Transfer transfer : transfers) {
+            oldest = Math.max(oldest, context.now() - transfer.startedAt);
+        }
+        return oldest;
     }
 
     void describe(GroupFact.Builder fact) {
@@ -125,7 +129,10 @@ final class SnapshotSender {
     }
 
     void tick() {
-        context.unsentLockBytes = 0; for (Transfer transfer : transfers) { context.unsentLockBytes += transfer.unsentState.keptBytes(); }
+        context.unsentLockBytes = 0;
+        for (Transfer transfer : transfers) {
+            context.unsentLockBytes += transfer.unsentState.keptBytes();
+        }
         context.disk.observeCopyAge(oldestMillis());
         long earned = bytesPerSecond * (context.now() - allowanceAt) / 1000;
         allowance = Math.min(Math.max(partBytes, earned), allowance + earned);

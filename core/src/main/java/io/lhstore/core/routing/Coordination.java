@@ -1,12 +1,12 @@
 package io.lhstore.core.routing;
 
-import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.request.Coordinator;
+import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
@@ -47,8 +47,8 @@ public final class Coordination {
     private Coordinator.@Nullable Factory factory;
     private @Nullable Run run;
     private boolean inviting;
- private boolean isSmall;
- private long countedIn = -1;
+    private boolean isSmall;
+    private long countedIn = -1;
 
     /** The work of one generation. What a recovery cuts short gets no answer, as if this node had died. */
     private final class Run {
@@ -188,12 +188,16 @@ public final class Coordination {
     }
 
     public void tick() {
-        if (countedIn != context.layout.version()) { countedIn = context.layout.version(); isSmall = context.layout.members().stream()
-                                .filter(member -> member.getState() != Member.State.REMOVED)
-                                .filter(member -> Loops.index(member.getAddress()) == 0)
-                                .limit(MOST_NODES + 1)
-                                .count()
-                        <= MOST_NODES; } inviting = isSmall && context.surroundings.clients() >= LEAST_CLIENTS;
+        if (countedIn != context.layout.version()) {
+            countedIn = context.layout.version();
+            isSmall = context.layout.members().stream()
+                            .filter(member -> member.getState() != Member.State.REMOVED)
+                            .filter(member -> Loops.index(member.getAddress()) == 0)
+                            .limit(MOST_NODES + 1)
+                            .count()
+                    <= MOST_NODES;
+        }
+        inviting = isSmall && context.surroundings.clients() >= LEAST_CLIENTS;
         Run current = current();
         if (current != null) {
             current.coordinator.tick(context.now());

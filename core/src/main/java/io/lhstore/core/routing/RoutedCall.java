@@ -1,8 +1,8 @@
 package io.lhstore.core.routing;
 
-import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.core.admission.Claim;
 import io.lhstore.core.replica.Replica;
+import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.function.Consumer;
@@ -32,9 +32,10 @@ final class RoutedCall extends Claim implements Runnable {
     /** For this node's own question. */
     private final @Nullable Consumer<Response.Builder> listener;
 
-    @Nullable Consumer<Answer> coordinator;
+    @Nullable
+    Consumer<Answer> coordinator;
 
-private boolean answered;
+    private boolean answered;
 
     int group;
 
@@ -123,7 +124,9 @@ private boolean answered;
         response.setId(request.getId());
         if (listener != null) {
             listener.accept(response);
-        } else if (coordinator != null) { coordinator.accept(new Answer(request.getId(), response.build())); } else if (source == Source.CLIENT) {
+        } else if (coordinator != null) {
+            coordinator.accept(new Answer(request.getId(), response.build()));
+        } else if (source == Source.CLIENT) {
             router.outbox().reply(sender, response.build(), request, this);
         } else {
             router.outbox().send((int) sender, response.build(), request, this);

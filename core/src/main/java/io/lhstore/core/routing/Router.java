@@ -1,6 +1,5 @@
 package io.lhstore.core.routing;
 
-import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.oracle.Relay;
 import io.lhstore.core.replica.Replica;
@@ -16,6 +15,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Request;
@@ -71,7 +71,9 @@ public final class Router {
 
     void fromCoordinator(Request request, Consumer<Answer> coordinator) {
         context.outbox.haste.asked(0, request);
-        RoutedCall call = new RoutedCall(request, Source.COORDINATOR, 0, null, context.now(), this); call.coordinator = coordinator; accept(call);
+        RoutedCall call = new RoutedCall(request, Source.COORDINATOR, 0, null, context.now(), this);
+        call.coordinator = coordinator;
+        accept(call);
     }
 
     public void fromPeer(int node, Request request) {
@@ -215,9 +217,12 @@ public final class Router {
     }
 
     void accept(Request request, Source source, long sender, @Nullable Consumer<Response.Builder> listener) {
-        accept(new RoutedCall(request, source, sender, listener, context.now(), this)); }
+        accept(new RoutedCall(request, source, sender, listener, context.now(), this));
+    }
 
-private void accept(RoutedCall call) { Request request = call.request(); Source source = call.source;
+    private void accept(RoutedCall call) {
+        Request request = call.request();
+        Source source = call.source;
         call.fromSibling = source == Source.PEER && context.siblings.contains((int) call.sender);
         if (!admission.enter(call)) {
             return;

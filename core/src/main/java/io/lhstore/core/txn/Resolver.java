@@ -6,7 +6,6 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
-import io.lhstore.core.txn.view.Turns;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -53,7 +52,8 @@ final class Resolver {
         return cell.isSecondary();
     }
 
-    private void chase(Cell cell) { quietUntil = 0;
+    private void chase(Cell cell) {
+        quietUntil = 0;
         if (chases(cell)) {
             ask(cell);
         }

@@ -71,7 +71,8 @@ class EntryReaderTest {
             assertThat(writer.add(command)).isEqualTo(command.encode().getSerializedSize());
         }
 
-        assertThat(writer.encode().toByteArray()).isEqualTo(entry(commands.stream().map(BucketCommand::encode).toList()));
+        assertThat(writer.encode().toByteArray())
+                .isEqualTo(entry(commands.stream().map(BucketCommand::encode).toList()));
     }
 
     @Test

@@ -52,7 +52,8 @@ public final class HostedCalls extends Calls {
     @Override
     void detach(Call call) {}
 
-    public void receive(long id, Response response) { Call call = pending.get(id);
+    public void receive(long id, Response response) {
+        Call call = pending.get(id);
         if (call != null && !deliver(call, response, call.sentAt, NODE)) {
             retryAfter(response, call, NODE);
         }

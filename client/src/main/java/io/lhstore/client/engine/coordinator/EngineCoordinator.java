@@ -66,7 +66,9 @@ public final class EngineCoordinator implements Coordinator {
     }
 
     @Override
-    public void exchange(List<Answer> answers) { for (Answer answer : answers) { calls.receive(answer.id(), answer.response());
+    public void exchange(List<Answer> answers) {
+        for (Answer answer : answers) {
+            calls.receive(answer.id(), answer.response());
         }
         engine.flush();
         if (bug != null) {

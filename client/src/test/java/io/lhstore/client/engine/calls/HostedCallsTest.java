@@ -35,10 +35,12 @@ class HostedCallsTest {
         assertThat(sent).hasSize(1);
 
         ((HostedCalls) engine.calls)
-                .receive(sent.get(0).getId(), Response.newBuilder()
-                        .setCode(Response.Code.RETRY)
-                        .setDetail("no leader")
-                        .build());
+                .receive(
+                        sent.get(0).getId(),
+                        Response.newBuilder()
+                                .setCode(Response.Code.RETRY)
+                                .setDetail("no leader")
+                                .build());
         passUntil(5999);
         assertThat(sent).containsExactly(sent.get(0), sent.get(0));
         assertThat(answer).isNotDone();

@@ -1,7 +1,6 @@
 package io.lhstore.core.txn.view;
 
 import io.lhstore.core.bucket.EntryWriter;
-import io.lhstore.protocol.wire.Commands;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 /** For each key or row, an upper bound on the timestamps recorded for it. They share slots, so it can only be too high. */
 public final class KeyBounds {
     private final long[] highest;
- private boolean hasRows;
+    private boolean hasRows;
 
     /** The number of slots is a power of two. */
     public KeyBounds(int slots) {
@@ -24,7 +24,8 @@ public final class KeyBounds {
 
     /** Of the key, or a prefix of it, only the position counts. */
     void recordRow(ByteString key, long timestamp) {
-        hasRows = true; raise(rowSlot(key), timestamp);
+        hasRows = true;
+        raise(rowSlot(key), timestamp);
     }
 
     long rowBound(ByteString key) {

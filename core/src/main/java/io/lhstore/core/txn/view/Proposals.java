@@ -1,16 +1,14 @@
 package io.lhstore.core.txn.view;
 
-import io.lhstore.core.bucket.EntryWriter;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.bucket.EntryReader;
+import io.lhstore.core.bucket.EntryWriter;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.wire.Command;
-import io.lhstore.protocol.wire.Commands;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -43,14 +41,16 @@ public final class Proposals {
     }
 
     public Batch add(BucketCommand decided, @Nullable Cell cell) {
-        
+
         if (open != null && open.bytes >= batchBytes) {
             flush(true);
         }
         if (open == null) {
             open = new Batch(++opened);
         }
-        int bytes = open.commands.add(decided); open.bytes += bytes; unappliedBytes += bytes;
+        int bytes = open.commands.add(decided);
+        open.bytes += bytes;
+        unappliedBytes += bytes;
         if (cell != null) {
             open.cells.add(cell);
             cell.lastBatch = open;
@@ -113,7 +113,8 @@ public final class Proposals {
 
     /** The commands of a large entry are not kept beside its bytes. */
     private void propose(Batch batch) {
-        List<BucketCommand> commands = batch.commands.commands(); ByteString entry = batch.commands.encode();
+        List<BucketCommand> commands = batch.commands.commands();
+        ByteString entry = batch.commands.encode();
         boolean isLarge = entry.size() >= EntryReader.LARGE_BYTES;
         tenure.proposeUnhurried(
                 entry, isLarge ? null : replica -> bucket.apply(commands, replica), () -> applied(batch, isLarge));
