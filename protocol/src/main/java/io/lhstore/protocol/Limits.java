@@ -47,5 +47,8 @@ public final class Limits {
 
     public static final int ENLIST_MILLIS = 1000;
 
+    /** In a larger cluster, neither clients nor nodes ask the oracle itself. */
+    public static final int NODES_WITHOUT_RELAYS = 32;
+
     private Limits() {}
 }

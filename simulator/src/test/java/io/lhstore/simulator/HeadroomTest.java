@@ -5,7 +5,6 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
@@ -146,7 +145,7 @@ class HeadroomTest extends Script {
     }
 
     /** One run misses by little or not at all, as its course happens to go. So every one of several must meet it. */
-    @KnownIssue("its busy share after 10 s")
+    @Test
     void aSaturatedMachineIsRelievedWithinTenSeconds() {
         double share = shareAfterTenSeconds();
         for (int run = 1; run < 20 && share < 0.9; run++) {

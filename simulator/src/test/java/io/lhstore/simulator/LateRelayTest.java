@@ -3,7 +3,6 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
@@ -46,7 +45,7 @@ class LateRelayTest extends Script {
         assertThat(askers.size()).as("clients that asked the oracle itself").isLessThan(CLIENTS / 5);
     }
 
-    @KnownIssue("requests that the oracle has yet to answer")
+    @Test
     void aNodeThatStandsInSendsALateOracleNoMoreThanARelayDoes() {
         controlNodes = 3;
         relays = 1;

@@ -15,7 +15,6 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Many nodes want a large table at once. What one node sends in one write of its sockets, it has held in memory. */
@@ -29,8 +28,7 @@ class TableCrowdTest extends Script {
     private long atOnce;
     private String lastTurn = "";
 
-    @BeforeEach
-    void found() {
+    private void found() {
         cluster = new Cluster(world, settings.with(Setting.BATCH_BYTES, BATCH_BYTES), () -> Hardware.STEADY, 1, 1);
         IntStream.range(0, NODES).forEach(i -> cluster.add(i < 3 ? Role.CONTROL : Role.ANY));
         cluster.wires.tap((from, to, frame) -> {
@@ -47,11 +45,13 @@ class TableCrowdTest extends Script {
 
     @Test
     void atInit() {
+        found();
         assertFewPagesAtOnce();
     }
 
     @Test
     void whenManyComeBackEmptyAndAStalledNodeReadsAllTheirRequests() {
+        found();
         List<Host> joiners =
                 IntStream.range(0, NODES).mapToObj(i -> cluster.add(Role.RELAY)).toList();
         awaitRest();
@@ -73,6 +73,9 @@ class TableCrowdTest extends Script {
     /** Reports keep their phase, so a node that came last in a tick would do so every time. */
     @Test
     void aPageThatHasLeftMakesRoomWithinTheTick() {
+        // So that all report to one node.
+        settings = settings.with(Setting.NODES_PER_RELAY, NODES);
+        found();
         Host control = leader(Groups.CONTROL);
         Hold<PeerMessage> reports =
                 hold(PeerMessage.class, PeerMessage::hasReport).to(control.port());

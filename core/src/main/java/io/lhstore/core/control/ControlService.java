@@ -19,10 +19,14 @@ import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.ReportReceipt;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Controller} for one tenure, and replicates its changes one at a time. */
@@ -37,6 +41,9 @@ public final class ControlService implements Service {
     private final LostDeletions lostDeletions;
     private final long id;
     private final OrderDesk desk;
+    /** Of the last report that was taken from each node. */
+    private final Int2LongMap reportNumbers = new Int2LongOpenHashMap();
+
     private boolean changing;
 
     /** No job may end meanwhile: the recovery would neither list it as done, nor have it start over. */
@@ -78,7 +85,28 @@ public final class ControlService implements Service {
     }
 
     public void onReport(Report report) {
+        reportNumbers.put(report.getMember().getId(), report.getNumber());
         controller.onReport(report, context.now());
+    }
+
+    /**
+     * A relay may hold a report for any time, so one that has been overtaken is dropped. It gets a receipt only if that
+     * was by little: a node that doubts its relay sends each report both ways.
+     */
+    public void onRelayedReport(Report report, Consumer<ReportReceipt.Builder> receipts) {
+        int node = report.getMember().getId();
+        long behind = reportNumbers.get(node) - report.getNumber();
+        if (behind < 0) {
+            onReport(report);
+        }
+        if (behind <= 1) {
+            receipts.accept(ReportReceipt.newBuilder()
+                    .setNode(node)
+                    .setNumber(report.getNumber())
+                    .setLeader(context.self())
+                    .setTerm(id)
+                    .setOracleSilent(isOracleSilent()));
+        }
     }
 
     @Override

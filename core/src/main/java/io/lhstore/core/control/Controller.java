@@ -142,9 +142,9 @@ public final class Controller {
         }
     }
 
-    /** No live node routes, or has a forwarded request in flight, under an older table than this. */
+    /** No live node forwards, or has a forwarded request in flight, under an older table than this. */
     public long oldestView() {
-        return Math.min(roster.oldestView(), layout.version());
+        return Math.min(roster.barrier.version(), layout.version());
     }
 
     public boolean isOracleSilent() {
@@ -202,6 +202,7 @@ public final class Controller {
         plan.begin(now);
         reconfiguration.countDown(now);
         roster.review(now, reconfiguration.isInMaintenance());
+        roster.barrier.review(roster.all(), layout, now);
         slowNodes.review(now);
         roster.publishImpairments();
         if (ring.review(roster.all()) || roster.hasChanges()) {

@@ -27,6 +27,9 @@ import java.util.Set;
 public final class Genesis {
     private static final int MOST_REPLICAS = 7;
 
+    /** For each bucket that a node leads. Zones can leave it as the only mate of several others. */
+    private static final double MOST_INHERITED = 1.5;
+
     private Genesis() {}
 
     /**
@@ -67,15 +70,35 @@ public final class Genesis {
         Ring ring = new Ring();
         ring.review(roster.all());
         Placer placer = new Placer(plan, ring, Integer.MAX_VALUE, new Random(parameters.getCluster()));
+        // From the back: a bucket too many should not fall to the nodes that lead the control group and the oracle.
+        List<NodeLoad> leaders = storage.reversed();
+        if (parameters.getReplicas() > 2) {
+            placeOnMates(plan, placer, leaders, table.getBuckets());
+        }
         for (int bucket = 0; bucket < table.getBuckets(); bucket++) {
-            // From the back: a bucket too many should not fall to the nodes that lead the control group and the oracle.
-            NodeLoad leader = storage.reversed().get(bucket % storage.size());
-            Placement.Builder placement = placement(bucket, placer.complete(List.of(leader), host -> true))
+            Placement begun = plan.find(bucket);
+            List<NodeLoad> kept = begun != null ? plan.hosts(begun) : List.of(leaders.get(bucket % leaders.size()));
+            Placement.Builder placement = placement(bucket, placer.complete(kept, host -> true))
                     .setLevel(Lh.bucketLevel(bucket, table.getBuckets()));
             plan.put(placement);
             table.addPlacements(placement.setVersion(1));
         }
         return table.build();
+    }
+
+    /** Each leader's mates take turns. All get theirs before any third replica is placed, so that those can even out the load. */
+    private static void placeOnMates(Plan plan, Placer placer, List<NodeLoad> leaders, int buckets) {
+        List<List<NodeLoad>> mates = leaders.stream().map(placer::mates).toList();
+        for (int bucket = 0; bucket < buckets; bucket++) {
+            int round = bucket / leaders.size();
+            List<NodeLoad> free = mates.get(bucket % leaders.size()).stream()
+                    .filter(mate -> mate.buckets.size() - mate.leaders < MOST_INHERITED * (round + 1))
+                    .toList();
+            if (!free.isEmpty()) {
+                List<NodeLoad> pair = List.of(leaders.get(bucket % leaders.size()), free.get(round % free.size()));
+                plan.put(placement(bucket, pair).setLevel(Lh.bucketLevel(bucket, buckets)));
+            }
+        }
     }
 
     private static Placement.Builder placement(int group, List<NodeLoad> hosts) {

@@ -187,7 +187,7 @@ final class Holdups {
             return Groups.name(placement.getGroup()) + " is still moving to "
                     + name(plan.hosts(placement), host -> true);
         }
-        if (placement.getVersion() > roster.oldestView()) {
+        if (placement.getVersion() > roster.barrier.version()) {
             return "the newest placements have not reached "
                     + name(roster.all(), host -> host.live && host.oldestView < placement.getVersion());
         }

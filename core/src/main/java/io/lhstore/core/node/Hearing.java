@@ -45,8 +45,13 @@ final class Hearing {
         return others.isEmpty() ? context.self() : others.get(Math.floorMod(witnesses++, others.size()));
     }
 
-    static void answer(Report report, Directive.Builder directive) {
-        if (report.getWantsPadding()) {
+    /** Only the first question goes to a relay, since it may be the relay's large packets that are lost. */
+    boolean asksFirstTime() {
+        return reportsSinceHeard == REST;
+    }
+
+    static void answer(boolean wantsPadding, Directive.Builder directive) {
+        if (wantsPadding) {
             directive.setPadding(PADDING);
         }
     }

@@ -53,6 +53,7 @@ public final class Node {
     private final Dispatcher dispatcher;
     private final Replicas replicas;
     private final Admission admission;
+    private final Directory directory;
     private final Router router;
     private final Coordination coordination;
     private final Sweeper sweeper;
@@ -86,7 +87,7 @@ public final class Node {
         admission = new Admission(context, replicas, environment);
         bucketServices = new BucketServices(context, admission, oracleWatch, dispatcher, highWater::covers);
         compatibility = new Compatibility(context, self);
-        Directory directory = new Directory(context, replicas);
+        directory = new Directory(context, replicas);
         router = new Router(context, replicas, directory, admission);
         coordination = new Coordination(context, router, directory, admission);
         sweeper = new Sweeper(context, replicas, coordination, admission);
@@ -272,6 +273,7 @@ public final class Node {
 
     private void receiveFromPeer(int from, Frame frame) {
         context.peers.heard(frame, context.now());
+        directory.lag.heard(from, frame.getTableVersion());
         admission.heard(frame);
         frame.getRaftList().forEach(message -> {
             if (!admission.intake.putsOff(message)) {
@@ -292,6 +294,7 @@ public final class Node {
         for (PeerMessage message : frame.getPeerList()) {
             switch (message.getKindCase()) {
                 case REPORT -> reporter.onReport(message.getReport());
+                case REPORTS -> reporter.relayed.onReports(from, message.getReports());
                 case DIRECTIVE -> reporter.onDirective(message.getDirective());
                 case SNAPSHOT_PART -> admission.intake.receive(from, message.getSnapshotPart());
                 case PROBE -> reporter.onProbe(from, message.getProbe());

@@ -42,6 +42,7 @@ final class Reporter {
     /** After this many reports with no answer from a leader, others are tried. */
     private static final int PATIENCE = 3;
 
+    final RelayedReports relayed;
     private final Context context;
     private final Replicas replicas;
     private final Membership membership;
@@ -54,7 +55,8 @@ final class Reporter {
     private final Map<Integer, GroupFact> told = new HashMap<>();
     private long controlTerm;
     private long toldVersion;
-    private int reports;
+    private long reports;
+    private boolean reliesOnRelay;
     private int unanswered;
     private boolean oracleSilent;
 
@@ -76,6 +78,7 @@ final class Reporter {
         this.sweeper = sweeper;
         probes = new Probes(context, replicas);
         hearing = new Hearing(context);
+        relayed = new RelayedReports(context, directory, membership.tables, this::control);
         period = context.every(Setting.REPORT_MILLIS);
     }
 
@@ -85,6 +88,7 @@ final class Reporter {
 
     void tick() {
         probes.tick();
+        relayed.tick();
         tellImpaired();
         if (!period.isDue()) {
             return;
@@ -93,6 +97,22 @@ final class Reporter {
                 .filter(job -> job.getCarrier() == context.self())
                 .forEach(context.surroundings::carry);
         Report report = report();
+        boolean relied = reliesOnRelay;
+        reliesOnRelay = relayed.send(report);
+        if (relied && !reliesOnRelay) {
+            tellAgain();
+        }
+        if (!reliesOnRelay || (report.getWantsPadding() && !(hearing.asksFirstTime() && relayed.askForPadding()))) {
+            sendToLeader(report);
+        }
+    }
+
+    private void tellAgain() {
+        told.clear();
+        sweeper.tellAgain();
+    }
+
+    private void sendToLeader(Report report) {
         int leader = directory.leaderOf(Groups.CONTROL);
         // Its own padding crosses no network, which matters once its replicas fall behind.
         if (leader == context.self() && report.getWantsPadding() && replicas.isSettling()) {
@@ -183,15 +203,10 @@ final class Reporter {
                             .build());
             return;
         }
-        Hearing.answer(report, directive);
+        Hearing.answer(report.getWantsPadding(), directive);
         Layout layout = control == null ? context.layout : control.layout();
-        Table table = layout.version() > report.getTableVersion()
-                ? membership.tables.offer(
-                        report.getMember().getAddress(), layout, report.getTableVersion(), report.getTablePage())
-                : null;
-        if (table != null) {
-            directive.setTable(table);
-        }
+        membership.tables.offerIn(
+                directive, report.getMember().getAddress(), layout, report.getTableVersion(), report.getTablePage());
         direct(report.getMember(), directive);
         if (unanswered > PATIENCE && report.getTableVersion() > layout.version()) {
             // With no control group, the newest table may be only on nodes that this one's doesn't list.
@@ -241,17 +256,25 @@ final class Reporter {
                 via = directive.getVia();
                 told.clear();
             }
-            unanswered = 0;
-            oracleSilent = directive.getOracleSilent();
-            if (directive.getTerm() != controlTerm) {
-                controlTerm = directive.getTerm();
-                told.clear();
-                sweeper.tellAgain();
-            }
+            heardBy(directive.getTerm(), directive.getOracleSilent());
         }
+        relayed.onReceipts(directive.getReceiptsList(), receipt -> {
+            directory.learn(Groups.CONTROL, receipt.getLeader());
+            heardBy(receipt.getTerm(), receipt.getOracleSilent());
+        });
         Table table = directive.hasTable() ? membership.tables.receive(directive.getTable()) : null;
         if (table != null) {
             membership.follow(table);
+        }
+    }
+
+    /** The leader of that term has had a report. */
+    private void heardBy(long term, boolean silentOracle) {
+        unanswered = 0;
+        oracleSilent = silentOracle;
+        if (term != controlTerm) {
+            controlTerm = term;
+            tellAgain();
         }
     }
 
@@ -283,6 +306,7 @@ final class Reporter {
         int rotation = Math.max(ROTATION, told.size() / REPEATS_PER_REPORT) | 1;
         Report.Builder report = Report.newBuilder()
                 .setMember(membership.self())
+                .setNumber(reports)
                 .setTableVersion(context.layout.version())
                 .setTablePage(membership.tables.wantedPage())
                 .setOldestView(router.oldestView())

@@ -5,6 +5,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.TablePages;
+import io.lhstore.protocol.wire.Directive;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Table;
@@ -31,6 +32,14 @@ final class TableExchange {
         }
         Table table = forNode(source, since, page);
         return inFlight.admit(address, table.getSerializedSize()) ? table : null;
+    }
+
+    /** Adds what a node at that version lacks, if anything, and if there is room. */
+    void offerIn(Directive.Builder directive, String address, Layout source, long since, int page) {
+        Table table = source.version() > since ? offer(address, source, since, page) : null;
+        if (table != null) {
+            directive.setTable(table);
+        }
     }
 
     Table forNode(Layout source, long since, int page) {

@@ -1,12 +1,12 @@
 package io.lhstore.core.oracle;
 
+import io.lhstore.core.relay.RelayTree;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import java.util.List;
 
 /** Combines the timestamp requests of one pass of the loop into one, which is sent after they all arrived. */
 public final class Relay {
-    /** For a dedicated relay, so that the oracle's load depends on the round trip and not on how fast relays turn. */
+    /** Where there are relays, so that the oracle's load depends on the round trip and not on how fast loops turn. */
     private static final int MOST_IN_FLIGHT = 2;
 
     /** A preview costs a frame. That is worth a round trip until so many clients ask that frames are what they wait for. */
@@ -28,6 +28,10 @@ public final class Relay {
     private List<Asker> calls = new ArrayList<>();
     private int count;
     private int inFlight;
+    private long sentAt;
+    private long above;
+    private long membersVersion;
+    private boolean limited;
     private long oldestOpen;
     private boolean preview;
 
@@ -38,6 +42,16 @@ public final class Relay {
 
     public void serve(Call call) {
         context.count(Counter.TIMESTAMP_REQUESTS);
+        add(call);
+    }
+
+    /** For a node that this one relays for. Unlike a client, it may ask the oracle to step. */
+    public void serveNode(Call call) {
+        add(call);
+        above = Math.max(above, call.request().getTimestamps().getAbove());
+    }
+
+    private void add(Call call) {
         if (count + count(call) > Limits.TIMESTAMP_BATCH) {
             send();
         }
@@ -55,14 +69,21 @@ public final class Relay {
     }
 
     public void flush() {
-        if (!calls.isEmpty() && (inFlight < MOST_IN_FLIGHT || !isDedicated())) {
+        if (!calls.isEmpty() && (inFlight < MOST_IN_FLIGHT || !isLimited() || mayBeLost())) {
             send();
         }
     }
 
-    private boolean isDedicated() {
-        Member self = context.layout.member(context.self());
-        return self != null && self.getRole() == Member.Role.RELAY;
+    private boolean mayBeLost() {
+        return context.now() - sentAt >= context.settings.get(Setting.ELECTION_MILLIS);
+    }
+
+    private boolean isLimited() {
+        if (membersVersion != context.layout.membersVersion()) {
+            membersVersion = context.layout.membersVersion();
+            limited = RelayTree.hasRelays(context.layout, context.settings.getInt(Setting.NODES_PER_RELAY));
+        }
+        return limited;
     }
 
     private void send() {
@@ -70,10 +91,12 @@ public final class Relay {
             return;
         }
         inFlight++;
+        sentAt = context.now();
         List<Asker> batch = calls;
         Request combined = Request.newBuilder()
                 .setTimestamps(Request.Timestamps.newBuilder()
                         .setCount(count)
+                        .setAbove(above)
                         .setOldestOpen(oldestOpen)
                         .setPreview(preview))
                 .build();
@@ -83,6 +106,7 @@ public final class Relay {
         }));
         calls = new ArrayList<>();
         count = 0;
+        above = 0;
         oldestOpen = 0;
         preview = false;
     }

@@ -66,8 +66,9 @@ final class Leadership {
         return leader == null || (service != null && service.isIdle());
     }
 
-    /** Of these, the one that is to inherit the fewest of this node's groups. A tie changes nothing. */
-    int chooseHeir(List<Integer> followers) {
+    /** Of these, a mate if there is one, and then the one that is to inherit the fewest groups. A tie changes nothing. */
+    int chooseHeir(List<Integer> candidates) {
+        List<Integer> followers = preferred(candidates);
         Int2IntOpenHashMap inherited = replicas.heirsByNode;
         inherited.addTo(heir, -1);
         heir = followers.contains(heir) ? heir : 0;
@@ -78,6 +79,18 @@ final class Leadership {
         }
         inherited.addTo(heir, 1);
         return heir;
+    }
+
+    /** The table lists a mate last if it gave the group up for lack of time. */
+    private List<Integer> preferred(List<Integer> candidates) {
+        if (candidates.stream().allMatch(context.mates::contains)) {
+            return candidates;
+        }
+        List<Integer> listed = context.layout.replicas(replica.group());
+        List<Integer> mates = candidates.stream()
+                .filter(node -> context.mates.contains(node) && listed.indexOf(node) < listed.size() - 1)
+                .toList();
+        return mates.isEmpty() ? candidates : mates;
     }
 
     void tick(boolean heartbeat) {

@@ -1,5 +1,7 @@
 package io.lhstore.core.routing;
 
+import io.lhstore.core.relay.TableLag;
+import io.lhstore.core.relay.Uplinks;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
@@ -28,6 +30,8 @@ public final class Directory {
     /** The last node that got a group's request no nearer to its leader. */
     private record Miss(int node, long at) {}
 
+    public final Uplinks uplinks;
+    public final TableLag lag;
     final Links links;
     private final PeerContext context;
     private final Replicas replicas;
@@ -42,6 +46,8 @@ public final class Directory {
         this.context = context;
         this.replicas = replicas;
         links = new Links(context);
+        uplinks = new Uplinks(context, this::isUsable);
+        lag = new TableLag(context);
         paperForwarding = context.settings.isOn(Setting.PAPER_FORWARDING);
     }
 

@@ -2,6 +2,7 @@ package io.lhstore.core.routing;
 
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.oracle.Relay;
+import io.lhstore.core.relay.Uplinks;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.RoutedCall.Source;
@@ -161,6 +162,7 @@ public final class Router {
 
     public void tick() {
         directory.links.tick();
+        directory.lag.tick();
         calls.removeIf(RoutedCall::isAnswered);
         for (RoutedCall call : calls) {
             if (call.forwardedTo != 0) {
@@ -185,6 +187,9 @@ public final class Router {
     void finish(RoutedCall call, Response.Builder response) {
         Request request = call.request();
         forget(call);
+        if (call.group == Groups.ORACLE) {
+            directory.uplinks.note(call.forwardedTo, response.getCode() == Code.OK);
+        }
         if (call.forwardedTo == 0 && (call.takenBack || request.getForwards() > 0)) {
             response.setForwards(call.takenBack ? MOST_FORWARDS : request.getForwards());
         }
@@ -240,6 +245,9 @@ public final class Router {
         } else if (source.actsForClient() && request.hasTimestamps()) {
             call.group = Groups.ORACLE;
             relay.serve(call);
+        } else if (source == Source.PEER && request.getTimestamps().getCombine()) {
+            call.group = Groups.ORACLE;
+            relay.serveNode(call);
         } else if (request.getScan().getReplicaIndex() != 0) {
             scanOwnReplica(call);
         } else {
@@ -275,6 +283,9 @@ public final class Router {
                             + " yet, and hears from no leader of it");
             return;
         }
+        if (call.source == Source.SELF && replica == null && call.request().hasTimestamps() && asksRelay(call)) {
+            return;
+        }
         // The client chose this process, so it knows more of the leader than the table may.
         int sibling = call.source == Source.CLIENT && replica == null ? directory.siblingIn(call.group) : 0;
         int leader = sibling != 0
@@ -282,9 +293,33 @@ public final class Router {
                 : mayGoRound(call) ? directory.wayTo(call.group) : directory.leaderOf(call.group);
         if (leader == 0 || (leader != context.self() && mayBeAbandoned(call))) {
             call.reply(Code.RETRY, Waits.explain(call.group, replica));
+        } else if (leader != context.self() && isTableLateFor(call)) {
+            context.count(Counter.FORWARDS_WITHHELD);
+            call.reply(Code.RETRY, "node " + context.self() + " has yet to get the newest placements");
         } else if (leader != context.self()) {
-            forward(call, leader);
+            forward(call, leader, call.request());
         }
+    }
+
+    /** Returns false if the oracle itself is to be asked. */
+    private boolean asksRelay(RoutedCall call) {
+        int uplink = directory.uplinks.forOracle();
+        if (uplink == Uplinks.NOBODY) {
+            call.reply(Code.RETRY, "no relay of node " + context.self() + " answers");
+        } else if (uplink != 0) {
+            Request.Builder request = call.request().toBuilder();
+            request.getTimestampsBuilder().setCombine(true);
+            forward(call, uplink, request.build());
+        }
+        return uplink != 0;
+    }
+
+    /** A replica knows its leader without the table. */
+    private boolean isTableLateFor(RoutedCall call) {
+        return directory.lag.isLate()
+                && call.source.actsForClient()
+                && Groups.isBucket(call.group)
+                && (call.via == null || call.via.raft().leaderId() == 0);
     }
 
     /** A way round takes both forwards. A client that can be told the leader finds its own. */
@@ -310,8 +345,7 @@ public final class Router {
         }
     }
 
-    private void forward(RoutedCall call, int node) {
-        Request request = call.request();
+    private void forward(RoutedCall call, int node, Request request) {
         call.passed = !call.fromSibling && context.siblings.contains(node);
         if ((request.getForwards() >= MOST_FORWARDS && !call.passed) || call.takenBack) {
             Response.Builder refusal =

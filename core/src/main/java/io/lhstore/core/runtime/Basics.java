@@ -22,6 +22,7 @@ public sealed class Basics permits PeerContext {
     public final Layout layout = new Layout();
     public final Siblings siblings = new Siblings(layout);
 
+    public final Mates mates = new Mates(this);
     int self;
     private Lineage lineage = Lineage.getDefaultInstance();
 

@@ -33,6 +33,12 @@ public enum Counter {
     FORWARDS_REFUSED_THIRD,
     TIMESTAMPS,
     TIMESTAMP_REQUESTS,
+    /** Other nodes' reports that this one has passed on. */
+    REPORTS_RELAYED,
+    /** Its own reports that went straight to the control group, since those through its relay were not confirmed. */
+    REPORTS_PAST_RELAY,
+    /** Requests that were sent back and not forwarded, since the node's table was late. */
+    FORWARDS_WITHHELD,
     /** Ticks in which the node asked clients to hold back new transactions. */
     START_DELAY_TICKS,
     /** Heartbeats at which the node allowed for a slow disk or link, its own or a partner's. */

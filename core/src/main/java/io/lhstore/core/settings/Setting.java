@@ -1,5 +1,7 @@
 package io.lhstore.core.settings;
 
+import io.lhstore.protocol.Limits;
+
 /** A node's settings, each with its default, and the least and the most that an operator may give. Switches are 0 or 1. */
 public enum Setting {
     /** How often the node is ticked. */
@@ -10,6 +12,8 @@ public enum Setting {
     /** A node whose log has not synced for this long stops leading. */
     DISK_STALL_MILLIS(2000, 1, Most.CENTURY),
     REPORT_MILLIS(200, 1, 5000),
+    /** A cluster of more loops than this reaches the oracle and the control group through a relay for every so many nodes. */
+    NODES_PER_RELAY(Limits.NODES_WITHOUT_RELAYS, 2, Most.MILLION),
     /** A lock whose owner has been silent this long may be rolled back. */
     LOCK_EXPIRY_MILLIS(1500, 1, Most.CENTURY),
     /** The primary is asked about a lock that has been in somebody's way at this age. */

@@ -42,6 +42,8 @@ public final class Layout {
     /** By id: a version no older than the member's last change. */
     private long[] memberVersions = new long[0];
 
+    private long membersVersion;
+
     /** Apart from the header, since it is too large for every delta. */
     private RecoveryPlan recovery = RecoveryPlan.getDefaultInstance();
 
@@ -101,6 +103,7 @@ public final class Layout {
             }
             // Even if it looks unchanged: it may have differed in a version that this copy skips and another holds.
             memberVersions[member.getId()] = table.getVersion();
+            membersVersion = table.getVersion();
         }
         table.getPlacementsList().forEach(placements::put);
         table.getPackedPlacementsList().forEach(placements::putPacked);
@@ -285,6 +288,11 @@ public final class Layout {
     /** In the order of their ids, removed ones included. */
     public Collection<Member> members() {
         return Collections.unmodifiableCollection(members.values());
+    }
+
+    /** Changes whenever a member does. */
+    public long membersVersion() {
+        return membersVersion;
     }
 
     public @Nullable Member member(int id) {

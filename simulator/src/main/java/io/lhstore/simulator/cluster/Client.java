@@ -60,7 +60,7 @@ public final class Client implements Wires.Endpoint, Transport {
         this.port = cluster.wires.attach(name, this);
         this.sockets = new Sockets(loop, cluster.wires, port);
         this.seesRefusals = dice.nextBoolean();
-        this.knowableHosts = cluster.hosts().size();
+        this.knowableHosts = cluster.size();
     }
 
     /** From now on it takes each process for one node, as a client of the previous release does. */
@@ -133,7 +133,7 @@ public final class Client implements Wires.Endpoint, Transport {
 
     @Override
     public void arrive(Port from, Frame frame) {
-        knowableHosts = cluster.hosts().size();
+        knowableHosts = cluster.size();
         promise.received(frame);
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());

@@ -260,6 +260,10 @@ public final class Cluster {
         return spared.contains(host);
     }
 
+    int size() {
+        return hosts.size();
+    }
+
     public List<Host> hosts() {
         return List.copyOf(hosts);
     }

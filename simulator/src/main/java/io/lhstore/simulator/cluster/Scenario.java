@@ -46,6 +46,7 @@ public record Scenario(
     /** These have hundreds of buckets, which the balancer must bring to rest. */
     private static final double LARGE_FILE_SHARE = 0.02;
 
+    private static final double RELAYED_SHARE = 0.2;
     private static final double DISASTER_SHARE = 0.1;
 
     /** The least that observers store for a transaction. The bucket size must allow for it, or the file has hundreds. */
@@ -54,10 +55,12 @@ public record Scenario(
     public static Scenario draw(Dice dice) {
         int replicas = dice.chance(0.25) ? dice.oneOf(1, 2, 4, 5, 5, 5) : 3;
         List<Role> nodes = new ArrayList<>(Collections.nCopies(replicas + dice.oneOf(0, 0, 1, 1, 2, 3), Role.ANY));
-        if (dice.chance(0.05)) {
+        boolean relayed = dice.chance(RELAYED_SHARE);
+        // The hosts of the control group and the oracle use no relay.
+        if (dice.chance(relayed ? 0.8 : 0.05)) {
             nodes.addAll(0, Collections.nCopies(3, Role.CONTROL));
         }
-        if (dice.chance(0.08)) {
+        if (dice.chance(relayed ? 0.3 : 0.08)) {
             nodes.add(Role.RELAY);
         }
         Set<Fault> faults = drawFaults(dice);
@@ -73,13 +76,14 @@ public record Scenario(
                 Math.min(rows * 4L, transactions) * MEAN_ROW_BYTES + (observed ? transactions * OBSERVER_BYTES : 0);
         int initialBuckets = dice.oneOf(1, 1, 1, 2, 3, 5);
         boolean large = dice.chance(LARGE_FILE_SHARE);
+        Settings settings = drawSettings(dice, faults, large || (observed && length > 1));
         Scenario drawn = new Scenario(
                 nodes,
                 replicas,
                 initialBuckets,
                 Math.max(1, finalBytes / (large ? dice.scaled(80, 300) : dice.scaled(2, 14))),
                 dice.oneOf(0, 300, 1500, 5000, 600_000),
-                drawSettings(dice, faults, large || (observed && length > 1)),
+                relayed ? settings.with(Setting.NODES_PER_RELAY, dice.between(2, 5)) : settings,
                 rows,
                 dice.between(2, 6),
                 dice.between(4, 16) * SECOND * length,

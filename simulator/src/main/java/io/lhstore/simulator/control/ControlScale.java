@@ -67,14 +67,23 @@ public final class ControlScale {
         IntStream.rangeClosed(1, NODES_PER_MACHINE).forEach(id -> cluster.setAlive(NODES_PER_MACHINE + id, false));
         phase("a machine is destroyed", () -> {
             cluster.run(Settings.DEFAULTS.get(Setting.REPAIR_MILLIS));
-            return Settings.DEFAULTS.get(Setting.REPAIR_MILLIS) + cluster.settle(3_600_000);
+            return Settings.DEFAULTS.get(Setting.REPAIR_MILLIS) + cluster.runUntil(this::isRepaired, 3_600_000);
         });
+        phase("and the rest is evened out", () -> cluster.settle(3_600_000));
+        System.out.println(Evenness.of(cluster));
         for (int i = 0; i < NODES_PER_MACHINE; i++) {
             cluster.add(member(cluster.nodes.size() + 1));
         }
         phase("a machine joins", () -> cluster.settle(3_600_000));
         System.out.printf("%d buckets became %d on %s%n", before, cluster.layout.buckets(), Evenness.of(cluster));
         tableSize();
+    }
+
+    private boolean isRepaired() {
+        return cluster.now % 1000 == 0
+                && cluster.file
+                        .buckets()
+                        .allMatch(group -> group.voters.intStream().allMatch(id -> cluster.file.node(id).alive));
     }
 
     /** The time from a new leader's election until it has committed a change: a node's join. */

@@ -1,5 +1,6 @@
 package io.lhstore.simulator.control;
 
+import io.lhstore.protocol.table.Seating;
 import io.lhstore.protocol.wire.Member;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -12,6 +13,7 @@ import java.util.stream.Stream;
  *
  * @param emptiest the emptiest node's bytes to the mean
  * @param requests by the share of the hash space that a node leads
+ * @param mated the share of the buckets whose leader has a mate among their replicas
  * @param sharedMachines buckets with two replicas on one machine
  */
 record Evenness(
@@ -21,6 +23,7 @@ record Evenness(
         double leaders,
         double requests,
         int mostPeers,
+        double mated,
         long sharedMachines,
         long sharedZones) {
 
@@ -48,6 +51,7 @@ record Evenness(
                 fullest(leaders, nodes),
                 fullest(requests, nodes),
                 peers.stream().mapToInt(BitSet::cardinality).max().orElse(1) - 1,
+                mated(file, new Seating(cluster.layout.members())),
                 sharing(file, Member::getMachine),
                 sharing(file, Member::getZone));
     }
@@ -56,6 +60,17 @@ record Evenness(
         return Arrays.stream(loads).max().orElse(0)
                 * nodes
                 / Arrays.stream(loads).sum();
+    }
+
+    private static double mated(ModelFile file, Seating seating) {
+        return file.buckets()
+                .mapToInt(group -> group.voters
+                                .intStream()
+                                .anyMatch(id -> id != group.leader && seating.areMates(group.leader, id))
+                        ? 1
+                        : 0)
+                .average()
+                .orElse(0);
     }
 
     private static long sharing(ModelFile file, Function<Member, String> domain) {
@@ -72,7 +87,7 @@ record Evenness(
     @Override
     public String toString() {
         return ("%d nodes; to the mean: bytes %.2f to %.2f, leaders up to %.2f, requests up to %.2f; at most %d peers;"
-                        + " %d buckets twice on a machine, %d in a zone")
-                .formatted(nodes, emptiest, bytes, leaders, requests, mostPeers, sharedMachines, sharedZones);
+                        + " %.2f of the heirs on mates; %d buckets twice on a machine, %d in a zone")
+                .formatted(nodes, emptiest, bytes, leaders, requests, mostPeers, mated, sharedMachines, sharedZones);
     }
 }

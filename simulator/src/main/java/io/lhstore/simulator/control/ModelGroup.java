@@ -25,6 +25,8 @@ final class ModelGroup {
     long clean;
     /** The table version at which the table last showed it with another level or preferred leader. */
     long homeVersion;
+
+    long homeAt;
     /** Its entries in the table, oldest first, as far as some node may still act on them. */
     final List<Placement> entries = new ArrayList<>(1);
 

@@ -15,6 +15,9 @@ final class TableRules {
     /** A node that stopped or started this recently may count as either. */
     private static final long DOUBT_MILLIS = 5000;
 
+    /** One node in ten may be passed over after so long. It has stopped forwarding by then. */
+    private static final long LATE_MILLIS = 2000;
+
     private final Layout layout;
     private final ModelFile file;
     private final List<ModelNode> nodes;
@@ -27,11 +30,6 @@ final class TableRules {
 
     /** To be called before the change applies. */
     void check(Table change, long now) {
-        long oldestView = nodes.stream()
-                .filter(node -> steady(node, now))
-                .mapToLong(node -> node.view)
-                .min()
-                .orElse(Long.MAX_VALUE);
         for (Placement entry : change.getPlacementsList()) {
             ModelGroup group = file.group(entry.getGroup());
             Placement old = layout.placement(entry.getGroup());
@@ -49,12 +47,13 @@ final class TableRules {
                         !Groups.isBucket(group.number)
                                 || !ordersNewHome(old, entry)
                                 || repair
-                                || group.homeVersion <= oldestView,
+                                || isHomeKnown(group, now),
                         "a home changes again before every node knows of its last change",
                         entry);
             }
             if (old == null || old.getLevel() != entry.getLevel() || old.getReplicas(0) != entry.getReplicas(0)) {
                 group.homeVersion = change.getVersion();
+                group.homeAt = now;
             }
         }
         for (Member member : change.getMembersList()) {
@@ -86,6 +85,13 @@ final class TableRules {
                         || file.buckets().allMatch(group -> group.clean >= change.getSafePoint()),
                 "markers go while a bucket may need them",
                 change.getSafePoint());
+    }
+
+    private boolean isHomeKnown(ModelGroup group, long now) {
+        long unaware = nodes.stream()
+                .filter(node -> node.view < group.homeVersion && steady(node, now))
+                .count();
+        return unaware == 0 || (now - group.homeAt >= LATE_MILLIS && unaware <= nodes.size() / 10);
     }
 
     private static void checkStep(Placement old, Placement entry) {

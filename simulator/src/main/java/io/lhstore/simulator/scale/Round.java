@@ -14,9 +14,13 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -45,12 +49,16 @@ final class Round {
             Spread p50,
             Spread p99,
             Spread busyPercent,
+            long busyNodes,
+            Spread relayPercent,
+            List<Long> controlPercent,
             Spread frames,
             Spread queueMillis,
             Spread startDelayMillis,
             Spread requests,
             double clientFrames,
             double nodeFrames,
+            double nodePackets,
             long refusals,
             long resent,
             long handOvers,
@@ -61,8 +69,9 @@ final class Round {
         @Override
         public String toString() {
             return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
-                            + " loop %s%%, frames/s %s, queue %s ms, start delay %s ms, requests for a commit %s;"
-                            + " frames a commit: %.1f with clients, %.1f between nodes;"
+                            + " loop %s%% (%d over 70%%), relays %s%%, control nodes %s%%,"
+                            + " frames/s %s, queue %s ms, start delay %s ms, requests for a commit %s;"
+                            + " frames a commit: %.1f with clients, %.1f between nodes, in %.1f packets;"
                             + " %d shed, %d resent, %d hand-overs, %d elections, %d forwarded, %d refused a third; %d slow nodes")
                     .formatted(
                             commits,
@@ -72,12 +81,16 @@ final class Round {
                             p50,
                             p99,
                             busyPercent,
+                            busyNodes,
+                            relayPercent,
+                            controlPercent,
                             frames,
                             queueMillis,
                             startDelayMillis,
                             requests,
                             clientFrames,
                             nodeFrames,
+                            nodePackets,
                             refusals,
                             resent,
                             handOvers,
@@ -88,29 +101,36 @@ final class Round {
         }
     }
 
-    private record Reading(long busyMicros, long frames, long refusals, long handOvers, long elections) {
+    private record Reading(long frames, long refusals, long handOvers, long elections) {
         static Reading of(Host host) {
+            NodeInfo info = host.isUp() ? host.inspect() : NodeInfo.getDefaultInstance();
             return new Reading(
-                    host.busyMicros(),
-                    count(host, Counter.FRAMES_SENT),
+                    count(info, Counter.FRAMES_SENT),
                     Stream.of(Reason.values())
                             .filter(reason -> reason != Reason.START_DELAY)
-                            .mapToLong(reason -> count(host, Counters.nameOf(reason)))
+                            .mapToLong(reason -> count(info, Counters.nameOf(reason)))
                             .sum(),
-                    count(host, Counter.LEADER_TRANSFERS),
-                    count(host, Counter.ELECTIONS_WON));
+                    count(info, Counter.LEADER_TRANSFERS),
+                    count(info, Counter.ELECTIONS_WON));
         }
 
-        private static long count(Host host, Counter counter) {
-            return count(host, counter.name().toLowerCase(Locale.ROOT));
+        private static long count(NodeInfo info, Counter counter) {
+            return count(info, counter.name().toLowerCase(Locale.ROOT));
         }
 
-        private static long count(Host host, String name) {
-            return host.isUp() ? host.inspect().getCountersOrDefault(name, 0) : 0;
+        private static long count(NodeInfo info, String name) {
+            return info.getCountersOrDefault(name, 0);
         }
     }
 
+    /** Frames between two processes share a packet if they are sent within this time, as they do under pressure. */
+    private static final long WRITE_GAP = 4 * MILLI;
+
     private final Cluster cluster;
+    private final Map<Host, Long> busyBefore = new LinkedHashMap<>();
+    /** When the last packet between two processes left, or will. */
+    private final Long2LongMap leavesAt = new Long2LongOpenHashMap();
+
     private final List<Generator> generators;
     private final List<Host> nodes;
     private final List<Reading> readings;
@@ -122,6 +142,7 @@ final class Round {
     private final Wires.Tap counter = this::count;
     private long clientFrames;
     private long nodeFrames;
+    private long nodePackets;
 
     Round(Cluster cluster, List<Generator> generators) {
         this.cluster = cluster;
@@ -130,6 +151,7 @@ final class Round {
                 .filter(host -> host.self().getRole() == Role.ANY)
                 .toList();
         readings = nodes.stream().map(Reading::of).toList();
+        cluster.running().forEach(host -> busyBefore.put(host, host.busyMicros()));
         began = cluster.world.now();
         requests =
                 generators.stream().map(own -> sum(own, Statistics::requests)).toList();
@@ -141,12 +163,32 @@ final class Round {
     }
 
     private Frame count(Wires.Port from, Wires.Port to, Frame frame) {
-        if (from.endpoint() instanceof Host && to.endpoint() instanceof Host) {
+        if (from.endpoint() instanceof Host sender && to.endpoint() instanceof Host receiver) {
             nodeFrames++;
+            countPacket(process(sender), process(receiver));
         } else {
             clientFrames++;
         }
         return frame;
+    }
+
+    private static int process(Host host) {
+        return host.loops().getFirst().port().number();
+    }
+
+    private void countPacket(int from, int to) {
+        long pair = (long) from << 32 | to;
+        if (from != to && cluster.world.now() > leavesAt.get(pair)) {
+            nodePackets++;
+            leavesAt.put(pair, Math.max(cluster.world.now(), leavesAt.get(pair) + WRITE_GAP));
+        }
+    }
+
+    private List<Double> busyPercent(Role role) {
+        return busyBefore.entrySet().stream()
+                .filter(entry -> entry.getKey().self().getRole() == role)
+                .map(entry -> 100.0 * (entry.getKey().busyMicros() - entry.getValue()) / (cluster.world.now() - began))
+                .toList();
     }
 
     Figures end() {
@@ -154,14 +196,12 @@ final class Round {
         List<Generator.Ended> ended =
                 generators.stream().map(Generator::takeEnded).toList();
         List<Histogram> latencies = ended.stream().map(own -> own.latencies).toList();
-        List<Double> busy = new ArrayList<>();
         List<Double> frames = new ArrayList<>();
         long refusals = 0;
         long handOvers = 0;
         long elections = 0;
         for (int i = 0; i < nodes.size(); i++) {
             Reading now = Reading.of(nodes.get(i));
-            busy.add(100 * (now.busyMicros - readings.get(i).busyMicros) / (seconds * SECOND));
             frames.add((now.frames - readings.get(i).frames) / seconds);
             refusals += Math.max(0, now.refusals - readings.get(i).refusals);
             handOvers += Math.max(0, now.handOvers - readings.get(i).handOvers);
@@ -182,13 +222,17 @@ final class Round {
                 (int) ended.stream().filter(own -> own.failed + own.dropped > 0).count(),
                 percentile(latencies, 50),
                 percentile(latencies, 99),
-                Spread.of(busy),
+                Spread.of(busyPercent(Role.ANY)),
+                busyPercent(Role.ANY).stream().filter(percent -> percent > 70).count(),
+                Spread.of(busyPercent(Role.RELAY)),
+                busyPercent(Role.CONTROL).stream().map(Math::round).toList(),
                 Spread.of(frames),
                 gauge(NodeInfo::getQueueMillis),
                 gauge(NodeInfo::getStartDelayMillis),
                 Spread.of(requestsEach),
                 commits == 0 ? 0 : clientFrames / commits,
                 commits == 0 ? 0 : nodeFrames / commits,
+                commits == 0 ? 0 : nodePackets / commits,
                 refusals,
                 sum(Statistics::retries) - resent,
                 handOvers,

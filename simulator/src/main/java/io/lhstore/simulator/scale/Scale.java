@@ -55,7 +55,22 @@ public final class Scale {
         int rate = 250;
 
         @Option(names = "--seconds", paramLabel = "N", description = "The length of a round. Default: 5.")
-        int seconds = 5;
+        double seconds = 5;
+
+        @Option(names = "--loops", paramLabel = "N", description = "So many of the nodes share a process. Default: 1.")
+        int loops = 1;
+
+        @Option(names = "--relays", paramLabel = "N", description = "Dedicated ones. Default: one for every 25 nodes.")
+        int relays = -1;
+
+        @Option(names = "--buckets", paramLabel = "N", description = "At the start. Default: as `init` chooses.")
+        int buckets;
+
+        @Option(names = "--slept", paramLabel = "N", description = "The splits that clients miss. Default: 300.")
+        int slept = 300;
+
+        @Option(names = "--no-pauses", description = "No process pauses. Pauses count as busy time.")
+        boolean noPauses;
 
         @Option(names = "--rounds", paramLabel = "N", description = "Rounds at that rate. Default: 4.")
         int rounds = 4;
@@ -96,6 +111,9 @@ public final class Scale {
         @Option(names = "--hot", paramLabel = "X", description = "The share of the transactions that write one score.")
         double hotShare;
 
+        @Option(names = "--popular", paramLabel = "X", description = "The share that read one row. Default: 0.01.")
+        double popularShare = 0.01;
+
         @Option(names = "--pages", paramLabel = "N", description = "For each node. Few make conflicts. Default: 20000.")
         int pages = 20_000;
 
@@ -115,11 +133,8 @@ public final class Scale {
     private static final int NODES_PER_MACHINE = 4;
     private static final int NODES_PER_RELAY = 25;
     private static final int STORES_PER_GENERATOR = 10;
-    private static final int SPLITS_SLEPT_THROUGH = 300;
     private static final int BUCKET_BYTES = 64 << 10;
     private static final String BALLAST = "b".repeat(4000);
-    /** Of the transactions, all of which read one row. */
-    private static final double POPULAR_SHARE = 0.01;
 
     private static final long PATIENCE = 300 * SECOND;
 
@@ -169,7 +184,7 @@ public final class Scale {
             settings = settings.with(setting.getKey(), setting.getValue());
         }
         // With fewer machines, one would hold two replicas of some buckets, and could not be lost.
-        nodesPerMachine = shape.nodes < 5 * NODES_PER_MACHINE ? 1 : NODES_PER_MACHINE;
+        nodesPerMachine = shape.nodes < 5 * NODES_PER_MACHINE || shape.loops > 1 ? 1 : NODES_PER_MACHINE;
         cluster = new Cluster(world, settings, () -> DISK, nodesPerMachine, 1);
     }
 
@@ -177,7 +192,7 @@ public final class Scale {
     public List<Round.Figures> run() {
         start();
         int asleepAt = cluster.layout.buckets();
-        growTo(asleepAt + Math.min(SPLITS_SLEPT_THROUGH, 10 * shape.nodes));
+        growTo(asleepAt + Math.min(shape.slept, 10 * shape.nodes));
         out.accept("%d nodes, %d clients in %d generators, asleep while %d buckets became %d"
                 .formatted(shape.nodes, workers.size(), generators.size(), asleepAt, cluster.layout.buckets()));
         chargeForWork();
@@ -217,13 +232,15 @@ public final class Scale {
     }
 
     private void start() {
-        int relays = shape.nodes / NODES_PER_RELAY;
+        int relays = shape.relays >= 0 ? shape.relays : shape.nodes / NODES_PER_RELAY;
         int step = shape.apart ? Math.min(nodesPerMachine, 1 + relays / 2) : 1;
         IntStream.range(0, 3 + relays)
                 .forEach(i -> cluster.add(i % step == 0 && i < 3 * step ? Role.CONTROL : Role.RELAY));
-        IntStream.range(0, shape.nodes).forEach(i -> cluster.add(Role.ANY));
+        cluster.loops = shape.loops;
+        IntStream.range(0, shape.nodes / shape.loops).forEach(i -> cluster.add(Role.ANY));
         cluster.init(Parameters.newBuilder()
                 .setReplicas(3)
+                .setInitialBuckets(shape.buckets)
                 .setBucketBytes(BUCKET_BYTES)
                 .setRetentionMillis(60_000));
         world.await(PATIENCE, () -> new Health(cluster).groups());
@@ -262,7 +279,7 @@ public final class Scale {
     }
 
     private Processor processor(double speed, long longestPause) {
-        processors.add(new Processor(world.newDice(), shape.speed * speed, longestPause));
+        processors.add(new Processor(world.newDice(), shape.speed * speed, shape.noPauses ? 0 : longestPause));
         return processors.getLast();
     }
 
@@ -285,7 +302,7 @@ public final class Scale {
     }
 
     private void crawl(String phase, int ratePerNode, int rounds, List<Round.Figures> figures) {
-        long duration = ratePerNode == 0 ? SECOND : shape.seconds * SECOND;
+        long duration = ratePerNode == 0 ? SECOND : Math.round(shape.seconds * SECOND);
         for (int i = 0; i < rounds; i++) {
             Round round = new Round(cluster, generators);
             double ratePerStore = (double) ratePerNode * shape.nodes / workers.size();
@@ -325,7 +342,7 @@ public final class Scale {
     private Program visit() {
         String page = row("page") + "/";
         String score = dice.chance(shape.hotShare) ? "hot/" : row("score") + "/";
-        String policy = dice.chance(POPULAR_SHARE) ? "popular/" : row("host") + "/";
+        String policy = dice.chance(shape.popularShare) ? "popular/" : row("host") + "/";
         List<String> written = List.of(page, score, link(), link(), link());
         return (client, txn) -> txn.get(List.of(page, policy, score)).thenRun(() -> {
             for (String key : written) {

@@ -1,6 +1,8 @@
 package io.lhstore.simulator.world;
 
 import io.lhstore.protocol.wire.Frame;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -64,7 +66,8 @@ public final class Wires {
     private final List<Cut> cuts = new ArrayList<>();
     private final List<Delay> delays = new ArrayList<>();
     private final List<Tap> taps = new ArrayList<>();
-    private final Map<Long, Long> lastDue = new HashMap<>();
+    private final Long2LongMap lastDue = new Long2LongOpenHashMap();
+    private long prunedAt;
     private List<Port> narrowed = List.of();
     private long narrowMicros;
     private long narrowBusyUntil;
@@ -204,7 +207,11 @@ public final class Wires {
 
     private long inOrder(Port from, Port to, long micros) {
         long pair = (long) from.number * Integer.MAX_VALUE + to.number;
-        return ordered ? lastDue.merge(pair, world.now() + micros, Math::max) - world.now() : micros;
+        if (ordered && world.now() - prunedAt > 20 * World.MILLI) {
+            prunedAt = world.now();
+            lastDue.values().removeIf((long due) -> due < prunedAt);
+        }
+        return ordered ? lastDue.mergeLong(pair, world.now() + micros, Math::max) - world.now() : micros;
     }
 
     private long delayOf(Port from, Port to) {

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
@@ -51,6 +53,7 @@ public final class Router {
     private @Nullable Peer[] byId = new Peer[0];
     private List<Integer> relays = List.of();
     private List<Integer> standIns = List.of();
+    private boolean sparesOracle;
     private List<Peer> everyone = List.of();
     private long everyoneVersion = -1;
     private @Nullable Peer lastHeard;
@@ -110,7 +113,7 @@ public final class Router {
                     ? firstUsable(layout.replicas(bucket), call.rotation)
                     : inGroup(bucket, call.rotation);
         } else if (call.request.hasTimestamps()) {
-            Peer relay = relays.isEmpty() ? null : relay(call.rotation);
+            Peer relay = sparesOracle ? relay(call.rotation) : null;
             peer = relay != null ? relay : inGroup(Groups.ORACLE, call.rotation);
         } else {
             peer = call.rotation == 0 && lastHeard != null && peers.usable(lastHeard) ? lastHeard : null;
@@ -294,7 +297,7 @@ public final class Router {
         if (holder == null || !(call.isKeyed() || call.request.hasTimestamps())) {
             return;
         }
-        if (call.request.hasTimestamps() && !relays.isEmpty()) {
+        if (call.request.hasTimestamps() && sparesOracle) {
             peers.shun(holder);
         }
         int group = call.isKeyed() ? call.request.getBucket() : Groups.ORACLE;
@@ -343,6 +346,8 @@ public final class Router {
                 (member.getRole() == Member.Role.RELAY ? relays : standIns).add(member.getId());
             }
         }
+        sparesOracle = !relays.isEmpty()
+                || members.stream().filter(address -> Loops.index(address) == 0).count() > Limits.NODES_WITHOUT_RELAYS;
         cluster.learn(new KnownCluster.Nodes(layout.version(), members, retired));
     }
 

@@ -3,6 +3,7 @@ package io.lhstore.core.control.members;
 import io.lhstore.core.runtime.Health;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.table.Seating;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -25,6 +26,8 @@ public final class NodeLoad {
     public final int id;
     /** The address that it shares with the other loops of its process. */
     public final String process;
+    /** Its index among them. */
+    public final int loop;
 
     public Member member;
 
@@ -86,6 +89,7 @@ public final class NodeLoad {
     NodeLoad(Member member, Settings settings) {
         this.id = member.getId();
         this.process = Loops.process(member);
+        this.loop = Loops.index(member.getAddress());
         this.member = member;
         absences = new Absences(settings, member.getImpairment() == Impairment.FLAPPING);
         switch (member.getImpairment()) {
@@ -143,7 +147,7 @@ public final class NodeLoad {
 
     /** Whether bucket replicas may stay here. */
     public boolean keepsBuckets() {
-        return member.getRole() == Member.Role.ANY && !retired() && !member.getLost();
+        return Seating.keepsBuckets(member);
     }
 
     public boolean takesBuckets() {

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
 public final class Roster {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
+    public final ViewBarrier barrier;
     private final List<NodeLoad> hosts = new ArrayList<>();
     private final Map<String, NodeLoad> byAddress = new HashMap<>();
     private final Map<Integer, Member> changed = new TreeMap<>();
@@ -35,6 +36,7 @@ public final class Roster {
     /** The controller's time starts at 0, and every member that the table calls up gets the benefit of the doubt. */
     public Roster(Collection<Member> members, Settings settings) {
         this.settings = settings;
+        barrier = new ViewBarrier(settings);
         downMillis = settings.get(Setting.DOWN_MILLIS);
         repairMillis = settings.get(Setting.REPAIR_MILLIS);
         for (Member member : members) {
@@ -211,11 +213,6 @@ public final class Roster {
         boolean several = zones.size() > 1;
         zones.values().removeIf(zone -> zone.stream().filter(silent).count() <= Math.max(1, zone.size() / 2));
         return several ? zones.keySet() : Set.of();
-    }
-
-    /** No live node routes, or has a forwarded request in flight, under an older table than this. */
-    public long oldestView() {
-        return oldestView;
     }
 
     /**

@@ -85,11 +85,15 @@ public final class Balancer {
                 if (!taker.sharesProcessWith(others)
                         && !taker.process.equals(giver.process)
                         && placer.flaws(taker, others, Ring.REACH) <= flaws) {
-                    others.add(taker);
-                    best = placement;
-                    bestTarget = others;
-                    bestGain = gain;
-                    break;
+                    List<NodeLoad> target = new ArrayList<>(others);
+                    target.add(taker);
+                    boolean suits = ring.hasMates(target) && !ring.crossesLoops(taker, target.getFirst());
+                    double worth = suits ? gain : gain * Ring.WORTH_WITHOUT_MATE;
+                    if (worth > bestGain) {
+                        best = placement;
+                        bestTarget = target;
+                        bestGain = worth;
+                    }
                 }
             }
         }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LeaderBalancer {
     /** Of the mean share. A node that is busy even with this has another reason, such as one hot bucket. */
-    private static final double LEAST_SHARE = 0.25;
+    private static final double LEAST_SHARE = 1.0 / 7;
     /** A node with much more would be swamped whenever its processor faltered. */
     private static final double MOST_SHARE = 1.5;
 
@@ -35,10 +35,12 @@ public final class LeaderBalancer {
     private static final double LEAST_GAIN = 1e-9;
 
     /** For a new leader. */
-    static final Comparator<NodeLoad> LEAST_LOADED_FIRST = NodeLoad.FITTEST_FIRST
+    static final Comparator<NodeLoad> MOST_HEADROOM_FIRST = NodeLoad.FITTEST_FIRST
             .thenComparing(host -> host.health() != Health.SOUND)
-            .thenComparingDouble(host -> host.headroom.pressure())
-            .thenComparingDouble(host -> host.leaderShare);
+            .thenComparingDouble(host -> host.headroom.pressure());
+
+    private static final Comparator<NodeLoad> LEAST_LOADED_FIRST =
+            MOST_HEADROOM_FIRST.thenComparingDouble(host -> host.leaderShare);
 
     private record HandOver(Placement placement, NodeLoad taker) {}
 
@@ -142,7 +144,8 @@ public final class LeaderBalancer {
         double bestGain = LEAST_GAIN;
         for (Placement placement : movable(giver)) {
             for (NodeLoad taker : plan.hosts(placement)) {
-                double gain = gain(giver, taker, placement);
+                double gain = gain(giver, taker, placement)
+                        * (ring.hasMate(taker, plan.hosts(placement)) ? 1 : Ring.WORTH_WITHOUT_MATE);
                 if (gain > bestGain && isIdle(taker, Plan.share(placement)) && (over(giver) || under(taker))) {
                     best = new HandOver(placement, taker);
                     bestGain = gain;
@@ -186,10 +189,15 @@ public final class LeaderBalancer {
     /** As a target: routing to the taker before it leads would cost a forward there and one back. */
     private void order(NodeLoad giver, HandOver handOver) {
         double share = Plan.share(handOver.placement);
+        List<NodeLoad> target = ring.ledBy(handOver.taker, plan.hosts(handOver.placement));
+        if ((giver.headroom.isShort() || giver.needsRelief())
+                && !ring.hasMate(target.getLast(), List.of(handOver.taker))) {
+            // Or it would be the heir, which is much of a leader's work.
+            target.remove(giver);
+            target.addLast(giver);
+        }
         giver.headroom.expect(-share);
         handOver.taker.headroom.expect(share);
-        List<NodeLoad> target = NodeLoad.without(plan.hosts(handOver.placement), handOver.taker);
-        target.addFirst(handOver.taker);
         plan.move(handOver.placement, target);
     }
 }

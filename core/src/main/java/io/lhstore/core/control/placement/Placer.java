@@ -1,6 +1,7 @@
 package io.lhstore.core.control.placement;
 
 import io.lhstore.core.control.members.NodeLoad;
+import io.lhstore.core.runtime.Health;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,6 +53,22 @@ public final class Placer {
         return Plan.sender(holders).movesOut < movesPerNode;
     }
 
+    /** A dead node's mates lead two thirds of its buckets. They hand some to the third replicas, so that all neighbours copy. */
+    void changeSender(Placement placement, List<NodeLoad> holders) {
+        NodeLoad sender = Plan.sender(holders);
+        for (NodeLoad other : holders) {
+            if (sender.handingOver < movesPerNode
+                    && other.movesOut < movesPerNode
+                    && other.keepsBuckets()
+                    && other.health() == Health.SOUND
+                    && !other.equals(sender)
+                    && !ring.hasMate(other, List.of(sender))) {
+                plan.move(placement, ring.ledBy(other, holders));
+                return;
+            }
+        }
+    }
+
     /** How badly a host goes with the other replicas of a bucket. */
     int flaws(NodeLoad host, List<NodeLoad> others, int reach) {
         int flaws = 0;
@@ -77,7 +94,7 @@ public final class Placer {
         return flaws;
     }
 
-    /** The host with the fewest flaws, then one that can receive at once, then the emptiest. */
+    /** The host with the fewest flaws, then one that can receive at once, then a like loop, a mate, and the emptiest. */
     @Nullable
     NodeLoad companion(List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
         List<NodeLoad> near = new ArrayList<>();
@@ -88,7 +105,8 @@ public final class Placer {
 
     private @Nullable NodeLoad best(List<NodeLoad> candidates, List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
         NodeLoad best = null;
-        int bestRank = Integer.MAX_VALUE;
+        long bestRank = Long.MAX_VALUE;
+        boolean wantsMate = !kept.isEmpty() && !ring.hasMates(kept);
         // A random start breaks ties, so that a node's buckets are scattered over all its neighbours.
         int start = random.nextInt(Math.max(1, candidates.size()));
         for (int i = 0; i < candidates.size(); i++) {
@@ -96,13 +114,33 @@ public final class Placer {
             if (!host.takesBuckets() || host.sharesProcessWith(kept) || !allowed.test(host)) {
                 continue;
             }
-            int rank = 2 * flaws(host, kept, Ring.REACH) + (canReceive(host) ? 0 : 1);
+            long rank = 8L * flaws(host, kept, Ring.REACH)
+                    + (canReceive(host) ? 0 : 4)
+                    + (!kept.isEmpty() && ring.crossesLoops(host, kept.getFirst()) ? 2 : 0)
+                    + (wantsMate && !ring.hasMate(host, kept.subList(0, 1)) ? 1 : 0);
             if (best == null || rank < bestRank || (rank == bestRank && load(host) < load(best))) {
                 best = host;
                 bestRank = rank;
             }
         }
         return best;
+    }
+
+    /** The mates that go with a leader as well as any of its neighbours does. None if all of those are mates. */
+    public List<NodeLoad> mates(NodeLoad leader) {
+        List<NodeLoad> kept = List.of(leader);
+        List<NodeLoad> near = ring.near(leader).stream()
+                .filter(host -> !host.sharesProcessWith(kept) && !ring.crossesLoops(host, leader))
+                .toList();
+        int fewest = near.stream()
+                .mapToInt(host -> flaws(host, kept, Ring.REACH))
+                .min()
+                .orElse(0);
+        return near.stream().allMatch(host -> ring.hasMate(host, kept))
+                ? List.of()
+                : near.stream()
+                        .filter(host -> ring.hasMate(host, kept) && flaws(host, kept, Ring.REACH) == fewest)
+                        .toList();
     }
 
     /** The kept hosts and then their best companions: a full set of replicas, if there are enough hosts. */
@@ -122,11 +160,13 @@ public final class Placer {
     void move(Placement placement, List<NodeLoad> hosts) {
         NodeLoad leader = plan.hosts(placement).getFirst();
         if (!leader.health().isFit() || !hosts.contains(leader)) {
-            leader = Collections.min(hosts, LeaderBalancer.LEAST_LOADED_FIRST);
+            leader = Collections.min(
+                    hosts,
+                    LeaderBalancer.MOST_HEADROOM_FIRST
+                            .thenComparing(host -> !ring.hasMate(host, hosts))
+                            .thenComparingDouble(host -> host.leaderShare));
         }
-        List<NodeLoad> target = NodeLoad.without(hosts, leader);
-        target.addFirst(leader);
-        plan.move(placement, target);
+        plan.move(placement, ring.ledBy(leader, hosts));
     }
 
     /** Up to that many of a host's buckets, from a random start. */

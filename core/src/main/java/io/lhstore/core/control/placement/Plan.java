@@ -122,7 +122,7 @@ public final class Plan {
         return placement.getTargetCount() == 0
                 && !placement.getSplit()
                 && placement.getConfigIndex() > 0
-                && placement.getVersion() <= roster.oldestView();
+                && placement.getVersion() <= roster.barrier.version();
     }
 
     public void hearLeader(Placement placement, int node) {

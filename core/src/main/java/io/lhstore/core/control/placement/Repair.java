@@ -58,10 +58,13 @@ public final class Repair {
         List<NodeLoad> holders = roster.get(placement.getReplicasList());
         // Only a bucket that is short of a replica may pass the view barrier, or a pending split.
         boolean urgent = !holders.stream().allMatch(host -> host.live);
-        if (placement.getTargetCount() > 0
-                || !(urgent || plan.settled(placement))
-                || !NodeLoad.majorityLive(holders)
-                || !placer.canSend(holders)) {
+        if (placement.getTargetCount() > 0 || !(urgent || plan.settled(placement)) || !NodeLoad.majorityLive(holders)) {
+            return;
+        }
+        if (!placer.canSend(holders)) {
+            if (urgent && plan.settled(placement)) {
+                placer.changeSender(placement, holders);
+            }
             return;
         }
         int replicas = plan.parameters().getReplicas();
@@ -89,8 +92,11 @@ public final class Repair {
         boolean overdue = move.isOverdue(plan.now(), patience);
         Predicate<NodeLoad> sound =
                 host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();
+        boolean isChangeOfSender = move.newcomers().isEmpty()
+                && target.size() == placement.getReplicasCount()
+                && !move.isOverdue(plan.now(), settings.get(Setting.DOWN_MILLIS));
         // A drain waits for the move to end: a second change of home without the barrier could cost a third forward.
-        Predicate<NodeLoad> mayFinish = sound.or(host -> host.live && host.retired());
+        Predicate<NodeLoad> mayFinish = sound.or(host -> host.live ? host.retired() : isChangeOfSender);
         // For the same reason, a leader that is only slow gets the bucket first, and is relieved of it afterwards.
         boolean misled = !target.getFirst().health().obeysTable()
                 && !Collections.min(target, NodeLoad.FITTEST_FIRST).equals(target.getFirst());

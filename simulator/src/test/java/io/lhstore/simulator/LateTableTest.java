@@ -1,0 +1,81 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
+import java.util.function.Predicate;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+/** A node that reports, and so is live, but whose table stands still. */
+@NullMarked
+class LateTableTest extends Script {
+    private boolean stopped;
+
+    @Test
+    void itGetsTheTableFromAPeer() {
+        start(5, 10);
+        Host control = leader(Groups.CONTROL);
+        Host late = followers(Groups.CONTROL).getLast();
+        Runnable cure = withholdTables(late, from -> from.equals(control.port()));
+        Host joiner = cluster.add(Member.Role.RELAY);
+        until("the table changes", () -> cluster.member(joiner).isPresent());
+        long version = cluster.layout.version();
+        seconds(2);
+        long had = late.inspect().getTableVersion();
+        cure.run();
+
+        assertThat(had).isGreaterThanOrEqualTo(version);
+    }
+
+    @Test
+    void aBucketMovesAgainAndAgainWithoutItAndNoRequestNeedsAThirdForward() {
+        settings = settings.with(Setting.LEADERS_PER_NODE, 0);
+        controlNodes = 3;
+        start(10, 1);
+        Host late = followers(Groups.CONTROL).getLast();
+        askAgainAndAgain(late, world.newDice(), timestamp());
+        Runnable cure = withholdTables(late, _ -> true);
+        for (int move = 0; move < 6; move++) {
+            Host drained = leader(0);
+            drain(drained);
+            eventually("the drain ends", () -> drained.inspect().getReplicaCount() == 0);
+            assertThat(cluster.member(late).orElseThrow().getState()).isEqualTo(Member.State.UP);
+        }
+        cure.run();
+        stopped = true;
+
+        assertThat(counter("forwards_refused_third")).isZero();
+        assertThat(counter("forwards_withheld")).isPositive();
+    }
+
+    private Runnable withholdTables(Host late, Predicate<Wires.Port> isSender) {
+        Wires.Tap tap =
+                (from, to, frame) -> to.equals(late.port()) && isSender.test(from) ? withoutTables(frame) : frame;
+        cluster.wires.tap(tap);
+        return () -> cluster.wires.untap(tap);
+    }
+
+    private static Frame withoutTables(Frame frame) {
+        Frame.Builder rest = frame.toBuilder();
+        rest.getPeerBuilderList().stream()
+                .filter(PeerMessage.Builder::hasDirective)
+                .forEach(message -> message.getDirectiveBuilder().clearTable());
+        return rest.build();
+    }
+
+    private void askAgainAndAgain(Host host, Dice dice, long timestamp) {
+        if (!stopped) {
+            cluster.probe.ask(host, getAt("k" + dice.nextInt(1000) + "/", timestamp), _ -> {});
+            world.after(2 * MILLI, () -> askAgainAndAgain(host, dice, timestamp));
+        }
+    }
+}
