@@ -119,6 +119,7 @@ final class Pass {
     void tick(double percent, int startDelayMillis) {
         this.startDelayMillis = startDelayMillis;
         share.tick(bulk.isYielding(), stepping, percent);
+        passOverLeaderless();
         goRound();
         if (lap != null) {
             // The pass itself is waiting, so this takes no more than its share.
@@ -128,6 +129,15 @@ final class Pass {
             current = next();
         }
         step();
+    }
+
+    /** The step may wait for as long as its bucket has no quorum. It is left to itself, as a former leader's would be. */
+    private void passOverLeaderless() {
+        Replica replica = stepping && current != null ? replicas.find(current.bucket) : null;
+        if (replica != null && replica.isLeaderless()) {
+            stepping = false;
+            current = next();
+        }
     }
 
     /** Each lap begins when the one before has done all that it can for now. */
@@ -251,6 +261,10 @@ final class Pass {
             cursor = Keys.startOf(first);
         }
 
+        private void endStep() {
+            stepping &= !equals(current);
+        }
+
         boolean isDone() {
             return cursor.isEmpty();
         }
@@ -303,7 +317,7 @@ final class Pass {
             report.setKeys(report.getKeys() + more);
             context.counters.add(Counter.SWEPT_KEYS, plan.getTask().getDryRun() ? 0 : more);
             mostKeys = Math.min(2 * mostKeys, MOST_KEYS);
-            stepping = false;
+            endStep();
             step();
         }
 
@@ -317,13 +331,13 @@ final class Pass {
             long unfinished =
                     parts.values().stream().filter(part -> !part.isDone()).count();
             restsUntil = context.now() + Math.max(1, (context.now() - steppedAt) * unfinished);
-            stepping = false;
+            endStep();
         }
 
         @Override
         public void lapsed(long lease) {
             lapsedLease = lease;
-            stepping = false;
+            endStep();
         }
 
         @Override
@@ -333,7 +347,7 @@ final class Pass {
                 // The job fails only when the other buckets are done.
                 cursor = ByteString.EMPTY;
             }
-            stepping = false;
+            endStep();
         }
     }
 }
