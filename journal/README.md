@@ -41,6 +41,8 @@ the [manual](../README.md#manual) describes the product.
 - [Moves that settle](moves-that-settle.md)
 - [Slow and flapping nodes](slow-nodes.md). Partly superseded by headroom.md.
 - [The two-forward fence](two-forward-fence.md)
+- [A tree of relays, and one late node](relay-tree.md)
+- [Heirs on four mates](mates.md)
 - [Beyond a million buckets](table-pages.md)
 - [Founding a cluster at full size](founding-at-size.md)
 - [Who a node is, and whom it may join](identity.md)

@@ -63,3 +63,5 @@ keep asking the node that was relieved.
 
 A node that stops, flaps, or has a full or stuck disk still hands over outside the fence, as an election does. Those are faults, and a planned restart is
 one too: it may cost a refusal and a retry.
+
+The fence has since stopped waiting for [a few late nodes](relay-tree.md#one-late-node).

@@ -166,8 +166,11 @@ class RelayFaultsTest extends Script {
         Host below = cluster.hosts().getLast();
         Hold<Response> late =
                 hold(Response.class, _ -> true).from(oracle.port()).to(hub().port());
-        var _ = ask(below, TIMESTAMP);
-        until("an answer is on its way", late::hasCaught);
+        // So many that the hub sends no more.
+        while (late.caught.size() < 2) {
+            var _ = ask(hub(), TIMESTAMP);
+            world.run(5 * MILLI);
+        }
         long issued = await(ask(oracle, TIMESTAMP)).getTimestamp();
         CompletableFuture<Response> answer = ask(below, TIMESTAMP);
         world.run(20 * MILLI);

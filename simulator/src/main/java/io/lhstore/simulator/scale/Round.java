@@ -187,7 +187,9 @@ final class Round {
     private List<Double> busyPercent(Role role) {
         return busyBefore.entrySet().stream()
                 .filter(entry -> entry.getKey().self().getRole() == role)
-                .map(entry -> 100.0 * (entry.getKey().busyMicros() - entry.getValue()) / (cluster.world.now() - began))
+                .map(entry -> 100.0
+                        * Math.max(0, entry.getKey().busyMicros() - entry.getValue())
+                        / (cluster.world.now() - began))
                 .toList();
     }
 
