@@ -12,6 +12,7 @@ the [manual](../README.md#manual) describes the product.
 - [The safe point, as the control group sees it](safe-point.md). Partly superseded by clean-up-beside-a-lost-bucket.md.
 - [Clean-up beside a bucket that has no quorum](clean-up-beside-a-lost-bucket.md)
 - [Changes between two snapshots: an index of rows, and holds that keep only deletions](changes.md)
+- [Feeds: a position that the cluster keeps](feeds.md)
 - [Observers: where notifications live, and how work finds a worker](observers.md)
 - [The shelf: notifications beyond memory, as rows](shelf.md)
 - [Imported additions wait for `import --finish`](parked-additions.md)

@@ -25,3 +25,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: lhstore, instance: b, severity: warning}
             exp_annotations: {summary: b does not answer}
+  - name: a feed that has used up half of its time, and not one that keeps up
+    interval: 1m
+    input_series:
+      - {series: 'lhstore_feed_lag_seconds{job="lhstore", instance="a", feed="old"}', values: 400000 400060}
+      - {series: 'lhstore_feed_left_seconds{job="lhstore", instance="a", feed="old"}', values: 204800 204740}
+      - {series: 'lhstore_feed_lag_seconds{job="lhstore", instance="a", feed="search"}', values: 1 1}
+      - {series: 'lhstore_feed_left_seconds{job="lhstore", instance="a", feed="search"}', values: 604799 604799}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LhstoreFeedBehind
+        exp_alerts:
+          - exp_labels: {job: lhstore, feed: old, severity: warning}
+            exp_annotations: {summary: "feed old will soon be too old, or is: see lhstore feed list"}

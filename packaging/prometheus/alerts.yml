@@ -69,6 +69,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "runs of observer {{ $labels.observer }} fail: lhstore observers names the keys"}
+      - alert: LhstoreFeedBehind
+        expr: max by (job, feed) (lhstore_feed_lag_seconds >= lhstore_feed_left_seconds)
+        labels: {severity: warning}
+        annotations: {summary: "feed {{ $labels.feed }} will soon be too old, or is: see lhstore feed list"}
       - alert: LhstoreCertificateExpiring
         expr: lhstore_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -1,7 +1,7 @@
 """The client of lhstore: snapshot transactions across any keys. `lhstore.aio` has the same calls for asyncio."""
 
 from lhstore import aio
-from lhstore._blocking import Snapshot, Store, Transaction, connect
+from lhstore._blocking import Feed, FeedBatch, Snapshot, Store, Transaction, connect
 from lhstore._errors import (
     ConflictError,
     Error,
@@ -15,6 +15,8 @@ from lhstore._errors import (
 __all__ = [
     "ConflictError",
     "Error",
+    "Feed",
+    "FeedBatch",
     "LimitError",
     "RefusedError",
     "Snapshot",

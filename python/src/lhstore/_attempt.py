@@ -2,14 +2,13 @@
 
 import asyncio
 import contextlib
-import re
 import time
-from collections.abc import AsyncIterator, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
 from lhstore._cluster import Cluster, RecoveredError, back_off, failure
-from lhstore._encoding import Key, Name, decode, encode, pack, unpack
+from lhstore._encoding import Key, Name, decode, encode, pack, read_cursor, unpack, write_cursor
 from lhstore._errors import ConflictError, TooOldError, UnavailableError
 from lhstore._listing import Listing
 from lhstore._schema import OK, Message, Request
@@ -53,7 +52,7 @@ class Attempt:
         return self._start
 
     async def cursor(self) -> str:
-        return f"{await self.start()}@{self._generation:016x}"
+        return write_cursor(await self.start(), self._generation)
 
     async def _timestamp_of(self, since: int | str, deadline: float) -> int:
         if isinstance(since, int):
@@ -61,13 +60,11 @@ class Attempt:
             if since > 0 and self._cluster.may_be_given_up(since):
                 raise TooOldError(f"nodes that a recovery gave up may have issued timestamp {since}: give its cursor")
             return since
-        if not re.fullmatch("[1-9][0-9]*@[0-9a-f]{16}", since):
-            raise ValueError(f"{since!r} is not a whole cursor")
-        timestamp, generation = since.split("@")
+        timestamp, generation = read_cursor(since)
         await self.start(deadline)
-        if int(generation, 16) != self._generation:
+        if generation != self._generation:
             raise TooOldError(f"the cursor {since} is from another cluster, or from before a recovery")
-        return int(timestamp)
+        return timestamp
 
     async def get(self, row: Name, column: Name) -> bytes | None:
         key = encode(row), encode(column)
@@ -137,19 +134,24 @@ class Attempt:
         self, since: int | str, row_prefix: Name, column_prefix: Name
     ) -> Listing[tuple[Any, Any, bytes | None]]:
         """Named as in a scan. A transaction's own writes are not among them."""
+        return self.list_changes(partial(self.page_of_changes, since), row_prefix, column_prefix)
+
+    @staticmethod
+    def list_changes(
+        fetch: Callable[[dict[str, Any], bytes], Awaitable[Message]], row_prefix: Name, column_prefix: Name
+    ) -> Listing[tuple[Any, Any, bytes | None]]:
         name = _naming(row_prefix, column_prefix)
-        wanted = {"row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}
-
-        async def fetch(resume: bytes) -> Message:
-            deadline = self._cluster.deadline()
-            timestamp = await self._timestamp_of(since, deadline)
-            if not 0 <= timestamp <= await self.start():
-                raise ValueError(f"changes are read from an earlier snapshot, and {since} is none")
-            return await self._page({"since": timestamp, **wanted}, resume, deadline)
-
         return Listing(
-            fetch, lambda items: [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items]
+            partial(fetch, {"row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}),
+            lambda items: [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items],
         )
+
+    async def page_of_changes(self, since: int | str, wanted: dict[str, Any], resume: bytes) -> Message:
+        deadline = self._cluster.deadline()
+        timestamp = await self._timestamp_of(since, deadline)
+        if not 0 <= timestamp <= await self.start():
+            raise ValueError(f"changes are read from an earlier snapshot, and {since} is none")
+        return await self._page({"since": timestamp, **wanted}, resume, deadline)
 
     def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
         self._open_writes().put((encode(row), encode(column)), value)

@@ -9,6 +9,7 @@ from typing import AnyStr, Self, TypeVar, overload
 from lhstore import aio
 from lhstore._attempt import Attempt, K
 from lhstore._encoding import Name
+from lhstore._feed import Round
 from lhstore._listing import BlockingListing
 from lhstore._loop_thread import LoopThread
 
@@ -112,6 +113,62 @@ class Transaction(Snapshot):
         return self._attempt.commit_timestamp
 
 
+class FeedBatch:
+    """A feed's changes up to one snapshot. Close it: an open one keeps old versions from being cleaned up."""
+
+    def __init__(self, changes: Round, loop: LoopThread) -> None:
+        self._round = changes
+        self._loop = loop
+        self._snapshot = Snapshot(changes.attempt, loop)
+
+    @overload
+    def changes(self, *, row_prefix: str = "", column_prefix: str = "") -> Iterator[tuple[str, str, bytes | None]]: ...
+    @overload
+    def changes(
+        self, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+    ) -> Iterator[tuple[bytes, bytes, bytes | None]]: ...
+    def changes(self, *, row_prefix: Name = "", column_prefix: Name = "") -> Iterator[tuple[Name, Name, bytes | None]]:
+        """As `Snapshot.changes` gives them. Each call begins again."""
+        return BlockingListing(self._round.changes(row_prefix, column_prefix), self._loop.run)
+
+    def cursor(self) -> str:
+        """The snapshot that these changes lead to."""
+        return self._snapshot.cursor()
+
+    def acknowledge(self) -> None:
+        """Says that all its changes have been dealt with, and returns once that is durable."""
+        self._loop.run(self._round.acknowledge)
+
+    def close(self) -> None:
+        self._snapshot.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Feed:
+    """A reader of a feed, or of one part of it. Changes come again until they are acknowledged."""
+
+    def __init__(self, feed: aio.Feed, loop: LoopThread) -> None:
+        self._feed = feed
+        self._loop = loop
+
+    def read(self) -> FeedBatch:
+        """All that has changed from the last acknowledgement until now. It may be nothing."""
+        return FeedBatch(self._loop.run(self._feed.read)._round, self._loop)
+
+    def position(self) -> str:
+        """The cursor up to which all of this reader's rows have been acknowledged."""
+        return self._loop.run(self._feed.position)
+
+    def acknowledge(self, cursor: str) -> None:
+        """For a caller that no longer has the batch. An earlier cursor than the feed's changes nothing."""
+        self._loop.run(lambda: self._feed.acknowledge(cursor))
+
+
 class Store:
     """A cluster. Make one for a process, and share it among its threads."""
 
@@ -150,6 +207,10 @@ class Store:
     def snapshot(self, at: int | None = None) -> Snapshot:
         """A view of every commit that has been acknowledged, or of those with a timestamp below `at`."""
         return Snapshot(self._loop.run(lambda: self._store.snapshot(at))._attempt, self._loop)
+
+    def feed(self, name: str, *, part: tuple[int, int] = (1, 1)) -> Feed:
+        """A reader of a feed that `lhstore feed create` made. `part=(3, 8)` is the third of eight that share it."""
+        return Feed(self._store.feed(name, part=part), self._loop)
 
     def outcome(self, handle: str) -> int | None:
         """Settles an `UnknownOutcomeError`: the commit timestamp, or None if it has not committed and now never will."""

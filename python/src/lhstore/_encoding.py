@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import re
 import struct
 from typing import TypeAlias
 
@@ -73,3 +74,15 @@ def read_handle(text: str) -> tuple[int, int, Key]:
         if write_handle(generation, start, primary) == text.strip():
             return generation, start, primary
     raise ValueError(f"not the whole handle of a commit from the Python client: {text}")
+
+
+def write_cursor(timestamp: int, generation: int) -> str:
+    return f"{timestamp}@{generation:016x}"
+
+
+def read_cursor(cursor: str) -> tuple[int, int]:
+    """Gives its timestamp and its generation."""
+    if not re.fullmatch("[1-9][0-9]*@[0-9a-f]{16}", cursor):
+        raise ValueError(f"{cursor!r} is not a whole cursor")
+    timestamp, generation = cursor.split("@")
+    return int(timestamp), int(generation, 16)

@@ -9,10 +9,11 @@ from typing import Any, AnyStr, Self, TypeVar, overload
 
 from lhstore._attempt import Attempt, Attempts, K
 from lhstore._cluster import Cluster, failure
-from lhstore._encoding import Name, read_handle
+from lhstore._encoding import Name, read_cursor, read_handle
+from lhstore._feed import Position, Round
 from lhstore._schema import OK, ROLLED_BACK
 
-__all__ = ["Snapshot", "Store", "Transaction", "connect"]
+__all__ = ["Feed", "FeedBatch", "Snapshot", "Store", "Transaction", "connect"]
 
 T = TypeVar("T")
 
@@ -128,6 +129,54 @@ class Transaction(Snapshot):
         return self._attempt.commit_timestamp
 
 
+class FeedBatch(_Resource):
+    """A feed's changes up to one snapshot. See `lhstore.FeedBatch`."""
+
+    def __init__(self, changes: Round) -> None:
+        self._round = changes
+
+    async def _open(self) -> None:
+        await self._round.open()
+
+    @overload
+    def changes(self, *, row_prefix: str = "", column_prefix: str = "") -> AsyncIterator[tuple[str, str, bytes | None]]: ...
+    @overload
+    def changes(
+        self, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+    ) -> AsyncIterator[tuple[bytes, bytes, bytes | None]]: ...
+    def changes(self, *, row_prefix: Name = "", column_prefix: Name = "") -> AsyncIterator[tuple[Name, Name, bytes | None]]:
+        return self._round.changes(row_prefix, column_prefix)
+
+    async def cursor(self) -> str:
+        return await self._round.attempt.cursor()
+
+    async def acknowledge(self) -> None:
+        await self._round.acknowledge()
+
+    async def close(self) -> None:
+        self._round.attempt.close()
+
+
+class Feed:
+    """A reader of a feed. See `lhstore.Feed`."""
+
+    def __init__(self, store: "Store", position: Position) -> None:
+        self._store = store
+        self._position = position
+
+    def read(self) -> FeedBatch:
+        return FeedBatch(Round(self._position, self._store.snapshot()._attempt))
+
+    async def position(self) -> str:
+        return await self._position.cursor()
+
+    async def acknowledge(self, cursor: str) -> None:
+        async with self._store.snapshot() as now:
+            if read_cursor(cursor)[0] > await now.timestamp():
+                raise ValueError(f"the cursor {cursor} is in the future")
+        await self._position.acknowledge(cursor)
+
+
 class Store(_Resource):
     """A cluster. See `lhstore.Store`."""
 
@@ -158,6 +207,9 @@ class Store(_Resource):
 
     def snapshot(self, at: int | None = None) -> Snapshot:
         return Snapshot(Attempt(self._cluster, self._admission, at=at))
+
+    def feed(self, name: str, *, part: tuple[int, int] = (1, 1)) -> Feed:
+        return Feed(self, Position(self._cluster, name, part))
 
     async def outcome(self, handle: str) -> int | None:
         generation, start, primary = read_handle(handle)

@@ -9,6 +9,7 @@ import io.lhstore.cli.admin.AdminCommands;
 import io.lhstore.cli.admin.CertsCommand;
 import io.lhstore.cli.admin.ClusterCommand;
 import io.lhstore.cli.admin.ExpireCommands;
+import io.lhstore.cli.admin.FeedCommands;
 import io.lhstore.cli.admin.HoldCommands;
 import io.lhstore.cli.admin.LinkCommand;
 import io.lhstore.cli.admin.ObserversCommand;
@@ -166,6 +167,7 @@ public final class Main {
                 BulkCommands.Export.class,
                 BulkCommands.Import.class,
                 HoldCommands.class,
+                FeedCommands.class,
                 SweepCommands.Rewind.class,
                 ExpireCommands.class,
                 SweepCommands.Show.class,

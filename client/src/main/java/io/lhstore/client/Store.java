@@ -8,6 +8,7 @@ import io.lhstore.client.driver.Lanes;
 import io.lhstore.client.driver.Threads;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.feed.Feed;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.nio.file.Path;
@@ -128,6 +129,11 @@ public final class Store implements AutoCloseable {
     /** Functions that run after keys change. */
     public Observers observers() {
         return new ClusterObservers(lanes, executor);
+    }
+
+    /** A reader of the changes that the cluster keeps under that name. {@code admin().feeds()} creates them. */
+    public Feed feed(String name) {
+        return new Feed(lanes.next(), name);
     }
 
     /** Administration, over this store's connections. */

@@ -62,6 +62,10 @@ public final class StatusCommand extends AdminCommand {
                 System.out.println();
                 SweepCommands.print(status.sweeps());
             }
+            if (!status.feeds().isEmpty()) {
+                System.out.println();
+                FeedCommands.print(status.feeds());
+            }
             printSentences(status.problems());
             printSentences(status.holdups());
             printSentences(status.warnings());

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records of combiners' queues that imports bring. Another file may overwrite what a fold of them would write, and
@@ -31,9 +32,11 @@ public final class ImportedAdditions {
 
     private ImportedAdditions() {}
 
-    /** Writes an imported key, parked if it is such a record. */
-    static void put(Transaction transaction, Key key, byte[] value) {
-        if (CombinerQueues.isRecord(key.encoded())) {
+    /** Writes an imported key, parked if it is such a record. Null deletes it. */
+    static void write(Transaction transaction, Key key, byte @Nullable [] value) {
+        if (value == null) {
+            transaction.delete(key);
+        } else if (CombinerQueues.isRecord(key.encoded())) {
             enqueue(transaction, key, CombinerQueues.parked(value));
             transaction.put(inIndex(key), EMPTY);
         } else {

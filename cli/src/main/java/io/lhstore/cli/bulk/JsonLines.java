@@ -25,7 +25,7 @@ public final class JsonLines {
             for (Iterator<Entry> entries = scan.iterator(); entries.hasNext(); ) {
                 Entry entry = entries.next();
                 Cell cell = new Cell(entry.key(), entry.value());
-                writer.write(cell.key(), cell.value());
+                writer.write(entry.key(), entry.value());
                 progress.add(1, cell.bytes());
             }
         }
@@ -37,14 +37,15 @@ public final class JsonLines {
      * @return whether it brought {@linkplain ImportedAdditions additions for a combiner}
      */
     public static boolean load(InputStream in, Store store, Progress progress) throws IOException {
-        try (JsonLinesReader reader = new JsonLinesReader(in);
-                Loader loader = new Loader(store, progress)) {
+        try (Loader loader = new Loader(store, progress);
+                JsonLinesReader reader = new JsonLinesReader(in, loader::finish)) {
             BadInputException badLine = null;
             boolean hasAdditions = false;
             try {
                 try {
                     for (Cell cell; (cell = reader.next()) != null; ) {
-                        hasAdditions |= CombinerQueues.isRecord(cell.key().encoded());
+                        hasAdditions |= cell.value() != null
+                                && CombinerQueues.isRecord(cell.key().encoded());
                         loader.add(cell, reader.line());
                     }
                 } catch (BadInputException e) {

@@ -16,7 +16,7 @@ final class Loader implements AutoCloseable {
     private static final int BATCHES_AT_ONCE = 8;
 
     private static final class Batch {
-        final Map<Key, byte[]> values = new HashMap<>();
+        final Map<Key, Cell> values = new HashMap<>();
         long cells;
         long bytes;
         long lastPosition;
@@ -40,7 +40,7 @@ final class Loader implements AutoCloseable {
         if (committing.contains(cell.key())) {
             commits.drain();
         }
-        filling.values.put(cell.key(), cell.value());
+        filling.values.put(cell.key(), cell);
         filling.cells++;
         filling.bytes += cell.bytes();
         filling.lastPosition = position;
@@ -72,7 +72,7 @@ final class Loader implements AutoCloseable {
         filling = new Batch();
         committing.addAll(batch.values.keySet());
         commits.submit(() -> store.transact(tx -> {
-            batch.values.forEach((key, value) -> ImportedAdditions.put(tx, key, value));
+            batch.values.values().forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
             return batch;
         }));
     }

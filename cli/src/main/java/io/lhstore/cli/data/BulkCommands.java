@@ -95,6 +95,7 @@ public final class BulkCommands {
                 "",
                 "Each line is {\"row\":\"...\",\"column\":\"...\",\"value\":\"...\"}, and the column is optional. For"
                         + " other bytes than text use rowBase64, columnBase64 or valueBase64."
+                        + " It also takes what `changes` prints: a line with \"deleted\":true deletes its key."
             },
             footer = {"  lhstore import pages.jsonl", "  zcat pages.jsonl.gz | lhstore import -"})
     public static final class Import implements Callable<Integer> {

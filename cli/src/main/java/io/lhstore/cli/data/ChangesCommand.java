@@ -3,6 +3,7 @@ package io.lhstore.cli.data;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Moment;
+import io.lhstore.cli.shared.Point;
 import io.lhstore.cli.shared.ScanOptions;
 import io.lhstore.cli.shared.Stdout;
 import io.lhstore.cli.text.BadInputException;
@@ -12,20 +13,21 @@ import io.lhstore.client.Cursor;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
-import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
-import io.lhstore.protocol.table.Restorations;
+import io.lhstore.client.feed.Feed;
+import java.io.FileDescriptor;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.TypeConversionException;
 
 /** {@code lhstore changes}. */
 @Command(
@@ -38,45 +40,37 @@ import picocli.CommandLine.TypeConversionException;
         footer = {
             "  lhstore changes --from 30s",
             "  lhstore changes --from $monday --to $tuesday --part 3/8",
-            "  lhstore changes --from 0 --follow --column-prefix score"
+            "  lhstore changes --from 0 --follow --column-prefix score",
+            "  lhstore changes --feed search --follow --part 3/8"
         })
 public final class ChangesCommand implements Callable<Integer> {
     private static final long SHORTEST_PAUSE_MILLIS = 50;
 
     /** Each round asks every bucket, so the pause doubles up to this while nothing changes. */
     private static final long LONGEST_PAUSE_MILLIS = 400;
+    /** Every node hears of an acknowledgement, so a follower does not give one for each round. */
+    private static final long ACKNOWLEDGE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** @param bare given as a timestamp alone, which does not say whose history it is in */
-    record Point(Moment moment, @Nullable Cursor cursor, boolean bare) {
-        static final class Converter implements ITypeConverter<Point> {
-            @Override
-            public Point convert(String text) {
-                if (!text.contains("@")) {
-                    return new Point(new Moment.Converter().convert(text), null, text.matches("[0-9]+"));
-                }
-                try {
-                    Cursor cursor = Cursor.parse(text);
-                    return new Point(_ -> cursor.timestamp(), cursor, false);
-                } catch (IllegalArgumentException e) {
-                    throw new TypeConversionException(String.valueOf(e.getMessage()));
-                }
-            }
-        }
-
-        void requireHistoryOf(Snapshot snapshot) {
-            if (cursor != null) {
-                cursor.requireHistoryOf(snapshot);
-            }
-        }
-    }
+    private static final Point UNSET = new Point(_ -> 0, null, false);
 
     @Option(
             names = "--from",
-            required = true,
             paramLabel = "TS",
             converter = Point.Converter.class,
             description = "The earlier snapshot: the last run's cursor, " + Moment.FORMS + ". 0 gives every key.")
-    Point from = new Point(_ -> 0, null, false);
+    Point from = UNSET;
+
+    @Option(
+            names = "--feed",
+            paramLabel = "NAME",
+            description = "In place of --from: go on from this feed's position, and acknowledge what has been printed.")
+    @Nullable
+    String feed;
+
+    @Option(
+            names = "--no-ack",
+            description = "Leave the feed where it is. Run `feed ack` once the lines have been dealt with.")
+    boolean noAck;
 
     @Option(
             names = "--to",
@@ -99,6 +93,7 @@ public final class ChangesCommand implements Callable<Integer> {
     final ClusterOptions cluster = new ClusterOptions();
 
     private long printed;
+    private long pause = SHORTEST_PAUSE_MILLIS;
 
     /** The last key that was printed in this round. */
     private @Nullable Key last;
@@ -106,14 +101,23 @@ public final class ChangesCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Scan scan = which.scan();
-        if (follow && (to != null || which.skipUnavailable || which.afterRow != null)) {
-            throw new BadInputException("--follow has no end and leaves nothing out, so it can't go with --to,"
+        if ((follow || feed != null) && (to != null || which.skipUnavailable || which.afterRow != null)) {
+            throw new BadInputException((follow ? "--follow" : "--feed")
+                    + " reads up to now and leaves nothing out, so it can't go with --to,"
                     + " --skip-unavailable or --after-row");
+        }
+        if (from.equals(UNSET) == (feed == null)) {
+            throw new BadInputException("give either --from or --feed");
+        } else if (feed == null && noAck) {
+            throw new BadInputException("--no-ack needs --feed");
         }
         try (Store store = cluster.connect();
                 JsonLinesWriter out = new JsonLinesWriter(new Stdout())) {
-            long since = from.moment().timestamp(store);
-            requireOwnHistory(store, since);
+            if (feed != null) {
+                read(which.of(store.feed(feed)), out);
+                return Exit.DONE;
+            }
+            long since = from.since(store);
             // While it is open, clean-up does not pass it.
             try (Snapshot earlier = since == 0 ? null : store.snapshotAt(since)) {
                 if (earlier != null) {
@@ -126,21 +130,6 @@ public final class ChangesCommand implements Callable<Integer> {
                 }
             }
             return Exit.DONE;
-        }
-    }
-
-    /** Comes before the snapshot opens, or a follower that is refused at each restart would stop clean-up. */
-    private void requireOwnHistory(Store store, long since) {
-        try (Snapshot now = store.snapshot()) {
-            from.requireHistoryOf(now);
-            if (from.bare() && since <= now.timestamp()) {
-                now.changes(since, Scan.all()).close();
-            }
-            long restored = Restorations.horizon(store.admin().table().getJobsList());
-            if (since != 0 && since < restored) {
-                throw new SnapshotTooOldException(
-                        "timestamp " + since + " is too old: the cluster was restored at " + restored);
-            }
         }
     }
 
@@ -157,9 +146,7 @@ public final class ChangesCommand implements Callable<Integer> {
                         "%,d changed up to timestamp %d, with gaps: the next run needs the same --from%n",
                         printed, later.timestamp());
             } else {
-                System.err.printf(
-                        "%,d changed, complete up to timestamp %d, cursor %s%n",
-                        printed, later.timestamp(), later.cursor());
+                reportComplete(later.cursor());
             }
             which.reportGaps();
         }
@@ -171,7 +158,6 @@ public final class ChangesCommand implements Callable<Integer> {
         Snapshot earlier = first;
         Snapshot later = null;
         boolean bare = from.bare();
-        long pause = SHORTEST_PAUSE_MILLIS;
         while (true) {
             try {
                 later = later == null ? store.snapshot() : later;
@@ -181,15 +167,73 @@ public final class ChangesCommand implements Callable<Integer> {
                 if (earlier != null) {
                     earlier.close();
                 }
-                pause = last == null ? Math.min(2 * pause, LONGEST_PAUSE_MILLIS) : SHORTEST_PAUSE_MILLIS;
                 earlier = later;
                 later = null;
-                last = null;
+                endRound();
             } catch (UnavailableException e) {
                 System.err.println("trying again: " + e.getMessage());
             }
             Thread.sleep(pause);
         }
+    }
+
+    private void read(Feed reader, JsonLinesWriter out) throws IOException, InterruptedException {
+        if (follow) {
+            followFeed(reader, out);
+            return;
+        }
+        try (Feed.Batch batch = reader.read()) {
+            print(batch.changes(), out);
+            out.flush();
+            acknowledge(batch);
+            reportComplete(batch.cursor());
+        }
+    }
+
+    private void followFeed(Feed reader, JsonLinesWriter out) throws IOException, InterruptedException {
+        Feed.Batch done = null;
+        Feed.Batch batch = null;
+        long due = System.nanoTime();
+        while (true) {
+            try {
+                if (batch == null) {
+                    batch = done == null ? reader.read() : done.next();
+                }
+                print(last == null ? batch.changes() : batch.changesAfter(last), out);
+                out.writeComplete(batch.cursor());
+                batch.close();
+                done = batch;
+                batch = null;
+                endRound();
+                if (System.nanoTime() - due >= 0) {
+                    acknowledge(done);
+                    due = System.nanoTime() + ACKNOWLEDGE_NANOS;
+                }
+            } catch (UnavailableException e) {
+                System.err.println("trying again: " + e.getMessage());
+            }
+            Thread.sleep(pause);
+        }
+    }
+
+    private void acknowledge(Feed.Batch batch) throws IOException {
+        if (noAck) {
+            return;
+        }
+        // A loss of power must not take lines from a file that the feed will not give again.
+        if (Files.isRegularFile(Path.of("/dev/stdout"))) {
+            FileDescriptor.out.sync();
+        }
+        batch.acknowledge();
+    }
+
+    private void endRound() {
+        pause = last == null ? Math.min(2 * pause, LONGEST_PAUSE_MILLIS) : SHORTEST_PAUSE_MILLIS;
+        last = null;
+    }
+
+    private void reportComplete(Cursor cursor) {
+        System.err.printf("%,d changed, complete up to timestamp %d, cursor %s%n", printed, cursor.timestamp(), cursor);
     }
 
     /** Opening a snapshot at a bare timestamp does not show that this cluster issued it. */

@@ -6,7 +6,9 @@ import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
+import io.lhstore.client.feed.Feed;
 import java.util.List;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -41,17 +43,25 @@ public final class ScanOptions {
 
     private final Gaps gaps = new Gaps();
 
-    public Scan scan() {
+    /** The reader of that part and those prefixes. */
+    public Feed of(Feed feed) {
+        return inPart(part, feed::part).rowPrefix(rowPrefix).columnPrefix(columnPrefix);
+    }
+
+    /** Passes on the two numbers of a {@code --part}. */
+    public static <T> T inPart(String part, BiFunction<Integer, Integer, T> narrow) {
         if (!part.matches("[0-9]{1,9}/[0-9]{1,9}")) {
             throw new BadInputException("--part takes I/N, such as 3/8, not '" + part + "'");
-        } else if (afterRow == null && afterColumn != null) {
-            throw new BadInputException("--after-column needs --after-row");
         }
         String[] numbers = part.split("/", 2);
-        Scan scan = Scan.all()
-                .part(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]))
-                .rowPrefix(rowPrefix)
-                .columnPrefix(columnPrefix);
+        return narrow.apply(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
+    }
+
+    public Scan scan() {
+        if (afterRow == null && afterColumn != null) {
+            throw new BadInputException("--after-column needs --after-row");
+        }
+        Scan scan = inPart(part, Scan.all()::part).rowPrefix(rowPrefix).columnPrefix(columnPrefix);
         if (afterRow != null) {
             scan = scan.after(
                     Key.of(Escapes.unescape(afterRow), Escapes.unescape(afterColumn == null ? "" : afterColumn)));

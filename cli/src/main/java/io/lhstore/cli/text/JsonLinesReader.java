@@ -12,6 +12,7 @@ import io.lhstore.client.Key;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.ReservedRows;
 import java.io.Closeable;
+import java.io.Flushable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -38,6 +39,7 @@ public final class JsonLinesReader implements Closeable {
     private static final String ONE_OBJECT = "expected one object a line, such as {\"row\":\"a\",\"value\":\"1\"}";
 
     private final JsonParser json;
+    private final Flushable round;
     private final CharsetEncoder utf8 = UTF_8.newEncoder();
     private long line;
 
@@ -48,6 +50,12 @@ public final class JsonLinesReader implements Closeable {
     private boolean started;
 
     public JsonLinesReader(InputStream in) throws IOException {
+        this(in, () -> {});
+    }
+
+    /** @param round is flushed at each "complete" line of a follower, before the next line is waited for */
+    public JsonLinesReader(InputStream in, Flushable round) throws IOException {
+        this.round = round;
         // JSON has no place for a NUL, so the parser stops exactly there. A decoder that throws drops the lines before.
         CharsetDecoder strict =
                 UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
@@ -61,6 +69,15 @@ public final class JsonLinesReader implements Closeable {
 
     /** The next key, or null at the end. */
     public @Nullable Cell next() throws IOException {
+        Cell cell;
+        do {
+            cell = nextLine();
+        } while (cell == null && (following != null || unreadable != null));
+        return cell;
+    }
+
+    /** Null for a line without a key, and at the end. */
+    private @Nullable Cell nextLine() throws IOException {
         try {
             if (!started) {
                 started = true;
@@ -118,13 +135,24 @@ public final class JsonLinesReader implements Closeable {
         }
     }
 
-    private Cell readObject() throws IOException {
+    private @Nullable Cell readObject() throws IOException {
         Map<Field, byte[]> fields = new EnumMap<>(Field.class);
+        boolean deleted = false;
+        boolean complete = false;
         for (String name; (name = json.nextFieldName()) != null; ) {
-            Field field = Field.named(name);
-            if (json.nextToken() != JsonToken.VALUE_STRING) {
-                throw new BadInputException("\"" + name + "\" must be a string, in quotes");
+            if (name.equals("deleted")) {
+                if (json.nextToken() != JsonToken.VALUE_TRUE) {
+                    throw new BadInputException("\"deleted\" must be true, or be left out");
+                }
+                deleted = true;
+                continue;
+            } else if (name.equals("complete") || name.equals("cursor")) {
+                expectString(name);
+                complete = true;
+                continue;
             }
+            Field field = Field.named(name);
+            expectString(name);
             byte[] bytes = name.equals(field.text) ? readText(name) : readBase64(name);
             if (bytes.length > field.limit) {
                 throw new BadInputException(
@@ -134,13 +162,27 @@ public final class JsonLinesReader implements Closeable {
                 throw new BadInputException("the " + field.text + " is given twice");
             }
         }
+        if (complete && (deleted || !fields.isEmpty())) {
+            throw new BadInputException("\"complete\" and \"cursor\" belong on a line of their own");
+        } else if (complete) {
+            round.flush();
+            return null;
+        } else if (deleted && fields.containsKey(Field.VALUE)) {
+            throw new BadInputException("a deleted key has no value");
+        }
         Key key = Key.of(required(fields, Field.ROW), fields.getOrDefault(Field.COLUMN, new byte[0]));
         try {
             ReservedRows.refuse(key.encoded());
         } catch (IllegalArgumentException e) {
             throw new BadInputException(String.valueOf(e.getMessage()));
         }
-        return new Cell(key, required(fields, Field.VALUE));
+        return new Cell(key, deleted ? null : required(fields, Field.VALUE));
+    }
+
+    private void expectString(String name) throws IOException {
+        if (json.nextToken() != JsonToken.VALUE_STRING) {
+            throw new BadInputException("\"" + name + "\" must be a string, in quotes");
+        }
     }
 
     /** Either alphabet, padded or not, in any lines. A space may be a lost "+", so it is not skipped. */

@@ -10,6 +10,7 @@ import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
+import io.lhstore.client.feed.Feeds;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Layout;
@@ -159,6 +160,10 @@ public final class Admin {
 
     public Holds holds() {
         return new Holds(driver, cluster);
+    }
+
+    public Feeds feeds() {
+        return new Feeds(driver);
     }
 
     public Backups backups() {

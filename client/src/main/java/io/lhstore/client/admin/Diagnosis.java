@@ -3,6 +3,7 @@ package io.lhstore.client.admin;
 import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
+import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Generations;
@@ -29,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns a survey into a {@link Status}. Groups with the same trouble share one sentence. */
 final class Diagnosis {
@@ -124,6 +126,7 @@ final class Diagnosis {
         }
         List<ObserverHealth> observers = ObserverHealth.of(survey.infos(), observerLag);
         observers.stream().filter(ObserverHealth::behind).forEach(observer -> problems.add(observer.problem()));
+        List<FeedHealth> feeds = FeedHealth.of(layout.feeds(), System.currentTimeMillis());
         return new Status(
                 nodes.stream().allMatch(Status.Node::up)
                         && survey.infos().stream()
@@ -161,9 +164,11 @@ final class Diagnosis {
                         .filter(SweepPlans::isRunning)
                         .map(Sweep::of)
                         .toList(),
+                feeds,
                 problems,
                 holdups(),
-                warnings(),
+                Stream.concat(warnings().stream(), feeds.stream().flatMap(feed -> feed.warning().stream()))
+                        .toList(),
                 layout.parameters().getMaintenanceMillis(),
                 layout.featureLevel(),
                 counters);

@@ -2,6 +2,7 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Survey;
+import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.NodeInfo;
 import java.util.HashMap;
@@ -26,7 +27,7 @@ import java.util.Map;
  * @param sweeps those that run, expiry rules included
  * @param problems what is wrong and what to do, in plain words
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
- * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days
+ * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days, and feeds that are far behind
  * @param maintenanceMillis for about how much longer repair and balancing are put off, or 0
  * @param featureLevel what the nodes may use: it rises by itself once all of them support more
  * @param counters the sums over the nodes that are up, since each one started
@@ -52,6 +53,7 @@ public record Status(
         List<Node> nodes,
         List<ObserverHealth> observers,
         List<Sweep> sweeps,
+        List<FeedHealth> feeds,
         List<String> problems,
         List<String> holdups,
         List<String> warnings,

@@ -9,12 +9,14 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.Enlist;
+import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.RecoveryPlan;
@@ -84,6 +86,12 @@ public final class ControlService implements Service {
         return controller.holdups();
     }
 
+    public List<FeedLag> feedLags() {
+        return layout.feeds().stream()
+                .map(feed -> FeedStates.lag(feed, context.clock.wall()))
+                .toList();
+    }
+
     public void onReport(Report report) {
         reportNumbers.put(report.getMember().getId(), report.getNumber());
         controller.onReport(report, context.now());
@@ -150,6 +158,7 @@ public final class ControlService implements Service {
             controller.jobs.review(tenure.context().questions::add);
         }
         lostDeletions.review();
+        desk.takeAcknowledgements(context.now());
         if (changing) {
             return;
         }

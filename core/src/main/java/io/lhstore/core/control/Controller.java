@@ -18,6 +18,7 @@ import io.lhstore.core.control.placement.Ring;
 import io.lhstore.core.control.placement.Splitter;
 import io.lhstore.core.control.placement.SystemGroups;
 import io.lhstore.core.control.retention.Collectable;
+import io.lhstore.core.control.retention.FeedCatalog;
 import io.lhstore.core.control.retention.Holds;
 import io.lhstore.core.control.retention.Horizons;
 import io.lhstore.core.control.retention.SafePoint;
@@ -25,6 +26,7 @@ import io.lhstore.core.oracle.Pins;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -73,6 +75,7 @@ public final class Controller {
     private final SlowNodes slowNodes;
     private final Reconfiguration reconfiguration;
     final Holds holds;
+    final FeedCatalog feeds;
     final ClusterClock clock;
     final Jobs jobs;
     private final Collectable collectable;
@@ -113,6 +116,7 @@ public final class Controller {
                 roster,
                 catalog,
                 new SweepPasses(layout, catalog, horizons, roster::knows, () -> now, clock::wallMillis));
+        feeds = new FeedCatalog(layout, holds, () -> Math.max(jobs.horizon(), horizons.highest()));
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters());
@@ -218,6 +222,7 @@ public final class Controller {
         }
         safePoint.hearCollectable(collectable.beside(Pins.oldest(holds.all(), jobs.all())));
         safePoint.advance(plan, now);
+        feeds.review(clock.wallMillis(), roster::isShortOfRoom);
         holdups.review(isOracleSilent(), oracleWaits, clock.lacksWitness() && hasAnythingToExpire());
         return delta();
     }
@@ -249,6 +254,7 @@ public final class Controller {
         if (members.isEmpty()
                 && plan.changes().isEmpty()
                 && holds.all().equals(layout.holds())
+                && feeds.all().equals(layout.feeds())
                 && jobs.all().equals(layout.jobs())
                 && reconfiguration.parameters().equals(layout.parameters())
                 && featureLevel == layout.recordedLevel()
@@ -270,6 +276,7 @@ public final class Controller {
                 .setSafePoint(safePoint.safe())
                 .setParameters(reconfiguration.parameters())
                 .addAllHolds(holds.all())
+                .addAllFeeds(feeds.all())
                 .addAllJobs(jobs.all())
                 .addAllMembers(members)
                 .addAllPlacements(plan.changes())
@@ -282,7 +289,7 @@ public final class Controller {
     }
 
     private boolean hasAnythingToExpire() {
-        return !holds.all().isEmpty() || jobs.hasRule();
+        return !holds.all().isEmpty() || feeds.all().stream().anyMatch(FeedStates::isLive) || jobs.hasRule();
     }
 
     /** Time in which this node was paused, or its clock jumped, is not silence of the others. */

@@ -3,6 +3,7 @@ package io.lhstore.core.control;
 import io.lhstore.core.control.jobs.Archives;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -17,6 +18,9 @@ import java.util.List;
 
 /** Takes administrators' orders, and answers each once the first change that was drafted after it is durable. */
 final class OrderDesk {
+    /** Every node hears of each change of the table, so readers' acknowledgements share one this often, for each node. */
+    private static final long ACKNOWLEDGE_MILLIS_PER_NODE = 2;
+
     private record Waiting(Call call, Response.Builder answer) {}
 
     private final Layout layout;
@@ -27,6 +31,8 @@ final class OrderDesk {
     private final Receipts receipts;
     private final List<Waiting> undrafted = new ArrayList<>();
     private final List<Waiting> drafted = new ArrayList<>();
+    private final List<Call> acknowledgements = new ArrayList<>();
+    private long acknowledgedAt;
 
     OrderDesk(Layout layout, Archives archives, Controller controller, Tenure tenure, long tenureId) {
         this.tenureId = tenureId;
@@ -48,12 +54,28 @@ final class OrderDesk {
         AdminRequest order = call.request().getAdmin();
         if (onlyAsks(order)) {
             reply(new Waiting(call, Response.newBuilder()));
+        } else if (order.getFeed().hasAcknowledge()) {
+            acknowledgements.add(call);
+        } else if (order.hasFeed() && !FeedStates.defines(order.getFeed())) {
+            reply(new Waiting(call, controller.feeds.answer(order.getFeed())));
         } else if (order.hasDefineObserver() && controller.isDefined(order.getDefineObserver())) {
             // Every worker repeats the definition as it starts, and they must not hold each other up.
             receipts.overtake(order);
             undrafted.add(new Waiting(call, Response.newBuilder()));
         } else {
             undrafted.add(new Waiting(call, receipts.admit(order, moment(), () -> carryOut(order))));
+        }
+    }
+
+    /** They need no receipts, since a copy that comes late moves nothing. */
+    void takeAcknowledgements(long now) {
+        if (!acknowledgements.isEmpty()
+                && now - acknowledgedAt
+                        >= ACKNOWLEDGE_MILLIS_PER_NODE * layout.members().size()) {
+            acknowledgedAt = now;
+            acknowledgements.forEach(call -> undrafted.add(new Waiting(
+                    call, controller.feeds.grant(call.request().getAdmin().getFeed()))));
+            acknowledgements.clear();
         }
     }
 
@@ -66,6 +88,8 @@ final class OrderDesk {
     private Response.Builder carryOut(AdminRequest order) {
         if (order.hasJob()) {
             return Receipts.answer(controller.jobs.grant(order.getJob()));
+        } else if (order.hasFeed()) {
+            return controller.feeds.grant(order.getFeed());
         } else if (order.hasHold()) {
             long timestamp = order.getHold().getTimestamp();
             long horizon = horizon(order.getHold());

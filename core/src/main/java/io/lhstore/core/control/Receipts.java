@@ -93,11 +93,12 @@ final class Receipts {
     }
 
     /**
-     * Its sender says that it has ended the hold if the table that it saw has that. So it shares another release's answer
+     * Its sender says that it has ended the hold or feed if the table that it saw has that. So it shares another release's answer
      * only if that table followed a release already.
      */
     private static boolean isRelease(AdminRequest order) {
-        return order.hasHold() && order.getHold().getMillis() == 0;
+        return (order.hasHold() && order.getHold().getMillis() == 0)
+                || order.getFeed().hasDrop();
     }
 
     /** Of the last order about that thing up to that version, or 0. */
@@ -158,6 +159,7 @@ final class Receipts {
             case DROP_OBSERVER -> "observer " + order.getDropObserver();
             case HOLD -> "hold " + order.getHold().getName();
             case JOB -> subject(order.getJob());
+            case FEED -> "feed " + order.getFeed().getName();
             default -> null;
         };
         return name == null ? 0 : Keys.hashOfRow(name.getBytes(UTF_8)) | 1;

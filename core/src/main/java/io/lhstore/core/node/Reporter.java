@@ -167,6 +167,7 @@ final class Reporter {
                 .setControlSilent(controlSilent)
                 .setOracleSilent(oracleSilent && !controlSilent)
                 .addAllHoldups(control == null ? List.of() : control.holdups())
+                .addAllFeeds(control == null ? List.of() : control.feedLags())
                 .build();
     }
 

@@ -1,6 +1,7 @@
 package io.lhstore.protocol.request;
 
 import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.util.function.Function;
@@ -32,6 +33,8 @@ public enum Operation {
     HOLD(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::hold),
     HOLD_DELETIONS(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::hold),
     LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::none),
+    DEFINE_FEED(Target.CONTROL, Stage.OTHER, Access.ADMIN, FeedStates.FEATURE_LEVEL, Validation::feed),
+    USE_FEED(Target.CONTROL, Stage.OTHER, Access.CLIENT, FeedStates.FEATURE_LEVEL, Validation::feed),
     UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
     DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::defineObserver),
     DROP_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
@@ -159,6 +162,7 @@ public enum Operation {
                         : admin.getHold().getDeletionsOnly() ? HOLD_DELETIONS : HOLD;
             case ERRAND -> ERRAND;
             case JOB -> JOB;
+            case FEED -> FeedStates.defines(admin.getFeed()) ? DEFINE_FEED : USE_FEED;
             case ACTION_NOT_SET -> UNKNOWN;
         };
     }

@@ -8,6 +8,7 @@ import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -178,6 +179,10 @@ public final class Validation {
         }
         long timestamp = request.getAdmin().getJob().getSubmit().getRestore().getBackupTimestamp();
         return timestamp == 0 || leavesRoom(timestamp) ? null : "the backup's timestamp is out of range";
+    }
+
+    static @Nullable String feed(RequestOrBuilder request) {
+        return FeedStates.problem(request.getAdmin().getFeed());
     }
 
     static @Nullable String hold(RequestOrBuilder request) {

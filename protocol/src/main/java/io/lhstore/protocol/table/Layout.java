@@ -2,6 +2,7 @@ package io.lhstore.protocol.table;
 
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.FeedState;
 import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NamedHold;
@@ -131,6 +132,7 @@ public final class Layout {
         Function<Long, Table> make = since -> {
             Table.Builder delta = delta(since, Math.max(0, page), Math.min(FEW, most / 2), most);
             delta.getJobsBuilderList().forEach(job -> job.getProgressBuilder().clearCheckpoint());
+            delta.getFeedsBuilderList().forEach(FeedState.Builder::clearParts);
             return delta.build();
         };
         return isShared(version, page) ? deltas.computeIfAbsent(version, make) : make.apply(version);
@@ -151,7 +153,8 @@ public final class Layout {
 
     private Table listingPage(long version, int page) {
         int number = page - TablePages.LISTINGS;
-        Table.Builder table = header.toBuilder().clearJobs().setSince(version).setPage(page);
+        Table.Builder table =
+                header.toBuilder().clearJobs().clearFeeds().setSince(version).setPage(page);
         if (number < listings.size()) {
             table.addListings(listings.get(number));
         }
@@ -254,11 +257,15 @@ public final class Layout {
         return header.getSafePoint();
     }
 
-    /** The records of deletions stay from here on, which is the safe point unless a hold is older. */
+    /** The records of deletions stay from here on, which is the safe point unless a hold or a feed is older. */
     public long deletionsFrom() {
-        return holds().isEmpty()
-                ? safePoint()
-                : Math.min(safePoint(), holds().get(0).getTimestamp());
+        long kept = Math.min(safePoint(), FeedStates.keptFrom(feeds()));
+        return holds().isEmpty() ? kept : Math.min(kept, holds().get(0).getTimestamp());
+    }
+
+    /** By name. Only the control group's copy has their parts. */
+    public List<FeedState> feeds() {
+        return header.getFeedsList();
     }
 
     /** The oldest first. */

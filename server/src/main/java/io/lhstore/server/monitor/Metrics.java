@@ -4,6 +4,7 @@ import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Condition;
+import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.Request.OperationCase;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 
 /** Keeps the timings of a node's process, and joins them with its other figures for Prometheus. Thread-safe. */
 public final class Metrics {
@@ -96,6 +98,10 @@ public final class Metrics {
                 load -> Unit.millisToSeconds(load.getAgeMillis())));
         all.metricSnapshot(
                 byObserver("failing_keys", "Keys whose last run failed.", observers, ObserverLoad::getFailing));
+        all.metricSnapshot(
+                byFeed("lag_seconds", "How far its slowest part is behind.", readings, FeedLag::getLagMillis));
+        all.metricSnapshot(
+                byFeed("left_seconds", "Until it ends, unless it is acknowledged.", readings, FeedLag::getLeftMillis));
         figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + name, value.doubleValue())));
         return all.build();
     }
@@ -167,6 +173,19 @@ public final class Metrics {
                 .labels(Labels.of("observer", load.getName()))
                 .value(value.applyAsDouble(load))
                 .build()));
+        return gauge.build();
+    }
+
+    private static MetricSnapshot byFeed(
+            String name, String help, ProcessReadings readings, ToLongFunction<FeedLag> millis) {
+        Map<String, Long> byName = new TreeMap<>();
+        readings.conditions()
+                .flatMap(condition -> condition.getFeedsList().stream())
+                .forEach(feed -> byName.put(feed.getName(), millis.applyAsLong(feed)));
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + "feed_" + name).help(help);
+        byName.forEach((feed, value) -> gauge.dataPoint(
+                new GaugeSnapshot.GaugeDataPointSnapshot(Unit.millisToSeconds(value), Labels.of("feed", feed), null)));
         return gauge.build();
     }
 

@@ -84,6 +84,8 @@ public final class Workload {
                 new Client(cluster, history, "mirror", Options.DEFAULT),
                 !scenario.faults().isEmpty());
         new Mirror(cluster, follower, upheaval, scenario.duration()).start(() -> stopped);
+        new FeedReader(cluster.layout, follower, upheaval != Mirror.Upheaval.NONE, scenario.duration())
+                .start(() -> stopped);
     }
 
     private Worker hire() {

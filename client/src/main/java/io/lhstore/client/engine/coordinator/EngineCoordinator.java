@@ -285,6 +285,9 @@ public final class EngineCoordinator implements Coordinator {
             scan.setPrefix(first);
         } else {
             scan.getFilterBuilder().setRowPrefix(page.getRowPrefix()).setColumnPrefix(page.getColumnPrefix());
+            if (page.hasLast()) {
+                scan.getFilterBuilder().setLast(page.getLast());
+            }
         }
         ByteString from = Keys.ORDER.compare(page.getResume(), first) > 0 ? page.getResume() : first;
         Request.Builder request = Calls.request(from, timestamp);

@@ -286,4 +286,12 @@ public final class Roster {
         changed.clear();
         return changes;
     }
+
+    /** Whether so many disks are nearly full that the cause is the cluster's data, and not one machine. */
+    public boolean isShortOfRoom() {
+        List<NodeLoad> storing = all().stream()
+                .filter(host -> host.live && !host.removed() && host.member.getRole() == Member.Role.ANY)
+                .toList();
+        return 3 * storing.stream().filter(host -> host.diskTight).count() > storing.size();
+    }
 }

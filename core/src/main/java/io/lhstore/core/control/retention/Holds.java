@@ -37,7 +37,7 @@ public final class Holds {
     }
 
     /** What no node has cleaned up yet, of all that this kind of hold keeps. */
-    private long oldestToHold(boolean deletionsOnly) {
+    long oldestToHold(boolean deletionsOnly) {
         return deletionsOnly && !holds.isEmpty()
                 ? Math.min(fence.getAsLong(), holds.getFirst().getTimestamp())
                 : fence.getAsLong();

@@ -1,0 +1,199 @@
+package io.lhstore.core.control.retention;
+
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.FeedStates;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.FeedState;
+import io.lhstore.protocol.wire.Response;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** The feeds, with the changes that the table does not show yet. */
+public final class FeedCatalog {
+    /** Every delta of the table carries them all. */
+    private static final int MOST = 32;
+    /** Enough for 1,024 readers to take over from as many with other bounds. */
+    private static final int MOST_PARTS = 2048;
+    /** Timestamps may be a few seconds ahead of the time of day as a matter of course. */
+    private static final long AHEAD_MILLIS = 10_000;
+
+    private final Map<String, FeedState> feeds = new TreeMap<>();
+    private final Layout layout;
+    private final Holds holds;
+    private final LongSupplier horizon;
+
+    /** @param horizon below it, a restore or a recovery has replaced keys and left no record */
+    public FeedCatalog(Layout layout, Holds holds, LongSupplier horizon) {
+        this.layout = layout;
+        this.holds = holds;
+        this.horizon = horizon;
+        layout.feeds().forEach(feed -> feeds.put(feed.getName(), feed));
+    }
+
+    public List<FeedState> all() {
+        return List.copyOf(feeds.values());
+    }
+
+    /**
+     * Ends the feeds that are past their limits, or can't be served any more.
+     *
+     * @param wallMillis by most machines' clocks, or 0 if that is not known
+     * @param squeezed many disks are nearly full
+     */
+    public void review(long wallMillis, BooleanSupplier squeezed) {
+        feeds.replaceAll((_, feed) -> FeedStates.isLive(feed) ? reviewed(feed, wallMillis, squeezed) : feed);
+    }
+
+    private FeedState reviewed(FeedState feed, long wallMillis, BooleanSupplier squeezed) {
+        if (feed.getGeneration() != generation()) {
+            return ended(feed, "the cluster was recovered");
+        } else if (feed.getKeptFrom() < horizon.getAsLong()) {
+            return ended(feed, "keys were restored");
+        } else if (wallMillis == 0) {
+            return feed;
+        }
+        FeedState.Builder timed = feed.toBuilder();
+        if (feed.getKeptMillis() > wallMillis + AHEAD_MILLIS) {
+            timed.setKeptMillis(wallMillis);
+        }
+        if (!squeezed.getAsBoolean()) {
+            timed.clearSqueezedMillis();
+        } else if (feed.getSqueezedMillis() == 0) {
+            timed.setSqueezedMillis(wallMillis);
+        }
+        FeedState next = timed.build();
+        if (wallMillis - next.getKeptMillis() >= next.getLimitMillis()) {
+            return ended(next, "it fell further behind than its limit");
+        }
+        return wallMillis < FeedStates.endMillis(next)
+                ? next
+                : ended(next, "it was behind while the disks were nearly full");
+    }
+
+    private long generation() {
+        long recovery = RecoveryPlans.id(layout.recovery());
+        return recovery != 0 ? recovery : layout.parameters().getCluster();
+    }
+
+    private static FeedState ended(FeedState feed, String why) {
+        return feed.toBuilder().setEnded(why).clearParts().build();
+    }
+
+    /** Carries out an order that changes a feed. The answer holds once the next change of the table is durable. */
+    public Response.Builder grant(FeedOrder order) {
+        FeedState feed = feeds.get(order.getName());
+        if (order.hasDrop()) {
+            feeds.remove(order.getName());
+            return Response.newBuilder();
+        } else if (order.hasCreate()) {
+            return feed == null ? create(order) : refusal("there is a feed named " + order.getName() + " already");
+        }
+        return ifLive(feed, order, live -> acknowledge(live, order));
+    }
+
+    /** Answers a question from what is durable. */
+    public Response.Builder answer(FeedOrder order) {
+        Response.Builder answer = Response.newBuilder();
+        if (!order.hasRead()) {
+            layout.feeds().forEach(feed -> answer.addFeeds(feed.toBuilder().clearParts()));
+            return answer;
+        }
+        FeedState named = layout.feeds().stream()
+                .filter(feed -> feed.getName().equals(order.getName()))
+                .findFirst()
+                .orElse(null);
+        return ifLive(
+                named,
+                order,
+                feed -> answer.addFeeds(feed.toBuilder().clearParts().addAllParts(partsOf(feed, order.getRead()))));
+    }
+
+    private Response.Builder ifLive(
+            @Nullable FeedState feed, FeedOrder order, Function<FeedState, Response.Builder> serve) {
+        if (feed == null) {
+            return missing(order);
+        }
+        // A rebuilt control group has no parts, and must not serve the feed until its first review.
+        String ended = (FeedStates.isLive(feed) ? reviewed(feed, 0, () -> false) : feed).getEnded();
+        return ended.isEmpty()
+                ? serve.apply(feed)
+                : tooOld("the feed " + feed.getName() + " is too old: " + ended
+                        + ". Drop it, create it again from 0, and start with an empty copy");
+    }
+
+    private Response.Builder create(FeedOrder order) {
+        FeedOrder.Create create = order.getCreate();
+        long kept = Math.min(holds.oldestToHold(true), FeedStates.keptFrom(feeds.values()));
+        long oldest = Math.max(kept, horizon.getAsLong());
+        if (order.getGeneration() != generation()) {
+            return refusal("the cursor is too old for a feed: it is from another cluster, or a recovery lies between");
+        } else if (create.getTimestamp() < oldest) {
+            return refusal("timestamp " + create.getTimestamp() + " is too old for a feed: changes are kept from "
+                    + oldest + " on");
+        } else if (feeds.size() >= MOST) {
+            return refusal("there are " + MOST + " feeds already");
+        }
+        FeedPart.Builder whole = FeedPart.newBuilder()
+                .setLast(Range.ALL.last())
+                .setTimestamp(create.getFromEmpty() ? 0 : create.getTimestamp());
+        feeds.put(
+                order.getName(),
+                FeedState.newBuilder()
+                        .setName(order.getName())
+                        .setGeneration(order.getGeneration())
+                        .setKeptFrom(create.getTimestamp())
+                        .setKeptMillis(Timestamps.millis(create.getTimestamp()))
+                        .setLimitMillis(create.getLimitMillis())
+                        .addParts(whole)
+                        .build());
+        return Response.newBuilder();
+    }
+
+    private Response.Builder acknowledge(FeedState feed, FeedOrder order) {
+        FeedPart done = order.getAcknowledge();
+        long behind = FeedParts.oldest(partsOf(feed, done));
+        if (order.getGeneration() != feed.getGeneration()) {
+            return tooOld("the cursor is too old: it is from another cluster, or from before a recovery");
+        } else if (behind >= done.getTimestamp()) {
+            return Response.newBuilder();
+        } else if (behind < order.getSince() || done.getTimestamp() < feed.getKeptFrom()) {
+            return refusal("these changes were read before the feed " + feed.getName() + " was created: read it again");
+        }
+        List<FeedPart> parts = FeedParts.advanced(feed.getPartsList(), done);
+        if (parts.size() > MOST_PARTS) {
+            return refusal("the feed " + feed.getName() + " has " + MOST_PARTS + " parts already: read it in fewer");
+        }
+        FeedState.Builder next = feed.toBuilder().clearParts().addAllParts(parts);
+        long oldest = FeedParts.oldest(parts);
+        if (oldest > feed.getKeptFrom()) {
+            next.setKeptFrom(oldest).setKeptMillis(Timestamps.millis(oldest));
+        }
+        feeds.put(feed.getName(), next.build());
+        return Response.newBuilder();
+    }
+
+    private static List<FeedPart> partsOf(FeedState feed, FeedPart bounds) {
+        return FeedParts.within(feed.getPartsList(), bounds.getFirst(), bounds.getLast());
+    }
+
+    private static Response.Builder missing(FeedOrder order) {
+        return refusal("there is no feed named " + order.getName());
+    }
+
+    private static Response.Builder refusal(String why) {
+        return Response.newBuilder().setCode(Response.Code.INVALID).setDetail(why);
+    }
+
+    private static Response.Builder tooOld(String why) {
+        return refusal(why).setCode(Response.Code.TOO_OLD);
+    }
+}

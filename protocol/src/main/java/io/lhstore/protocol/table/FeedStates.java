@@ -1,0 +1,80 @@
+package io.lhstore.protocol.table;
+
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.FeedLag;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.FeedState;
+import java.util.Collection;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What the table's feeds mean, for nodes and clients alike. Times are Unix times. */
+public final class FeedStates {
+    public static final int FEATURE_LEVEL = 5;
+
+    private static final long LONGEST_LIMIT_MILLIS = TimeUnit.DAYS.toMillis(365);
+    /** The limit while many disks are nearly full. */
+    private static final long SQUEEZED_LIMIT_MILLIS = TimeUnit.HOURS.toMillis(1);
+    /** That limit holds only after so long, so that there is a warning first. */
+    private static final long NOTICE_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
+    private FeedStates() {}
+
+    /** The oldest timestamp from which one of them needs the records of deletions. */
+    public static long keptFrom(Collection<FeedState> feeds) {
+        return feeds.stream()
+                .filter(FeedStates::isLive)
+                .mapToLong(FeedState::getKeptFrom)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    public static boolean isLive(FeedState feed) {
+        return feed.getEnded().isEmpty();
+    }
+
+    /** When it ends, unless it is acknowledged. */
+    public static long endMillis(FeedState feed) {
+        long end = feed.getKeptMillis() + feed.getLimitMillis();
+        long squeezed =
+                Math.max(feed.getKeptMillis() + SQUEEZED_LIMIT_MILLIS, feed.getSqueezedMillis() + NOTICE_MILLIS);
+        return feed.getSqueezedMillis() == 0 ? end : Math.min(end, squeezed);
+    }
+
+    public static FeedLag lag(FeedState feed, long nowMillis) {
+        return FeedLag.newBuilder()
+                .setName(feed.getName())
+                .setLagMillis(Math.max(0, nowMillis - feed.getKeptMillis()))
+                .setLeftMillis(isLive(feed) ? Math.max(0, endMillis(feed) - nowMillis) : 0)
+                .build();
+    }
+
+    /** Whether it is an administrator's order, and not a reader's. */
+    public static boolean defines(FeedOrder order) {
+        return order.hasCreate() || order.hasDrop();
+    }
+
+    /** What is wrong with the order, or null. */
+    public static @Nullable String problem(FeedOrder order) {
+        if (order.getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET) {
+            return null;
+        } else if (!order.getName().matches("[!-~]{1,100}")) {
+            return "a feed's name is 1 to 100 printable ASCII characters, without spaces";
+        } else if (order.hasCreate()) {
+            long limit = order.getCreate().getLimitMillis();
+            return limit < 1000 || limit > LONGEST_LIMIT_MILLIS
+                    ? "a feed's limit is from a second to a year"
+                    : problem(order.getCreate().getTimestamp());
+        }
+        FeedPart part = order.hasRead() ? order.getRead() : order.getAcknowledge();
+        if (Long.compareUnsigned(part.getFirst(), part.getLast()) > 0) {
+            return "the part has no positions";
+        }
+        return order.hasAcknowledge() ? problem(part.getTimestamp()) : null;
+    }
+
+    private static @Nullable String problem(long timestamp) {
+        return Timestamps.isValid(timestamp) ? null : timestamp + " is no timestamp";
+    }
+}

@@ -1,0 +1,95 @@
+"""The logic of a feed's reader, under both the asyncio calls and the blocking ones."""
+
+from typing import Any
+
+from lhstore._attempt import Attempt
+from lhstore._cluster import Cluster, failure
+from lhstore._encoding import Name, read_cursor, write_cursor
+from lhstore._listing import Listing
+from lhstore._schema import OK, Message, Request
+
+_MOST_PARTS = 1024
+
+
+class Position:
+    """What the cluster keeps for one part of a feed."""
+
+    def __init__(self, cluster: Cluster, name: str, part: tuple[int, int]) -> None:
+        number, count = part
+        if not 1 <= number <= count <= _MOST_PARTS:
+            raise ValueError(f"there is no part {number} of {count}: parts count from 1, up to {_MOST_PARTS}")
+        self._cluster = cluster
+        self._name = name
+        self._bounds = {"first": ((number - 1) << 64) // count, "last": (number << 64) // count - 1}
+
+    async def state(self) -> Message:
+        return (await self._ask(read=self._bounds)).feeds[0]
+
+    async def cursor(self) -> str:
+        state = await self.state()
+        return write_cursor(_oldest(state), state.generation)
+
+    async def acknowledge(self, cursor: str, since: int = 0) -> None:
+        timestamp, generation = read_cursor(cursor)
+        await self._ask(acknowledge={**self._bounds, "timestamp": timestamp}, generation=generation, since=since)
+
+    async def _ask(self, **order: Any) -> Message:
+        response = await self._cluster.call(Request(admin={"feed": {"name": self._name, **order}}), None)
+        if response.code != OK:
+            raise failure(response)
+        return response
+
+
+class Round:
+    """The changes from a position up to one snapshot."""
+
+    def __init__(self, position: Position, attempt: Attempt) -> None:
+        self.attempt = attempt
+        self._position = position
+        self._state: Message = None
+
+    async def open(self) -> None:
+        # In this order, so that no position is above the snapshot.
+        if self._state is None:
+            self._state = await self._position.state()
+        await self.attempt.start()
+
+    def changes(self, row_prefix: Name, column_prefix: Name) -> Listing[tuple[Any, Any, bytes | None]]:
+        state = self._opened()
+        passes = [(part, part.timestamp, False) for part in state.parts]
+        # An earlier reader may have taken keys that have been deleted since, and died before it acknowledged them.
+        passes += [(part, state.kept_from, True) for part in state.parts if not part.timestamp]
+
+        async def fetch(wanted: dict[str, Any], resume: bytes) -> Message:
+            """A resume point here has the number of its pass in front."""
+            index = int.from_bytes(resume[:2])
+            part, since, only_deletions = passes[index]
+            response = await self.attempt.page_of_changes(
+                since and write_cursor(since, state.generation),
+                {**wanted, "last": part.last},
+                resume[2:] or part.first.to_bytes(8),
+            )
+            if only_deletions:
+                deletions = [item for item in response.coordinated.items if item.deleted]
+                del response.coordinated.items[:]
+                response.coordinated.items.extend(deletions)
+            if response.resume and int.from_bytes(response.resume[:8]) <= part.last:
+                response.resume = index.to_bytes(2) + response.resume
+            else:
+                response.resume = (index + 1).to_bytes(2) if index + 1 < len(passes) else b""
+            return response
+
+        return self.attempt.list_changes(fetch, row_prefix, column_prefix)
+
+    async def acknowledge(self) -> None:
+        since = _oldest(self._opened())
+        await self._position.acknowledge(await self.attempt.cursor(), since)
+
+    def _opened(self) -> Message:
+        if self._state is None:
+            raise RuntimeError("await the batch first, or enter it with `async with`")
+        return self._state
+
+
+def _oldest(state: Message) -> int:
+    return int(min(part.timestamp for part in state.parts))

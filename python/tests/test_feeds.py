@@ -1,0 +1,48 @@
+import asyncio
+
+import pytest
+
+import lhstore
+
+
+def take(feed, row, acknowledge=True):
+    with feed.read() as batch:
+        changes = [(name, value) for name, _, value in batch.changes(row_prefix=row)]
+        if acknowledge:
+            batch.acknowledge()
+    return changes
+
+
+def test_parts_share_a_feed_and_changes_come_until_they_are_acknowledged(cluster, store, row):
+    rows = [f"{row}{i:02}" for i in range(60)]
+    store.transact(lambda tx: [tx.put(name, "", b"1") for name in rows])
+    cluster.run("feed", "create", row, "--from", "0", "--cluster", cluster.addresses)
+
+    assert len(take(store.feed(row), row, acknowledge=False)) == 60
+    store.transact(lambda tx: tx.delete(rows[0]))
+    second = take(store.feed(row, part=(2, 3)), row)
+    rest = take(store.feed(row), row)
+
+    assert 0 < len(second) < 60
+    assert sorted(second + rest) == [(rows[0], None)] + [(name, b"1") for name in rows[1:]]
+    assert take(store.feed(row), row) == []
+
+
+def test_asyncio_acknowledges_a_saved_cursor(cluster, store, row):
+    cluster.run("feed", "create", row, "--cluster", cluster.addresses)
+    store.transact(lambda tx: tx.put(row, "c", b"1"))
+
+    async def read():
+        async with lhstore.aio.connect(cluster.addresses) as other:
+            feed = other.feed(row)
+            async with feed.read() as batch:
+                assert [change async for change in batch.changes(row_prefix=row)] == [(row, "c", b"1")]
+                cursor = await batch.cursor()
+            with pytest.raises(ValueError, match="future"):
+                await feed.acknowledge("3" + cursor[1:])
+            await feed.acknowledge(cursor)
+            return cursor
+
+    assert asyncio.run(read()) == store.feed(row).position()
+    with pytest.raises(lhstore.RefusedError, match="no feed"):
+        store.feed("absent").read()

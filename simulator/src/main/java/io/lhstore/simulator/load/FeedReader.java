@@ -1,0 +1,211 @@
+package io.lhstore.simulator.load;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Cursor;
+import io.lhstore.client.Scan;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Orders;
+import io.lhstore.client.engine.Txn;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeedStates;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.FeedState;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Violation;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Keeps a copy of the store from a feed, as readers would that share it in changing parts, and that often die. */
+final class FeedReader {
+    private static final String NAME = "copy";
+
+    private final Layout layout;
+    private final Worker worker;
+    private final Client client;
+    private final World world;
+    private final Dice dice;
+    private final boolean mayEnd;
+    private final long longestPause;
+    private final Map<ByteString, ByteString> copy = new TreeMap<>(Keys.ORDER);
+    /** What the copy has taken in, and which of that the cluster has said is acknowledged. */
+    private final List<FeedPart> applied = new ArrayList<>();
+
+    private final List<FeedPart> acknowledged = new ArrayList<>();
+    private boolean exists;
+
+    FeedReader(Layout layout, Worker worker, boolean mayEnd, long duration) {
+        this.layout = layout;
+        this.worker = worker;
+        this.mayEnd = mayEnd;
+        client = worker.client;
+        world = client.world;
+        dice = world.newDice();
+        longestPause = Math.max(40 * World.MILLI, duration / 4);
+    }
+
+    void start(BooleanSupplier stopped) {
+        world.after(dice.scaled(20 * World.MILLI, longestPause), () -> {
+            if (stopped.getAsBoolean()) {
+                return;
+            }
+            if (layout.featureLevel() < FeedStates.FEATURE_LEVEL) {
+                start(stopped);
+            } else {
+                worker.launch(() -> exists ? round() : create(), _ -> start(stopped));
+            }
+        });
+    }
+
+    private CompletableFuture<?> create() {
+        copy.clear();
+        applied.clear();
+        acknowledged.clear();
+        return order(FeedOrder.newBuilder().setDrop(true))
+                .thenCompose(_ -> atSnapshot(cursor -> {
+                    FeedOrder.Builder order = FeedOrder.newBuilder().setGeneration(cursor.generation());
+                    order.getCreateBuilder()
+                            .setTimestamp(cursor.timestamp())
+                            .setFromEmpty(true)
+                            .setLimitMillis(TimeUnit.DAYS.toMillis(365));
+                    // Clean-up may have passed the snapshot, if this client was cut off.
+                    return order(order).handle((_, failure) -> exists = failure == null);
+                }));
+    }
+
+    private CompletableFuture<?> round() {
+        int count = dice.oneOf(1, 2, 3);
+        Scan part = Scan.all().part(1 + dice.nextInt(count), count);
+        FeedPart bounds = FeedPart.newBuilder()
+                .setFirst(Keys.position(part.from()))
+                .setLast(part.filter().getLast())
+                .build();
+        return ask(FeedOrder.newBuilder().setRead(bounds)).thenCompose(answer -> {
+            FeedState feed = answer.getFeeds(0);
+            feed.getPartsList().forEach(this::checkPosition);
+            return atSnapshot(cursor -> take(
+                    feed, bounds.toBuilder().setTimestamp(cursor.timestamp()).build(), cursor));
+        });
+    }
+
+    private CompletableFuture<?> take(FeedState feed, FeedPart reached, Cursor cursor) {
+        if (cursor.generation() != feed.getGeneration()) {
+            throw new SnapshotTooOldException("the cluster was recovered");
+        }
+        CompletableFuture<?> read = CompletableFuture.completedFuture(null);
+        for (FeedPart part : feed.getPartsList()) {
+            read = read.thenCompose(_ -> apply(copy, part, part.getTimestamp(), cursor));
+            if (part.getTimestamp() == 0) {
+                read = read.thenCompose(_ -> apply(copy, part, feed.getKeptFrom(), cursor));
+            }
+        }
+        Map<ByteString, ByteString> scanned = new TreeMap<>(Keys.ORDER);
+        return read.thenCompose(_ -> apply(scanned, reached, 0, cursor))
+                .thenCompose(_ -> atSnapshot(now -> {
+                    if (now.generation() != cursor.generation()) {
+                        throw new SnapshotTooOldException("the cluster was recovered");
+                    }
+                    Map<ByteString, ByteString> own = new TreeMap<>(Keys.ORDER);
+                    own.putAll(copy);
+                    own.keySet().removeIf(key -> !range(reached).contains(Keys.position(key)));
+                    Violation.unless(own.equals(scanned), () -> "a feed's copy differs from snapshot " + cursor);
+                    world.count("feed rounds", 1);
+                    applied.add(reached);
+                    return dice.chance(0.3)
+                            ? CompletableFuture.completedFuture(null)
+                            : ask(FeedOrder.newBuilder()
+                                            .setGeneration(cursor.generation())
+                                            .setAcknowledge(reached))
+                                    .thenRun(() -> acknowledged.add(reached));
+                }));
+    }
+
+    private void checkPosition(FeedPart part) {
+        long position = part.getTimestamp();
+        Violation.unless(position >= newest(acknowledged, part), () -> "a feed has moved back to " + position);
+        Violation.unless(position <= newest(applied, part), () -> "a feed has skipped to " + position);
+    }
+
+    private static long newest(List<FeedPart> parts, FeedPart within) {
+        return parts.stream()
+                .filter(part -> range(part).overlaps(range(within)))
+                .mapToLong(FeedPart::getTimestamp)
+                .max()
+                .orElse(0);
+    }
+
+    private static Range range(FeedPart part) {
+        return new Range(part.getFirst(), part.getLast());
+    }
+
+    private CompletableFuture<?> apply(Map<ByteString, ByteString> keys, FeedPart part, long since, Cursor to) {
+        Request.Builder request =
+                Request.newBuilder().setKey(Keys.startOf(part.getFirst())).setTimestamp(to.timestamp());
+        request.getChangesBuilder().setSince(since).getFilterBuilder().setLast(part.getLast());
+        return apply(keys, range(part), request);
+    }
+
+    private CompletableFuture<Void> apply(Map<ByteString, ByteString> keys, Range range, Request.Builder request) {
+        return call(request).thenCompose(page -> {
+            if (page.getCode() != Response.Code.OK) {
+                Violation.unless(
+                        mayEnd || page.getDetail().startsWith("timestamp " + request.getTimestamp() + " "),
+                        () -> "a feed keeps its changes, and yet: " + page.getDetail());
+                throw Engine.failure(page);
+            }
+            for (Response.Entry entry : page.getEntriesList()) {
+                keys.compute(
+                        entry.getKey(), (key, _) -> entry.getDeleted() || Sweeping.owns(key) ? null : entry.getValue());
+            }
+            return page.getResume().isEmpty() || !range.contains(Keys.position(page.getResume()))
+                    ? CompletableFuture.completedFuture(null)
+                    : apply(keys, range, request.setKey(page.getResume()));
+        });
+    }
+
+    private CompletableFuture<?> atSnapshot(Function<Cursor, CompletableFuture<?>> work) {
+        Txn snapshot = client.engine.begin();
+        return snapshot.start()
+                .thenCompose(timestamp -> work.apply(new Cursor(timestamp, snapshot.generation())))
+                .whenComplete((_, _) -> snapshot.close());
+    }
+
+    private CompletableFuture<Response> ask(FeedOrder.Builder order) {
+        return call(Request.newBuilder().setAdmin(about(order))).thenApply(answer -> {
+            if (answer.getCode() != Response.Code.OK) {
+                Violation.unless(mayEnd, () -> "nothing has happened to the feed, and yet: " + answer.getDetail());
+                exists = false;
+                world.count("feeds ended", 1);
+                throw new SnapshotTooOldException(answer.getDetail());
+            }
+            return answer;
+        });
+    }
+
+    private CompletableFuture<?> order(FeedOrder.Builder order) {
+        return new Orders(client.engine, Options.DEFAULT.timeoutMillis()).give(about(order), dice);
+    }
+
+    private static AdminRequest about(FeedOrder.Builder order) {
+        return AdminRequest.newBuilder().setFeed(order.setName(NAME)).build();
+    }
+
+    private CompletableFuture<Response> call(Request.Builder request) {
+        return client.engine.call(null, request.build(), Options.DEFAULT.timeoutMillis());
+    }
+}

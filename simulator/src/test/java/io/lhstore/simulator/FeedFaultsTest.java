@@ -1,0 +1,184 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.client.feed.FeedHealth;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeedStates;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.FeedLag;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What the seeds' reader of a feed seldom meets: clean-up that has passed it, and its limits. */
+class FeedFaultsTest extends Script {
+    private static final long HOUR = 3_600_000;
+    private static final Range LOWER = Range.of(0, 1);
+    private static final Range UPPER = Range.of(1, 1);
+
+    @BeforeEach
+    void shortenTheRetention() {
+        retentionMillis = 2000;
+        settings = settings.with(Setting.FENCE_MILLIS, 500);
+    }
+
+    @Test
+    void theSlowestPartKeepsItsDeletionsThroughCleanUpAndCrashes() {
+        start(3, 1);
+        put("k/", "old");
+        long since = timestamp();
+        create(since, HOUR, false);
+        await(write(someone, null, "k/"));
+        long later = timestamp();
+        acknowledge(LOWER, since, later);
+        cluster.running().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+        eventually("the safe point passes it", () -> cluster.layout.safePoint() > later);
+        seconds(2);
+
+        acknowledge(LOWER, since, since + 1);
+        assertThat(positions()).containsExactly(later, since);
+        assertThat(changes(since).getEntriesList())
+                .map(Response.Entry::getDeleted)
+                .containsExactly(true);
+        assertThat(send(getAt("k/", since)).getCode()).isEqualTo(Code.TOO_OLD);
+
+        acknowledge(UPPER, since, later);
+        seconds(2);
+        assertThat(positions()).containsExactly(later);
+        assertThat(changes(since).getCode()).isEqualTo(Code.TOO_OLD);
+    }
+
+    @Test
+    void aForgottenOneEndsAtItsLimitWhateverOneClockSays() {
+        start(3, 1);
+        long since = timestamp();
+        create(since, 20_000, false);
+        followers(Groups.ORACLE).getFirst().clock().shiftWall(HOUR);
+        seconds(5);
+        assertThat(warning()).isEmpty();
+        seconds(10);
+        assertThat(warning()).contains("ends in");
+        FeedLag shown = leader(Groups.CONTROL).inspect().getCondition().getFeeds(0);
+        assertThat(shown.getLeftMillis()).isBetween(1L, shown.getLagMillis());
+        assertThat(positions()).containsExactly(since);
+        seconds(10);
+
+        assertThat(read().getCode()).isEqualTo(Code.TOO_OLD);
+        assertThat(acknowledge(Range.ALL, since, timestamp()).getCode()).isEqualTo(Code.TOO_OLD);
+        assertThat(changes(since).getCode()).isEqualTo(Code.TOO_OLD);
+        assertThat(warning()).contains("too old", "limit");
+    }
+
+    @Test
+    void oneThatIsBehindGivesWayWhenManyDisksAreNearlyFull() {
+        start(3, 1);
+        create(timestamp(), 100 * HOUR, false);
+        long tight = settings.get(Setting.DISK_RESERVE_BYTES) * 3 / 2;
+        cluster.hosts().getFirst().disk().log().setFreeBytes(tight);
+        pass(2 * HOUR);
+        pass(HOUR);
+        assertThat(warning()).isEmpty();
+
+        cluster.hosts().getLast().disk().log().setFreeBytes(tight);
+        seconds(10);
+        assertThat(warning()).contains("ends in", "nearly full");
+        pass(HOUR / 6);
+        assertThat(read().getDetail()).contains("too old", "nearly full");
+    }
+
+    @Test
+    void aLateAcknowledgementSkipsNothingOfANewFeedWithThatName() {
+        start(3, 1);
+        long since = timestamp();
+        create(since, HOUR, false);
+        order(FeedOrder.newBuilder().setDrop(true));
+        create(timestamp(), HOUR, true);
+
+        assertThatThrownBy(() -> acknowledge(Range.ALL, since, timestamp())).hasMessageContaining("read it again");
+        assertThat(positions()).containsExactly(0L);
+    }
+
+    @Test
+    void aRecoveryEndsIt() {
+        start(5, 1);
+        create(timestamp(), HOUR, false);
+        seconds(1);
+        List<Host> lost = followers(Groups.CONTROL);
+        lost = lost.subList(0, lost.size() / 2 + 1);
+        List<Integer> ids = lost.stream().map(this::id).toList();
+        lost.forEach(Host::destroy);
+        new Rescuer(cluster).recover(ids);
+        ids.forEach(_ -> cluster.add(Member.Role.ANY));
+
+        assertThat(read().getDetail()).contains("too old", "recovered");
+    }
+
+    @Test
+    void noneIsCreatedWhileAnOlderNodeWouldCleanUpItsDeletions() {
+        featureLevel = FeedStates.FEATURE_LEVEL - 1;
+        start(3, 1);
+        assertThatThrownBy(() -> create(timestamp(), HOUR, false)).hasMessageContaining("finish upgrading");
+    }
+
+    private void pass(long millis) {
+        cluster.hosts().forEach(host -> host.clock().shiftWall(millis));
+        seconds(10);
+    }
+
+    private String warning() {
+        long now = leader(Groups.ORACLE).clock().wallMillis();
+        return FeedHealth.of(cluster.layout.feeds(), now).getFirst().warning().orElse("");
+    }
+
+    private Response create(long timestamp, long limit, boolean fromEmpty) {
+        return order(FeedOrder.newBuilder()
+                .setCreate(FeedOrder.Create.newBuilder()
+                        .setTimestamp(timestamp)
+                        .setLimitMillis(limit)
+                        .setFromEmpty(fromEmpty)));
+    }
+
+    private Response acknowledge(Range range, long since, long timestamp) {
+        return order(FeedOrder.newBuilder()
+                .setSince(since)
+                .setAcknowledge(FeedPart.newBuilder()
+                        .setFirst(range.first())
+                        .setLast(range.last())
+                        .setTimestamp(timestamp)));
+    }
+
+    private Response read() {
+        return order(FeedOrder.newBuilder().setRead(FeedPart.newBuilder().setLast(-1)));
+    }
+
+    private List<Long> positions() {
+        return read().getFeeds(0).getPartsList().stream()
+                .map(FeedPart::getTimestamp)
+                .toList();
+    }
+
+    private Response order(FeedOrder.Builder order) {
+        order.setName("search").setGeneration(cluster.layout.parameters().getCluster());
+        return send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setFeed(order)));
+    }
+
+    private Response changes(long since) {
+        return send(Request.newBuilder()
+                .setKey(Keys.startOf(0))
+                .setTimestamp(timestamp())
+                .setChanges(Request.Scan.newBuilder().setSince(since)));
+    }
+}
