@@ -173,6 +173,7 @@ A model that had written none of them read the changes from b658f7cd to 297634f3
 | `TableRules` | One node in ten may lack a change that is 2 s old. | **Looser**, as the rule now is. `LateTableTest` checks that such a node causes no third forward. |
 | `TableCrowdTest`, room within the tick | It runs without relays. | As strict: it needs all nodes to report to one. |
 | `LateRelayTest`, `HeadroomTest` | Each lost a known issue's mark. | Stricter. |
+| `SeedsTest` | The new counter `forwards_withheld` need not be reached. | As before for all older paths. Only 2 of 1,200 seeds reach it. |
 | `Scenario` | A fifth of the seeds have relays for nodes, so every seed takes another course. | Stricter. |
 | `ServingTest` | It waits for the log's line. | As strict: the log is now written by another thread. |
 | `OldNodesTest`, `OldReleaseTest`, `FormerMembersFaultsTest`, `BackfillTest` and others | Cases that needed a node older than 0.4.0 are gone. | Justified. But no test is left in which an order that an older node passes on waits for its level, or a client asks again while a node has yet to hear of a level. |

@@ -48,14 +48,18 @@ One seed each, in the simulator, which charges a node 85 µs for a frame in and 
 |---|---|---|---|---|---|
 | `--nodes 3000 --stores 1000 --rate 20 --buckets 16384 --seconds 0.5` | 18, 20 | 6, 13% | 7, 29% | 28% | 3% |
 | `--nodes 3000 --stores 10000 --relays 200 --buckets 8192 --seconds 0.1 --rounds 3` | 152, 226, 273 | 50, **100%** | 32, 67% | 25% | 10% |
+| The same with `--stores 3000 --popular 0.002` | 139, 256, 240 | 50, 63% | 22, 68% | 26% | 11% |
 | `--nodes 128 --relays 0 --buckets 512 --seconds 0.3`, without `--apart` | 210, 247 | 52, **92%** | | 28% | 6% |
 
-The last two were offered 250. The second is only 0.3 s of load, whose first round fills the pipeline: that took 15 minutes and all of a heap of 25 GiB. Nothing failed, 728,106 reads were checked,
-and the median generator's p99 was 62 to 72 ms. **Exactly one node was over 70%.**
+The last three were offered 250. The second is only 0.3 s of load, whose first round fills the pipeline: that took 15 minutes and all of a heap of 25 GiB. Nothing failed, 728,106 reads were checked,
+and the median generator's p99 was 62 to 72 ms. **Exactly one node was over 70%.** One row is read by 1% of all transactions,
+which is 7,500 a second. The third run keeps that at the 1,500 a second of 600 nodes, and has none over 70%. It has fewer clients, for lack of memory. Next to give way are the hubs.
+The first two ran on drafts: the first had no [mates](mates.md), and both had other fallbacks for failed relays.
 
 In the last run four nodes were over 70%, as many as it has appointed relays. They also lead buckets, and the run is too short for the balancer. At such a load, start dedicated relays.
 
 ## Open
 
+- A row that a share of all transactions read still has one leader.
 - The control group's leader still reads every report, and a hub an eighth of them. Only their frames and the table's changes are bounded.
 - Every client holds the whole table, and state for each node.

@@ -31,8 +31,10 @@ class SeedsTest {
         assertThat(failures).isEmpty();
 
         Stream<String> paths = Stream.of(
-                        // Too rare for seeds: SplitFaultsTest scripts it.
-                        names("node ", Counter.values()).filter(name -> !name.endsWith("splits_over_tombstone")),
+                        // Too rare for seeds: SplitFaultsTest and LateTableTest script them.
+                        names("node ", Counter.values())
+                                .filter(name ->
+                                        !name.endsWith("splits_over_tombstone") && !name.endsWith("forwards_withheld")),
                         names("fault ", Fault.values()),
                         names("ambush at ", Step.values()),
                         Stream.of(
