@@ -27,6 +27,7 @@ import java.util.function.Supplier;
 /** Joins one loop's {@link Node} to its thread, its folder, the clock and the process's network. */
 final class LoopServer implements AutoCloseable {
     private static final int LEAVE_POLL_MILLIS = 10;
+    private static final long ORIGIN = System.nanoTime();
 
     final Path path;
     final NodeLoop loop;
@@ -84,14 +85,7 @@ final class LoopServer implements AutoCloseable {
                     network.flush();
                 },
                 process::turnTook);
-        long origin = System.nanoTime();
-        Runnable tick = () -> {
-            node.tick((System.nanoTime() - origin) / 1_000_000, System.currentTimeMillis());
-            network.setMember(node.isMember());
-        };
-        tick.run();
-        long period = config.settings().get(Setting.TICK_MILLIS);
-        every(period, period, tick);
+        tick();
         every(0, Math.min(config.settings().get(Setting.ERASE_MILLIS) / 8 + 1, 1000), () -> {
             node.observeDamagedAge(damagedData.ageMillis());
             damagedData.review(node.refill());
@@ -105,6 +99,16 @@ final class LoopServer implements AutoCloseable {
                 process, errands, damagedData, config.network().tls()));
         node.coordinateWith(EngineCoordinator::new);
         network.receiveWith((frame, connection) -> node.receive(connection, frame), node::lost);
+    }
+
+    /** All loops of a process tick together, so that their heartbeats share packets. */
+    private void tick() {
+        node.tick(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN), System.currentTimeMillis());
+        network.setMember(node.isMember());
+        long period = TimeUnit.MILLISECONDS.toNanos(config.settings().get(Setting.TICK_MILLIS));
+        // Only a little at a time, since the node measures its queue by how late a tick comes after the last.
+        long sooner = Math.min((System.nanoTime() - ORIGIN) % period, period / 10);
+        var _ = loop.schedule(() -> loop.guard(this::tick), period - sooner, TimeUnit.NANOSECONDS);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the loop ends, and its failures stop the node.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.FlushPolicy.Link;
@@ -36,6 +37,27 @@ class FlushPolicyTest {
         policy.queued(far, ANSWER);
         policy.queued(far, ANSWER);
         assertThat(writes).containsExactly(now, now);
+    }
+
+    @Test
+    void theHeartbeatsOfSeveralLoopsShareAWriteAndDelayNothingElse() {
+        Frame beat = Frame.newBuilder()
+                .addRaft(RaftMessage.newBuilder().setUnhurried(true))
+                .build();
+        near.share();
+        for (int loop = 0; loop < 3; loop++) {
+            policy.queued(near, beat);
+            policy.writeDue();
+            now += TURN;
+        }
+        ringAlarm();
+        assertThat(writes).containsExactly(FlushPolicy.UNHURRIED_NANOS);
+
+        policy.queued(near, beat);
+        policy.queued(
+                near, beat.toBuilder().addRaft(RaftMessage.getDefaultInstance()).build());
+        policy.writeDue();
+        assertThat(writes).hasSize(2);
     }
 
     @Test

@@ -220,6 +220,9 @@ public final class Replicas {
             busy.forEach(replica -> replica.tick(false));
             return;
         }
+        if (!context.siblings.ids().isEmpty()) {
+            heartbeat.keepInStep();
+        }
         busy.clear();
         beats.tick();
         for (Replica replica : rota.beginBeat()) {

@@ -20,6 +20,11 @@ public final class Period {
         return true;
     }
 
+    /** After {@link #isDue}: this period ends on a whole multiple of the process's clock, as it does in all its loops. */
+    public void keepInStep() {
+        next -= Math.floorMod(clock.monotonic(), millis);
+    }
+
     public void makeDue() {
         next = 0;
     }

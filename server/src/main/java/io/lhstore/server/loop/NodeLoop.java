@@ -58,6 +58,13 @@ public final class NodeLoop extends PacedLoop {
         }
     }
 
+    /** As {@link #later}, but it does not wake this loop. */
+    public void onceAwake(Runnable task) {
+        if (!isShuttingDown()) {
+            lazyExecute(task);
+        }
+    }
+
     /** From any other thread. It fails if the loop does not answer soon. */
     public <T> CompletableFuture<T> ask(Supplier<T> question) {
         CompletableFuture<T> answer = new CompletableFuture<>();

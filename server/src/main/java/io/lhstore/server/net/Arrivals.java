@@ -2,6 +2,7 @@ package io.lhstore.server.net;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.server.net.Inbox.Parcel;
+import io.lhstore.transport.FlushPolicy;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +17,7 @@ final class Arrivals {
         final Inbox inbox;
         List<Parcel> parcels = new ArrayList<>();
         long bytes;
+        boolean hurried;
 
         Batch(Inbox inbox) {
             this.inbox = inbox;
@@ -28,7 +30,9 @@ final class Arrivals {
             if (waits) {
                 inbox.awaitRoom(bytes);
             }
-            inbox.post(parcels, bytes, bytes >= SendQueue.LARGE_FRAME_BYTES ? drained : () -> {});
+            boolean large = bytes >= SendQueue.LARGE_FRAME_BYTES;
+            inbox.post(parcels, bytes, hurried || large, large ? drained : () -> {});
+            hurried = false;
             parcels = new ArrayList<>(parcels.size());
             bytes = 0;
         }
@@ -60,6 +64,7 @@ final class Arrivals {
             return;
         }
         batch.parcels.add(new Parcel(connection, frame));
+        batch.hurried = batch.hurried || !FlushPolicy.isUnhurried(frame);
         batch.bytes += FRAME_OVERHEAD_BYTES + bytes;
         if (batch.bytes >= Inbox.BACKLOG_BYTES / 4 || batch.parcels.size() >= BATCH_FRAMES) {
             batch.post();

@@ -63,17 +63,25 @@ final class Inbox {
         }
     }
 
-    /** @param taken runs on the loop, before it has the frames */
-    void post(List<Parcel> batch, long size, Runnable taken) {
+    /**
+     * @param hurried else a loop that sleeps is left to its next tick, unless much has gathered for it
+     * @param taken runs on the loop, before it has the frames
+     */
+    void post(List<Parcel> batch, long size, boolean hurried, Runnable taken) {
         if (!count(size)) {
             traffic.framesDropped.add(batch.size());
             return;
         }
-        loop.later(() -> {
+        Runnable take = () -> {
             release(size);
             taken.run();
             batch.forEach(parcel -> deliver(parcel.connection, parcel.frame));
-        });
+        };
+        if (hurried || bytes > BACKLOG_BYTES / 4) {
+            loop.later(take);
+        } else {
+            loop.onceAwake(take);
+        }
     }
 
     /** From the loop. */
