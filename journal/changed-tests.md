@@ -180,3 +180,4 @@ A model that had written none of them read the changes from b658f7cd to 297634f3
 | `damaged-outlives-erasure.sh`, `last-byte-keeps-damaged.sh`, `early-worker-loses-additions.sh` | Deleted for `DamagedDataWatchTest`, `ReserveTest` and `WholeOrNothingTest`. | **Narrower**: no test fills a real disk beside `damaged/`. |
 | `MendFaultsTest`, `MemoryRows` | A replica that is behind now mends a value. So two cases read the key back where they wrote it again, and the one that waits damages a stretch. A version that has lost only its value still shows its outcome. | Stricter cases. The model is milder there, as real tables are: `DamagedRowsTest` checks that. |
 | `SegmentedLogTest` (two cases), `DataFolderTest.anOldLogBesideNewRowsIsDamage` | They are about marks, so their batches are now large: a small one comes back from its copy. | As strict. New cases tear and lose small batches. |
+| `LoopsFaultsTest.noReplicaMovesBetweenTheLoopsOfAProcess`, `Cluster.checkVoters` | Such moves are now made, so the case demands them. Voters that share a vote count as one. | As strict: no process may have two votes, and a new case kills one in the middle of a move. |

@@ -48,7 +48,7 @@ final class Benching {
 
     /**
      * The entry that leads to these members. Other voters end a bench, and come with the entry that begins to leave it,
-     * so a repair never relies on the voter that it replaces. One of the pair can go only once the group is open.
+     * so a repair never relies on the voter that it replaces. One of the pair can go, or a vote be shared, only once the group is open.
      */
     Configuration towards(Configuration wanted) {
         Configuration now = log.configuration();
@@ -59,13 +59,15 @@ final class Benching {
         if (wanted.getVotersList().equals(now.getVotersList())) {
             return benched;
         }
-        return in(
-                Phase.LEAVING, wanted.getVotersList().containsAll(now.getBench().getPairList()) ? benched : now);
+        boolean keepsPair = wanted.getVotersList().containsAll(now.getBench().getPairList());
+        return in(Phase.LEAVING, keepsPair && wanted.getSharedVotesCount() == 0 ? benched : now);
     }
 
     /** With more than a bare majority left, restarts stop nothing, and a bench would only make the group frailer. */
     private @Nullable Configuration entering(Configuration now) {
-        if (!members.self.voter || members.followers().stream().noneMatch(this::isAway)) {
+        if (!members.self.voter
+                || now.getSharedVotesCount() > 0
+                || members.followers().stream().noneMatch(this::isAway)) {
             return null;
         }
         List<Integer> pair = members.voters().stream()

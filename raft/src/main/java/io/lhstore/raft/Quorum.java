@@ -1,7 +1,10 @@
 package io.lhstore.raft;
 
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Configuration;
+import java.util.Collections;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /**
@@ -37,13 +40,24 @@ final class Quorum {
         return pairIsEnough || isOrdinary(configuration, agreement);
     }
 
-    private static boolean isOrdinary(Configuration configuration, IntFunction<Standing> agreement) {
-        int voters = configuration.getVotersCount();
+    static boolean isOrdinary(Configuration configuration, IntFunction<Standing> agreement) {
+        if (configuration.getSharedVotesCount() == 0) {
+            return areEnough(configuration.getVotersCount(), i -> agreement.apply(configuration.getVoters(i)));
+        }
+        // A shared vote is as good as its least voter. So one more only narrows the quorums, and one fewer only widens
+        // them.
+        List<List<Integer>> votes = Votes.of(configuration);
+        return areEnough(
+                votes.size(),
+                i -> Collections.min(votes.get(i).stream().map(agreement::apply).toList()));
+    }
+
+    private static boolean areEnough(int voters, IntFunction<Standing> votes) {
         int any = 0;
         int intact = 0;
         int proven = 0;
         for (int i = 0; i < voters; i++) {
-            Standing standing = agreement.apply(configuration.getVoters(i));
+            Standing standing = votes.apply(i);
             any += standing.isCounted() ? 1 : 0;
             intact += standing.isIntact() ? 1 : 0;
             proven += standing == Standing.PROVEN ? 1 : 0;

@@ -66,6 +66,7 @@ final class Replication {
         boolean settled = raft.isProven()
                 && members.self.voter
                 && !leader.isHandingOver()
+                && log.configuration().getSharedVotesCount() == 0
                 && log.reconfiguredAt() <= raft.commit();
         Progress first = members.progress(leader.heir());
         if (!settled || first == null || !isPrompt(first)) {

@@ -50,7 +50,9 @@ final class Rounds {
             roundWanted = false;
             members.self.round.raise(++startedRound, raft.standing());
             askToConfirm(
-                    raft.isProven() && members.self.voter
+                    raft.isProven()
+                                    && members.self.voter
+                                    && raft.configuration().getSharedVotesCount() == 0
                             ? Quorum.majority(members.voters().size()) - 1
                             : members.voters().size());
             countConfirmations();

@@ -72,12 +72,44 @@ class LoopsFaultsTest extends Script {
     }
 
     @Test
-    void noReplicaMovesBetweenTheLoopsOfAProcess() {
+    void bucketsSpreadOverTheLoopsOfAsManyProcessesAsReplicas() {
         start(3, 1);
         growTo(BUCKETS);
-        seconds(20);
 
-        assertThat(counter("snapshots_installed")).isZero();
+        eventually(
+                "every loop has four buckets",
+                () -> cluster.hosts().stream()
+                        .allMatch(host -> IntStream.range(0, BUCKETS)
+                                        .filter(bucket -> cluster.layout
+                                                .placement(bucket)
+                                                .getReplicasList()
+                                                .contains(id(host)))
+                                        .count()
+                                >= 4));
+    }
+
+    @Test
+    void aProcessMayDieWhileAReplicaMovesBetweenItsLoops() {
+        start(3, 1);
+        List<Host> dead = new ArrayList<>();
+        cluster.wires.tap((from, to, frame) -> {
+            frame.getRaftList().stream()
+                    .flatMap(message -> message.getEntriesList().stream())
+                    .flatMap(entry -> entry.getConfiguration().getSharedVotesList().stream())
+                    .findFirst()
+                    .filter(_ -> dead.isEmpty())
+                    .ifPresent(vote -> {
+                        dead.add(cluster.host(vote.getVoters(0)));
+                        world.after(1, dead.getFirst()::kill);
+                    });
+            return frame;
+        });
+        growTo(2);
+        until("a process has died with two voters", () -> !dead.isEmpty());
+        seconds(1);
+
+        writeEverywhere(someone);
+        dead.getFirst().start();
     }
 
     @Test

@@ -10,6 +10,8 @@ import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.TornTables;
+import io.lhstore.protocol.table.Votes;
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
@@ -32,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -277,9 +280,8 @@ final class Losses {
                                 copy.replica.getConfiguration().getVotersList().contains(copy.node)))
                 .orElse(null);
         boolean knowsMore = best != null && best.replica.getLastIndex() >= placement.getConfigIndex();
-        List<Integer> voters = best != null && knowsMore
-                ? best.replica.getConfiguration().getVotersList()
-                : placement.getReplicasList();
+        Configuration members = best != null && knowsMore ? best.replica.getConfiguration() : Votes.listedIn(placement);
+        List<Integer> voters = members.getVotersList();
         int level = Math.max(placement.getLevel(), best == null ? 0 : best.replica.getLevel());
         for (int split = placement.getLevel(); split < level; split++) {
             later.putIfAbsent(Lh.child(group, split), TornTables.child(placement, split, voters));
@@ -290,24 +292,21 @@ final class Losses {
                 .filter(id ->
                         nodes.containsKey(id) && nodes.get(id).getEmptiedList().contains(group))
                 .toList();
-        int intact = voters.size() - down.size() - emptied.size();
+        Predicate<Integer> intact = id -> !down.contains(id) && !emptied.contains(id);
         // An emptied node knows of a group only once the table or another replica has told it.
-        boolean mayElect = 2 * intact > voters.size() && best != null;
+        boolean mayElect = Votes.areMajority(members, intact) && best != null;
         // Its other voters can't take a snapshot while they wait for their lost parent to split.
         boolean orphan = layout.placement(group) == null && survivors.containsKey(Lh.parent(group));
-        long named = Stream.concat(down.stream(), emptied.stream())
-                .filter(lost::contains)
-                .count();
-        if (led.contains(group) && 2 * named >= voters.size()) {
+        if (led.contains(group) && !Votes.areMajority(members, intact.or(id -> !lost.contains(id)))) {
             obstacles.add(Groups.name(group)
                     + " has a leader, which hears from nodes that are named as lost, or has yet to miss them");
         }
-        long waiting = voters.stream()
+        List<Integer> waiting = voters.stream()
                 .filter(id -> !emptied.contains(id) && awaitsLostAncestor(id, group))
-                .count();
+                .toList();
         // It may keep its leader, but commits nothing, not even the end of its old transactions that a recovery waits
         // for.
-        boolean stalled = mayElect && !orphan && waiting > 0 && 2 * (intact - waiting) <= voters.size();
+        boolean stalled = mayElect && !orphan && !Votes.areMajority(members, intact.and(id -> !waiting.contains(id)));
         if (!stalled && (led.contains(group) || (mayElect && !orphan))) {
             return;
         }

@@ -13,9 +13,11 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.SharedVote;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -31,9 +33,6 @@ import java.util.Optional;
  * no plan: any later leader goes on from the group's configuration.
  */
 final class Mover {
-    /** The restart rule lets no group shrink below this. */
-    private static final int FEWEST_VOTERS = 3;
-
     /** Each costs an election, so thousands at once would hold up the successors' other work. */
     private static final int HAND_OVERS_PER_TICK = 64;
 
@@ -207,23 +206,17 @@ final class Mover {
         List<Integer> missing = without(wanted, voters);
         if (!missing.equals(learners)) {
             reconfigure(replica, leader, placement, voters, missing);
-        } else if (!missing.isEmpty() && missing.stream().allMatch(learner -> hasSiblingAmong(learner, voters))) {
-            makeWay(replica, leader, placement, missing);
         } else if (!missing.isEmpty()) {
-            missing.stream()
-                    .filter(leader::isHealthy)
-                    .filter(learner -> !hasSiblingAmong(learner, voters))
-                    .findFirst()
-                    .ifPresent(caughtUp -> {
-                        List<Integer> promoted = new ArrayList<>(voters);
-                        promoted.add(caughtUp);
-                        without(voters, wanted).stream()
-                                .filter(voter -> leader.isBenched(voter) && !hasUnbornChild(replica))
-                                .filter(voter -> voter != context.self())
-                                .findFirst()
-                                .ifPresent(promoted::remove);
-                        reconfigure(replica, leader, placement, promoted, without(missing, promoted));
-                    });
+            missing.stream().filter(leader::isHealthy).findFirst().ifPresent(caughtUp -> {
+                List<Integer> promoted = new ArrayList<>(voters);
+                promoted.add(caughtUp);
+                without(voters, wanted).stream()
+                        .filter(voter -> leader.isBenched(voter) && !hasUnbornChild(replica))
+                        .filter(voter -> voter != context.self())
+                        .findFirst()
+                        .ifPresent(promoted::remove);
+                reconfigure(replica, leader, placement, promoted, without(missing, promoted));
+            });
         } else if (voters.size() > wanted.size()) {
             shrink(replica, leader, placement, wanted);
         } else if (isSplitOrdered(replica, placement)) {
@@ -236,24 +229,25 @@ final class Mover {
         }
     }
 
-    /** No process gets two votes. The control group orders no such move, but does not know the voters that an abandoned one left. */
-    private boolean hasSiblingAmong(int node, List<Integer> voters) {
-        Member member = context.layout.member(node);
-        return member != null
-                && Loops.of(member, context.layout).stream().anyMatch(loop -> voters.contains(loop.getId()));
-    }
-
-    /** A voter that an abandoned move has left goes first, or its sibling could never be promoted. */
-    private void makeWay(Replica replica, Leader leader, Placement placement, List<Integer> blocked) {
-        List<Integer> voters = replica.raft().configuration().getVotersList();
-        if (voters.size() > FEWEST_VOTERS) {
-            List<Integer> staying = voters.stream()
-                    .filter(voter -> wanted(placement).contains(voter) || !hasSiblingAmong(voter, blocked))
-                    .toList();
-            if (staying.size() < voters.size()) {
-                shrink(replica, leader, placement, staying);
-            }
+    /**
+     * No process gets two votes, or its loss would cost the majority. So a new voter shares its siblings' vote. The others
+     * share as they did, whatever this node's table says.
+     */
+    private List<SharedVote> sharedVotes(Configuration before, List<Integer> voters) {
+        List<List<Integer>> votes = new ArrayList<>();
+        Votes.of(before).forEach(vote -> votes.add(new ArrayList<>(vote)));
+        votes.forEach(vote -> vote.retainAll(voters));
+        for (int added : without(voters, before.getVotersList())) {
+            int process = Loops.nodeOf(added, context.layout);
+            votes.stream()
+                    .filter(vote -> vote.stream().anyMatch(voter -> Loops.nodeOf(voter, context.layout) == process))
+                    .findFirst()
+                    .ifPresent(vote -> vote.add(added));
         }
+        return votes.stream()
+                .filter(vote -> vote.size() > 1)
+                .map(vote -> SharedVote.newBuilder().addAllVoters(vote).build())
+                .toList();
     }
 
     /** Groups in use leave a fit node one at a time, so that the successor can say when it has enough to do. */
@@ -377,6 +371,7 @@ final class Mover {
         replica.note(Kind.MOVES, () -> "setting the voters to " + voters + " and the learners to " + learners);
         leader.reconfigure(Configuration.newBuilder()
                 .addAllVoters(voters)
+                .addAllSharedVotes(sharedVotes(replica.raft().configuration(), voters))
                 .addAllLearners(learners)
                 .setEpoch(placement.getVersion())
                 .build());

@@ -204,7 +204,11 @@ public final class Cluster {
     private Frame checkVoters(Frame frame) {
         for (RaftMessage message : frame.getRaftList()) {
             for (LogEntry entry : message.getEntriesList()) {
+                List<Integer> sharing = entry.getConfiguration().getSharedVotesList().stream()
+                        .flatMap(vote -> vote.getVotersList().stream().skip(1))
+                        .toList();
                 List<Host> voters = entry.getConfiguration().getVotersList().stream()
+                        .filter(voter -> !sharing.contains(voter))
                         .map(layout::member)
                         .filter(member -> member != null && member.getState() != Member.State.REMOVED)
                         .map(member -> host(member.getAddress()))

@@ -5,6 +5,8 @@ import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Votes;
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
@@ -197,19 +199,16 @@ public final class Health {
 
     /** Whether, in the view of any replica or of the table, too few of some group's voters are intact. */
     public boolean hasLostMajority() {
-        return placements.stream().anyMatch(placement -> isLost(placement.getGroup(), placement.getReplicasList()))
+        return placements.stream().anyMatch(placement -> isLost(placement.getGroup(), Votes.listedIn(placement)))
                 || replicasByGroup.values().stream()
                         .flatMap(replicas -> replicas.values().stream())
-                        .anyMatch(replica -> isLost(
-                                replica.getGroup(), replica.getConfiguration().getVotersList()));
+                        .anyMatch(replica -> isLost(replica.getGroup(), replica.getConfiguration()));
     }
 
-    private boolean isLost(int group, List<Integer> voters) {
-        long intact = voters.stream()
-                .filter(id ->
-                        nodes.containsKey(id) && !nodes.get(id).getEmptiedList().contains(group))
-                .count();
-        return 2 * intact <= voters.size();
+    private boolean isLost(int group, Configuration members) {
+        return !Votes.areMajority(
+                members,
+                id -> nodes.containsKey(id) && !nodes.get(id).getEmptiedList().contains(group));
     }
 
     private Map<Integer, NodeInfo.Replica> replicas(Placement placement) {

@@ -82,9 +82,7 @@ public final class Balancer {
                 if (gain <= bestGain) {
                     break;
                 }
-                if (!taker.sharesProcessWith(others)
-                        && !taker.process.equals(giver.process)
-                        && placer.flaws(taker, others, Ring.REACH) <= flaws) {
+                if (!taker.sharesProcessWith(others) && placer.flaws(taker, others, Ring.REACH) <= flaws) {
                     List<NodeLoad> target = new ArrayList<>(others);
                     target.add(taker);
                     boolean suits = ring.hasMates(target) && !ring.crossesLoops(taker, target.getFirst());
@@ -112,7 +110,6 @@ public final class Balancer {
         for (Placement placement : movable(giver)) {
             List<NodeLoad> holders = plan.hosts(placement);
             if (target.size() == holders.size()
-                    && target.stream().allMatch(plan.mayReceive(placement))
                     && load(holders) - load(target) > MARGIN * placer.weight(placement) * holders.size()
                     && placer.flaws(target, Ring.REACH) <= placer.flaws(holders, Ring.STRETCH)) {
                 placer.move(placement, target);

@@ -67,9 +67,7 @@ public final class DomainRepair {
         List<NodeLoad> fullestFirst = new ArrayList<>(holders);
         fullestFirst.sort(Comparator.comparingDouble(placer::load).reversed());
         for (NodeLoad leaving : fullestFirst) {
-            List<NodeLoad> target = placer.complete(
-                    NodeLoad.without(holders, leaving),
-                    plan.mayReceive(placement).and(host -> !host.equals(leaving)));
+            List<NodeLoad> target = placer.complete(NodeLoad.without(holders, leaving), host -> !host.equals(leaving));
             int flaws = placer.flaws(target, Ring.STRETCH);
             if (target.size() == holders.size() && flaws < fewest && placer.canReceive(target.getLast())) {
                 best = target;

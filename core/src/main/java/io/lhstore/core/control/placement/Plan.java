@@ -8,7 +8,6 @@ import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -250,16 +248,5 @@ public final class Plan {
         move.sender().movesOut += move.newcomers().isEmpty() ? 0 : sign;
         move.sender().handingOver += move.newcomers().isEmpty() ? sign : 0;
         move.newcomers().forEach(host -> host.movesIn += sign);
-    }
-
-    /**
-     * The hosts that the group may move to. A move adds a voter before it removes one, so one to the sibling of a holder
-     * would give their process two votes meanwhile, and its loss would cost the majority.
-     */
-    Predicate<NodeLoad> mayReceive(Placement placement) {
-        List<NodeLoad> named = new ArrayList<>(roster.get(placement.getReplicasList()));
-        named.addAll(roster.get(placement.getTargetList()));
-        named.removeIf(NodeLoad::removed);
-        return host -> named.contains(host) || !host.sharesProcessWith(named);
     }
 }

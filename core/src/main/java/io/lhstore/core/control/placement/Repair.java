@@ -68,12 +68,13 @@ public final class Repair {
             return;
         }
         int replicas = plan.parameters().getReplicas();
-        List<NodeLoad> kept = holders.stream()
-                .filter(NodeLoad::keepsBuckets)
-                .sorted(Comparator.comparing(host -> !host.live))
+        List<NodeLoad> kept = NodeLoad.onePerProcess(holders.stream()
+                        .filter(NodeLoad::keepsBuckets)
+                        .sorted(Comparator.comparing(host -> !host.live)))
+                .stream()
                 .limit(replicas)
                 .toList();
-        List<NodeLoad> target = placer.complete(kept, plan.mayReceive(placement));
+        List<NodeLoad> target = placer.complete(kept, _ -> true);
         // With too few nodes for a full set, one more copy is still better than none.
         if ((target.size() == replicas || target.size() > holders.size())
                 && target.subList(kept.size(), target.size()).stream().allMatch(placer::canReceive)) {
@@ -114,10 +115,10 @@ public final class Repair {
                 .stream()
                 .limit(replicas)
                 .toList();
-        List<NodeLoad> next = placer.complete(kept, plan.mayReceive(placement).and(host -> !target.contains(host)));
+        List<NodeLoad> next = placer.complete(kept, host -> !target.contains(host));
         if (next.size() < replicas) {
             // A host that was only waiting for a lost one gets another try.
-            next = placer.complete(next, plan.mayReceive(placement));
+            next = placer.complete(next, _ -> true);
         }
         // A move that only added one more copy may go back to its holders.
         int least = target.size() < replicas ? Math.min(placement.getReplicasCount(), target.size()) : replicas;

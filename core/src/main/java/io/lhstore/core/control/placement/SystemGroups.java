@@ -132,12 +132,10 @@ public final class SystemGroups {
         if (incumbents.removeIf(host -> !holders.contains(host) && !host.welcoming())) {
             holders.stream().filter(host -> !current.contains(host)).forEach(incumbents::add);
         }
-        List<NodeLoad> allowed =
-                roster.all().stream().filter(plan.mayReceive(placement)).toList();
-        List<NodeLoad> chosen = choose(allowed, List.of(), incumbents);
+        List<NodeLoad> chosen = choose(roster.all(), List.of(), incumbents);
         if (chosen.size() < Math.min(SMALL, current.size())) {
             // There is nobody to go back to, and what holds the move up may be an old member that is leaving.
-            chosen = choose(allowed, List.of(), current);
+            chosen = choose(roster.all(), List.of(), current);
         }
         boolean same = chosen.size() == current.size() && current.containsAll(chosen);
         if ((same && (!moving || current.getFirst().health().isFit()))

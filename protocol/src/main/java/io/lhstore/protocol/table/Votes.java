@@ -1,0 +1,43 @@
+package io.lhstore.protocol.table;
+
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.SharedVote;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A group has one vote for each voter, except that {@link Loops} of one process share theirs. */
+public final class Votes {
+    private Votes() {}
+
+    /** The voters as the table has them. */
+    public static Configuration listedIn(Placement placement) {
+        return Configuration.newBuilder()
+                .addAllVoters(placement.getReplicasList())
+                .build();
+    }
+
+    /** The voters of each vote. */
+    public static List<List<Integer>> of(Configuration configuration) {
+        return configuration.getVotersList().stream()
+                .map(voter -> sharersOf(voter, configuration))
+                .distinct()
+                .toList();
+    }
+
+    /** That voter is one of them. */
+    public static List<Integer> sharersOf(int voter, Configuration configuration) {
+        for (SharedVote vote : configuration.getSharedVotesList()) {
+            if (vote.getVotersList().contains(voter)) {
+                return vote.getVotersList();
+            }
+        }
+        return List.of(voter);
+    }
+
+    /** Whether the voters that pass the test have most of the votes. */
+    public static boolean areMajority(Configuration configuration, Predicate<Integer> test) {
+        List<List<Integer>> votes = of(configuration);
+        return votes.stream().filter(vote -> vote.stream().allMatch(test)).count() > votes.size() / 2;
+    }
+}

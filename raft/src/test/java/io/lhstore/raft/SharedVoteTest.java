@@ -1,0 +1,33 @@
+package io.lhstore.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.SharedVote;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+
+class SharedVoteTest {
+    private static final List<Standing> STANDINGS = List.of(Standing.values());
+
+    private static Configuration.Builder voters(Integer... ids) {
+        return Configuration.newBuilder().addAllVoters(List.of(ids));
+    }
+
+    @Test
+    void theQuorumsDuringAMoveAreExactlyThoseOfBothItsEnds() {
+        Configuration before = voters(0, 1, 2).build();
+        Configuration after = voters(1, 2, 3).build();
+        Configuration during = voters(0, 1, 2, 3)
+                .addSharedVotes(SharedVote.newBuilder().addVoters(0).addVoters(3))
+                .build();
+        int kinds = STANDINGS.size();
+        for (int each = 0; each < Math.powExact(kinds, 4); each++) {
+            int digits = each;
+            IntFunction<Standing> agreement = voter -> STANDINGS.get(digits / Math.powExact(kinds, voter) % kinds);
+            assertThat(Quorum.isOrdinary(during, agreement))
+                    .isEqualTo(Quorum.isOrdinary(before, agreement) && Quorum.isOrdinary(after, agreement));
+        }
+    }
+}
