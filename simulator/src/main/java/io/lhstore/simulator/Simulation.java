@@ -12,6 +12,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.simulator.cluster.Agents;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Fault;
 import io.lhstore.simulator.cluster.Health;
@@ -49,6 +50,7 @@ public final class Simulation {
     private static final long PATIENCE_PER_BUCKET = SECOND;
 
     private static final int MOST_WITH_LOOPS = 6;
+    private static final int LINKED_EVERY = 4;
     private static final double LOOPS_SHARE = 0.2;
     private static final double RESTORE_SHARE = 0.25;
     private static final double MIRROR_SHARE = 0.5;
@@ -87,7 +89,7 @@ public final class Simulation {
         World world = new World(seed, trace);
         Throwable failure = null;
         try {
-            new Simulation(world, scenarios).play();
+            new Simulation(world, scenarios).play(seed % LINKED_EVERY == 0);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             world.trace("run", () -> "** failed: " + e);
             failure = e;
@@ -96,7 +98,7 @@ public final class Simulation {
         return new Result(seed, failure, world.digest(), world.counts());
     }
 
-    private void play() {
+    private void play(boolean linked) {
         world.trace("run", () -> "** " + scenario);
         Weather usual =
                 new Weather(0, 0, new Latency(dice.scaled(50, 5 * MILLI), dice.oneOf(0, 2) / 100.0, 30 * MILLI));
@@ -122,6 +124,9 @@ public final class Simulation {
             world.await(Cluster.PATIENCE, () -> new Health(cluster).groups());
         }
 
+        if (linked) {
+            Agents.serve(cluster, scenario);
+        }
         Workload workload = new Workload(cluster, scenario);
         Nemesis nemesis = new Nemesis(cluster, scenario, workload, usual);
         if (scenario.faults().isEmpty()) {

@@ -45,9 +45,4 @@ record AgentAccess(Address agent, ClientLoop loop, @Nullable Tls tls, Consumer<C
         channel.dial(agent, tls == null ? null : tls::connectingToAgent);
         return made;
     }
-
-    @Override
-    public boolean isName(String process) {
-        return !Address.parse(process).isNumeric();
-    }
 }

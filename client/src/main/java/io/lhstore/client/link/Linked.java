@@ -7,6 +7,7 @@ import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.transport.Address;
 import io.lhstore.transport.link.Kind;
 import io.lhstore.transport.link.Switchboard;
 import io.lhstore.transport.link.Trunk;
@@ -48,11 +49,12 @@ public final class Linked implements Transport {
         /** Queues an event for the engine, which must not be entered while it is sending. */
         void tell(Consumer<Engine> event);
 
+        default void deliver(String address, Frame frame) {
+            tell(engine -> engine.receive(address, frame));
+        }
+
         /** Gives the trunk a socket, greets, and connects later. */
         <T extends Trunk> T dial(Function<Trunk.Socket, T> trunk);
-
-        /** Whether another connection to that process may reach another machine. */
-        boolean isName(String process);
     }
 
     private final Transport direct;
@@ -122,11 +124,12 @@ public final class Linked implements Transport {
         return direct.backlogBytes(address);
     }
 
+    /** A connection of its own may lead to another of the name's addresses. */
     @Override
     public void passOver(String address) {
         Way way = wayTo(address);
         direct.passOver(address);
-        if (agent != null && way.route != 0 && around.isName(way.process)) {
+        if (agent != null && way.route != 0 && !Address.parse(way.process).isNumeric()) {
             agent.leave(way);
             way.askAt = around.millis() + AVOID_MILLIS;
         }
@@ -288,8 +291,7 @@ public final class Linked implements Transport {
         }
 
         private void deliver(Way way, Frame frame) {
-            String address = way.address(frame.getFromLoop());
-            around.tell(engine -> engine.receive(address, frame));
+            around.deliver(way.address(frame.getFromLoop()), frame);
         }
 
         /** The node is not to blame. */

@@ -21,7 +21,9 @@ final class AgentConnection extends TrunkChannel {
     private final Role agentRole;
     private final ObjLongConsumer<Request.OperationCase> requestNanos;
     private final Berth berth;
+    private final Workers workers;
     private volatile long unsentBytes;
+    private long unfinishedBytes;
 
     AgentConnection(
             NettyNetwork network,
@@ -37,17 +39,29 @@ final class AgentConnection extends TrunkChannel {
         this.requestNanos = requestNanos;
         berth = new Berth(network.nextNumber(), network, traffic);
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Gateway.AHEAD_BYTES);
-        var _ = carry(Workers::new);
+        workers = carry(Workers::new);
+        channel.closeFuture().addListener(closed -> hold(0));
     }
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (channel.isActive() && berth.shouldMove()) {
+        if (channel.isActive() && !hold(workers.unfinishedBytes())) {
+            traffic.refused(channel.remoteAddress(), "unfinished frames fill this node's buffers");
+            var _ = channel.close();
+        } else if (channel.isActive() && berth.shouldMove()) {
             flush();
             if (unsentBytes == 0) {
                 berth.move(channel);
             }
         }
+    }
+
+    /** Counts the memory of the unfinished record, and says whether there is room for it. */
+    private boolean hold(long bytes) {
+        long growth = bytes - unfinishedBytes;
+        unfinishedBytes = bytes;
+        // Beyond the share of direct clients, so that their long frames don't cost a whole machine its connection.
+        return growth == 0 || traffic.unfinishedBytes.addAndGet(growth) <= traffic.limitBytes * 3 / 2 || growth < 0;
     }
 
     private final class Workers extends Gateway {
@@ -58,6 +72,9 @@ final class AgentConnection extends TrunkChannel {
         @Override
         protected Client admit(Way way, String address, String subject) throws IOException {
             Role role = agentRole.ofWorker(subject).orElseThrow(() -> new IOException("its certificate names no role"));
+            if (!network.hasRoomForWorker()) {
+                throw new IOException(network.whyFull());
+            }
             Worker worker = new Worker(way, address, role);
             network.workers.put(worker.number, worker);
             return worker;

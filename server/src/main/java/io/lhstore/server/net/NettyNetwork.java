@@ -171,6 +171,11 @@ public final class NettyNetwork {
         }
     }
 
+    /** It takes no file, but as much memory as a connection. */
+    boolean hasRoomForWorker() {
+        return workers.size() < config.maxConnections();
+    }
+
     long nextNumber() {
         return lastNumber.incrementAndGet();
     }

@@ -7,9 +7,11 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.calls.Transport;
+import io.lhstore.client.link.Linked;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.world.Agent;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
@@ -19,7 +21,10 @@ import io.lhstore.simulator.world.Sockets;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.World;
+import io.lhstore.transport.link.Trunk;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** A process that runs the production client {@link Engine}. */
 public final class Client implements Wires.Endpoint, Transport {
@@ -36,6 +41,7 @@ public final class Client implements Wires.Endpoint, Transport {
     /** A dead process refuses connections; a machine without power says nothing. */
     private final boolean seesRefusals;
 
+    private Transport way = new Direct();
     private boolean knowsLoops = true;
     private long alarm = Long.MAX_VALUE;
 
@@ -61,11 +67,13 @@ public final class Client implements Wires.Endpoint, Transport {
         this.sockets = new Sockets(loop, cluster.wires, port);
         this.seesRefusals = dice.nextBoolean();
         this.knowableHosts = cluster.size();
+        cluster.agents.get().ifPresent(agent -> way = new Linked(way, new Behind(agent)));
     }
 
     /** From now on it takes each process for one node, as a client of the previous release does. */
     public Client ignoringLoops() {
         knowsLoops = false;
+        way = new Direct();
         return this;
     }
 
@@ -111,15 +119,71 @@ public final class Client implements Wires.Endpoint, Transport {
     @Override
     public void send(String address, Frame frame) {
         promise.sent(frame);
-        sockets.send(
-                address, knowsLoops ? frame : frame.toBuilder().clearToLoop().build());
-        if (seesRefusals && !cluster.host(address).isUp()) {
-            world.after(MILLI, () -> submit(() -> engine.disconnected(address, "connection refused")));
-        }
+        way.send(address, frame);
     }
 
     @Override
-    public void close(String address) {}
+    public void close(String address) {
+        way.close(address);
+    }
+
+    @Override
+    public void passOver(String address) {
+        way.passOver(address);
+    }
+
+    @Override
+    public void hangUp() {
+        way.hangUp();
+    }
+
+    private final class Direct implements Transport {
+        @Override
+        public void send(String address, Frame frame) {
+            sockets.send(
+                    address,
+                    knowsLoops ? frame : frame.toBuilder().clearToLoop().build());
+            if (seesRefusals && !cluster.host(address).isUp()) {
+                world.after(MILLI, () -> submit(() -> engine.disconnected(address, "connection refused")));
+            }
+        }
+
+        @Override
+        public void close(String address) {}
+    }
+
+    private final class Behind implements Linked.Surroundings {
+        private final Agent agent;
+
+        Behind(Agent agent) {
+            this.agent = agent;
+        }
+
+        @Override
+        public long millis() {
+            return world.now() / MILLI;
+        }
+
+        @Override
+        public void after(int millis, Runnable task) {
+            world.after(millis * MILLI, () -> submit(task));
+        }
+
+        @Override
+        public void tell(Consumer<Engine> event) {
+            submit(() -> event.accept(engine));
+        }
+
+        @Override
+        public void deliver(String address, Frame frame) {
+            receive(address, frame);
+        }
+
+        @Override
+        public <T extends Trunk> T dial(Function<Trunk.Socket, T> trunk) {
+            return agent.accept(loop, name, trunk);
+        }
+    }
 
     @Override
     public String name() {
@@ -133,14 +197,16 @@ public final class Client implements Wires.Endpoint, Transport {
 
     @Override
     public void arrive(Port from, Frame frame) {
+        String process = Loops.process(((Host) from.endpoint()).self());
+        receive(Loops.address(process, knowsLoops ? frame.getFromLoop() : 0), frame);
+    }
+
+    private void receive(String address, Frame frame) {
         knowableHosts = cluster.size();
         promise.received(frame);
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());
         }
-        String process = Loops.process(((Host) from.endpoint()).self());
-        loop.submit(
-                timed(() -> engine.receive(Loops.address(process, knowsLoops ? frame.getFromLoop() : 0), frame)),
-                Processor.toReceive(frame));
+        loop.submit(timed(() -> engine.receive(address, frame)), Processor.toReceive(frame));
     }
 }

@@ -21,6 +21,7 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
+import io.lhstore.simulator.world.Agent;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Hardware;
@@ -67,6 +68,9 @@ public final class Cluster {
 
     /** How many clients each node is told that it has. */
     public int crowd;
+
+    /** Gives each new client its link agent. */
+    public Supplier<Optional<Agent>> agents = Optional::empty;
 
     /** How many loops each storage node has that is added from now on. */
     public int loops = 1;

@@ -22,6 +22,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Wires.Port;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -318,6 +319,26 @@ public final class Host implements Wires.Endpoint {
         if (loop >= 0) {
             loops.get(loop).receive(from, frame);
         }
+    }
+
+    /** From a worker behind a link agent. */
+    void arriveByRoute(long route, Frame frame) {
+        int loop = Loops.addressee(
+                frame, route, loops.size(), index -> loops.get(index).isMember());
+        Boot receiver = loop < 0 ? null : loops.get(loop).boot;
+        if (receiver != null) {
+            receiver.loop.submit(
+                    () -> loops.get(loop).exitIfRemoved(() -> receiver.node.receive(route, frame)),
+                    Processor.toReceive(frame) - Processor.FRAME_IN);
+        }
+    }
+
+    Optional<Loop> loop() {
+        return Optional.ofNullable(boot).map(running -> running.loop);
+    }
+
+    boolean hasPower() {
+        return boot != null || refusing;
     }
 
     private boolean isMember() {

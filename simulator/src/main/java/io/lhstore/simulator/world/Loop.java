@@ -1,5 +1,6 @@
 package io.lhstore.simulator.world;
 
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.transport.FlushPolicy;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -96,6 +97,15 @@ public final class Loop {
         }
     }
 
+    /** Work that shares a packet, whose cost is counted apart. */
+    void spendOnContents(Frame frame) {
+        sendingWork += Processor.toSend(frame) - Processor.FRAME_OUT;
+    }
+
+    void wantTurn() {
+        submit(() -> {}, 0);
+    }
+
     public void pause() {
         pauses++;
     }
@@ -137,6 +147,7 @@ public final class Loop {
         }
         if (!ended) {
             flush.run();
+            policy.writeDue();
         }
     }
 

@@ -15,7 +15,7 @@ public final class Processor {
     /** A timer, or a worker thread's result. */
     static final long TASK = 2;
 
-    private static final long FRAME_IN = 35;
+    static final long FRAME_IN = 35;
     static final long FRAME_OUT = 50;
     private static final long MESSAGE = 2;
     private static final long LOG_ENTRY = 6;

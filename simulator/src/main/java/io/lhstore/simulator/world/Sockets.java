@@ -28,7 +28,12 @@ public final class Sockets {
     }
 
     public void reply(long connection, Frame frame) {
-        socket(wires.numbered(connection)).send(frame);
+        if (connection <= Integer.MAX_VALUE) {
+            socket(wires.numbered(connection)).send(frame);
+        } else {
+            loop.spendOnContents(frame);
+            wires.routes.getOrDefault(connection, _ -> {}).accept(frame);
+        }
     }
 
     /** For a frame that has come from a client. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The network: frames are lost, late, doubled and out of order, and any link can be cut in one direction. */
@@ -59,6 +60,9 @@ public final class Wires {
 
     private static final long PASS_MICROS = 10;
 
+    /** The ways to workers behind link agents, by their connection numbers, which are above all ports'. */
+    final Map<Long, Consumer<Frame>> routes = new HashMap<>();
+
     private final World world;
     private final Dice dice;
     private final List<Port> ports = new ArrayList<>();
@@ -71,6 +75,7 @@ public final class Wires {
     private List<Port> narrowed = List.of();
     private long narrowMicros;
     private long narrowBusyUntil;
+    private long lastRoute = 1L << 32;
     private boolean ordered;
     private Weather weather = Weather.CALM;
 
@@ -149,6 +154,18 @@ public final class Wires {
         return ports.get(Math.toIntExact(connection - 1));
     }
 
+    long openRoute(Consumer<Frame> way) {
+        routes.put(++lastRoute, way);
+        return lastRoute;
+    }
+
+    /** How long a packet that is sent now takes, or -1 if it is lost. */
+    long transit(Port from, Port to) {
+        return cutBetween(from, to) != null || dice.chance(weather.loss)
+                ? -1
+                : weather.latency.draw(dice) + delayOf(from, to);
+    }
+
     long usualRoundTrip() {
         return 2 * weather.latency.usual();
     }
@@ -182,7 +199,7 @@ public final class Wires {
         }
     }
 
-    private Frame tapped(Port from, Port to, Frame whole) {
+    Frame tapped(Port from, Port to, Frame whole) {
         Frame frame = whole;
         for (Tap tap : taps) {
             frame = tap.pass(from, to, frame);

@@ -86,7 +86,10 @@ final class NodeEnd extends Trunk {
                 if (route != null) {
                     board.framesPassed += kind == Kind.PIECE ? 0 : 1;
                     passTo(route.worker(), route.atWorker());
-                    route.worker().checkBacklog(route, kind != Kind.FRAME);
+                    route.worker().checkShare();
+                    if (kind != Kind.FRAME) {
+                        route.worker().holdIfBehind(route);
+                    }
                 } else if (number == Gateway.AGENT && kind == Kind.FRAME) {
                     batches.share(frame());
                 }
@@ -94,7 +97,7 @@ final class NodeEnd extends Trunk {
             case CLOSE -> {
                 if (route != null) {
                     route.worker().end(route, Kind.CLOSE, text());
-                    routes.remove(number);
+                    leave(route);
                 }
             }
             default -> throw unexpected(kind);
@@ -111,6 +114,11 @@ final class NodeEnd extends Trunk {
         } else if (lastRoute < 0) {
             close("the routes' numbers are used up");
         }
+    }
+
+    @Override
+    protected void backlogChanged(long bytes) {
+        board.backlog += bytes;
     }
 
     @Override

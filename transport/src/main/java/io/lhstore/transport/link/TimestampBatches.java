@@ -108,7 +108,7 @@ final class TimestampBatches {
                             Kind.FRAME,
                             asker.route.atWorker(),
                             copy.clearResponses().addResponses(part).build());
-                    worker.checkBacklog(asker.route, false);
+                    worker.checkShare();
                 }
                 next += asker.count;
             }

@@ -170,6 +170,11 @@ public abstract class Trunk {
         ended(reason);
     }
 
+    /** The memory that the start of a record takes. */
+    public final int unfinishedBytes() {
+        return unfinished == null ? 0 : unfinished.capacity();
+    }
+
     public final boolean isClosed() {
         return closed;
     }

@@ -94,6 +94,11 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
     }
 
     private void write(Channel to) {
+        if (!to.eventLoop().inEventLoop()) {
+            // It has moved to another thread, whose writes this one's must not follow.
+            wantsWrite(0, true);
+            return;
+        }
         ByteBuf bytes;
         synchronized (lock) {
             bytes = trunk.take();
@@ -115,6 +120,10 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
 
     @Override
     public final void close(ByteBuf last) {
+        if (loop().isShuttingDown()) {
+            last.release();
+            return;
+        }
         later(() -> {
             Channel own = channel;
             if (own == null) {

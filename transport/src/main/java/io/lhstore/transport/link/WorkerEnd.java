@@ -47,6 +47,7 @@ final class WorkerEnd extends Trunk {
             case PING -> send(Kind.PING, 0, "");
             default -> throw unexpected(kind);
         }
+        checkShare();
     }
 
     private void pass(Kind kind, Route route) throws IOException {
@@ -80,11 +81,16 @@ final class WorkerEnd extends Trunk {
     }
 
     /** After each record for the worker. One that reads nothing loses its trunk before it takes others' memory. */
-    void checkBacklog(Route route, boolean inPieces) {
-        if (board.isOverShare(backlog())) {
+    void checkShare() {
+        if (!isClosed() && board.isOverShare(backlog())) {
             board.detours += routes.size();
             close("it does not read its answers");
-        } else if (inPieces && backlog() > HOLD_BYTES && held.add(route)) {
+        }
+    }
+
+    /** After each piece for the worker. */
+    void holdIfBehind(Route route) {
+        if (backlog() > HOLD_BYTES && held.add(route)) {
             route.node().send(Kind.HOLD, route.atNode(), "");
             route.node().askForWrite(true);
         }
@@ -108,6 +114,11 @@ final class WorkerEnd extends Trunk {
     private void forget(Route route) {
         routes.remove(route.atWorker());
         held.remove(route);
+    }
+
+    @Override
+    protected void backlogChanged(long bytes) {
+        board.backlog += bytes;
     }
 
     @Override
