@@ -1,5 +1,7 @@
 package io.lhstore.simulator;
 
+import io.lhstore.protocol.wire.Response;
+import java.util.stream.IntStream;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -212,6 +214,83 @@ class BenchFaultsTest extends Script {
         new Rescuer(cluster).recover();
 
         assertThat(await(read(client(), "k/"))).isEqualTo("kept");
+    }
+
+    @Test
+    void aRecoveryEndsTheBenchesThatWaitForANodeWhichItGivesUp() {
+        controlNodes = 3;
+        settings = settings.with(Setting.REPAIR_MILLIS, 20_000);
+        start(6, 12);
+        String key = keyIn(0, 12, "k");
+        List<Integer> home = cluster.layout.replicas(0);
+        List<Integer> lost = IntStream.range(1, 12)
+                .mapToObj(cluster.layout::replicas)
+                .filter(other -> other.contains(home.getFirst()))
+                .flatMap(other -> other.stream().filter(node -> !home.contains(node)))
+                .map(stranger -> List.of(home.getFirst(), stranger))
+                .findFirst()
+                .orElseThrow();
+        Runnable resume = cluster.host(home.getLast()).pause();
+        seconds(17);
+        assertThat(configuration(0).hasBench()).isTrue();
+        put(key, "kept");
+        lost.forEach(node -> cluster.host(node).destroy());
+        resume.run();
+        seconds(5);
+
+        new Rescuer(cluster).recover(lost);
+
+        assertThat(await(read(client(), key))).isEqualTo("kept");
+    }
+
+    @Test
+    void oneOfThePairIsDrainedWhileTheBenchedNodeKeepsItsPlace() {
+        controlNodes = 3;
+        start(4, 1);
+        put("k/", "kept");
+        Host dead = bench(followers(0).getFirst());
+        Host drained = leader(0);
+        drain(drained);
+        eventually(
+                "it is benched again",
+                () -> !configuration(0).getVotersList().contains(id(drained)) && status().exposed() == 0);
+        assertThat(configuration(0).getVotersList()).contains(id(dead));
+
+        restart(List.of(leader(0)));
+
+        assertThat(get("k/")).isEqualTo("kept");
+        dead.start();
+    }
+
+    /** The benched node's clock stands still, so it goes on thinking that it leads, and has a lease. */
+    @Test
+    void aBenchedLeaderGetsNoConfirmationFromAnOldDisk() {
+        controlNodes = 3;
+        start(3, 1);
+        put("k/", "old");
+        assertThat(get("k/")).isEqualTo("old");
+        Host deposed = leader(0);
+        Host forgetful = followers(0).getFirst();
+        Host witness = followers(0).getLast();
+        Disk old = forgetful.disk().copy();
+        deposed.clock().setRate(0);
+        Runnable reconnect = isolate(deposed.port());
+        seconds(17);
+        assertThat(configuration(0).hasBench()).isTrue();
+        put("k/", "new");
+        witness.crash();
+        forgetful.crash();
+        forgetful.replaceDisk(old);
+        seconds(1);
+        forgetful.start();
+        reconnect.run();
+
+        CompletableFuture<Response> read = ask(deposed, getAt("k/", timestamp()));
+        seconds(3);
+        witness.start();
+        deposed.clock().setRate(100);
+
+        assertValueOrRetry(await(read), "new");
     }
 
     @Test
