@@ -1,7 +1,5 @@
 package io.lhstore.simulator;
 
-import io.lhstore.protocol.wire.Response;
-import java.util.stream.IntStream;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,12 +9,14 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -246,7 +246,7 @@ class BenchFaultsTest extends Script {
     @Test
     void oneOfThePairIsDrainedWhileTheBenchedNodeKeepsItsPlace() {
         controlNodes = 3;
-        start(4, 1);
+        start(5, 1);
         put("k/", "kept");
         Host dead = bench(followers(0).getFirst());
         Host drained = leader(0);
