@@ -181,3 +181,13 @@ A model that had written none of them read the changes from b658f7cd to 297634f3
 | `MendFaultsTest`, `MemoryRows` | A replica that is behind now mends a value. So two cases read the key back where they wrote it again, and the one that waits damages a stretch. A version that has lost only its value still shows its outcome. | Stricter cases. The model is milder there, as real tables are: `DamagedRowsTest` checks that. |
 | `SegmentedLogTest` (two cases), `DataFolderTest.anOldLogBesideNewRowsIsDamage` | They are about marks, so their batches are now large: a small one comes back from its copy. | As strict. New cases tear and lose small batches. |
 | `LoopsFaultsTest.noReplicaMovesBetweenTheLoopsOfAProcess`, `Cluster.checkVoters` | Such moves are now made, so the case demands them. Voters that share a vote count as one. | As strict: no process may have two votes, and a new case kills one in the middle of a move. |
+
+## For benching
+
+No second reader has judged these yet.
+
+| test | change | why |
+|---|---|---|
+| `OperatorCommandsTest` | Its wait for `node trust` now follows two kills at once, where they were seconds apart. Before that it restarts a node beside a benched one, and ends a bench. | The old order no longer waits. |
+| `RaftSimulationTest`, the simulator's seeds | Half of the Raft runs bench, and there is a fault `ABSENCE`. So each seed's run is another one. | More faults, with the same checks. |
+| `LostNodesIssuesTest` | One known issue has a narrower name. | Its restart comes 5 s into a silence, before any bench. |

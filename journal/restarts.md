@@ -44,3 +44,4 @@ Only the last was built; the others were ruled out by reading. `ReturnFaultsTest
 
 If A is down and B restarts, a bucket on A, B and C waits for A. We kept that as the default, since the alternative
 loses acknowledged data. The client's error and `status` name the state and the way out.
+[Benching](benching.md) later removed most of that price.

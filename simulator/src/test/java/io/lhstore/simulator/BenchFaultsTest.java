@@ -160,6 +160,7 @@ class BenchFaultsTest extends Script {
         start(4, 1);
         put("k/", "kept");
         int dead = id(bench(followers(0).getFirst()));
+        assertThat(configuration(0).hasBench()).isTrue();
         for (Configuration seen = configuration(0); seen.hasBench(); seen = configuration(0)) {
             Configuration last = seen;
             Hold<RaftMessage> step = hold(

@@ -104,7 +104,7 @@ public final class Replicas {
         return Collections.unmodifiableList(all);
     }
 
-    /** Those that are not resting, which includes all that hold locks or log entries in memory. */
+    /** Those that are not resting, which includes all that hold locks or more than a few log entries. */
     public List<Replica> active() {
         return rota.active();
     }

@@ -40,7 +40,7 @@ final class Rota {
         beatsPerRound = (int) (tuning.restMillis() / heartbeatMillis);
     }
 
-    /** All that hold locks or log entries in memory are among these. */
+    /** All that hold locks, or more than a few log entries, in memory are among these. */
     List<Replica> active() {
         return Collections.unmodifiableList(active);
     }

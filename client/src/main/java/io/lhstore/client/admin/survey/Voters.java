@@ -130,10 +130,10 @@ public final class Voters {
     }
 
     Stream<Integer> ofUsers(List<Integer> loops) {
-        return loops.stream().map(id -> Loops.nodeOf(id, layout)).distinct();
+        return loops.stream().map(id -> Loops.nodeOf(id, layout)).distinct().sorted();
     }
 
     public String nodes(List<Integer> ids) {
-        return ofUsers(ids).sorted().map(id -> "node " + id).collect(Collectors.joining(" and "));
+        return ofUsers(ids).map(id -> "node " + id).collect(Collectors.joining(" and "));
     }
 }
