@@ -108,16 +108,6 @@ final class Diagnosis {
                             + ". It goes on by itself, as long as the groups that do not wait for it have leaders.");
         }
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
-        if (causes.restarted().stream()
-                        .map(id -> Loops.nodeOf(id, layout))
-                        .distinct()
-                        .count()
-                > 1) {
-            problems.add(
-                    problems.size() - outages.size(),
-                    "groups wait for several restarted nodes, as below. If all those disks are surely current,"
-                            + " `lhstore node trust --all` trusts them at once.");
-        }
         problems.addAll(health.problems());
         weaknesses.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         if (!refilling.isEmpty() && !rebuilding && !causes.holdUpRefills()) {

@@ -168,7 +168,7 @@ public final class Outages {
                 + replicas.ofUsers(doubted)
                         .map(id -> "`lhstore node trust " + id + "`")
                         .collect(Collectors.joining(" and "))
-                + ".";
+                + ". `lhstore node trust --all` does so for all groups at once.";
     }
 
     private boolean isRemoved(int node) {
