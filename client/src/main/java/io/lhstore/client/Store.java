@@ -89,7 +89,7 @@ public final class Store implements AutoCloseable {
 
     /** The newest snapshot: it holds every commit that was acknowledged before this call. */
     public Snapshot snapshot() {
-        return begin();
+        return BlockingTransaction.snapshot(lanes.next());
     }
 
     /**

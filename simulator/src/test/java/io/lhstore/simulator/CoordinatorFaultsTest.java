@@ -220,10 +220,12 @@ class CoordinatorFaultsTest extends Script {
         Client client = client(Options.DEFAULT);
         IntStream.range(0, others).forEach(_ -> begin(client));
         Recorded txn = begin(client);
-        await(on(client, () -> txn.get(List.of(PRIMARY))));
+        await(on(client, () -> txn.get(List.of(PRIMARY, OTHER))));
         txn.write(PRIMARY, "new");
         txn.write(OTHER, "new");
         await(on(client, txn::commit));
+
+        assertThat(counter("coordinated_steps")).isEqualTo(others == 0 ? 1 : 0);
 
         assertThat(counter("coordinated_commits")).isEqualTo(others == 0 ? 1 : 0);
         assertThat(List.of(get(PRIMARY), get(OTHER))).containsOnly("new");

@@ -64,8 +64,16 @@ public final class BlockingTransaction implements Transaction {
 
     /** The start is taken now: the caller may do other things before its first read, and expects not to see them. */
     public static Transaction begin(Driver driver) {
+        return started(driver, Engine::begin);
+    }
+
+    public static Snapshot snapshot(Driver driver) {
+        return started(driver, Engine::snapshot);
+    }
+
+    private static Transaction started(Driver driver, Function<Engine, Txn> kind) {
         Session session = driver.session();
-        BlockingTransaction transaction = new BlockingTransaction(session, session.engine.begin());
+        BlockingTransaction transaction = new BlockingTransaction(session, kind.apply(session.engine));
         transaction.timestamp();
         return transaction;
     }

@@ -139,9 +139,16 @@ public final class Engine {
         tally.threads = engines;
     }
 
-    /** A snapshot or a transaction. This only allocates, so any thread may call it. */
-    public Txn begin() {
+    /** This only allocates, so any thread may call it. */
+    public Txn snapshot() {
         return new Txn(this, null, busyNodes.new Ticket());
+    }
+
+    /** Like {@link #snapshot}, for a caller that means to write. */
+    public Txn begin() {
+        Txn txn = snapshot();
+        txn.awaitsFirstRead = true;
+        return txn;
     }
 
     /** Like {@link #begin}, for a caller that follows each failure with {@link Txn#rerun}. It may have to queue. */
@@ -159,7 +166,7 @@ public final class Engine {
         if (timestamp <= 0) {
             return CompletableFuture.failedFuture(new IllegalArgumentException(timestamp + " is not a timestamp"));
         }
-        Txn snapshot = begin();
+        Txn snapshot = snapshot();
         long deadline = deadline();
         // The first answer says whether it can be kept. It counts as open once the oracle has heard of it.
         return oracle.timestamp(deadline)

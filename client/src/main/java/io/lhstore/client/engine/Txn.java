@@ -50,6 +50,9 @@ public final class Txn {
     /** It has its start, or is on the way to one. */
     private boolean begun;
 
+    /** It is from {@link Engine#begin}, and has yet to get a key. A snapshot's reads never take a coordinator's extra hop. */
+    boolean awaitsFirstRead;
+
     private boolean committing;
     private boolean closed;
     /** It met a conflict or outlived its snapshot, so it did not and will not commit. */
@@ -131,7 +134,17 @@ public final class Txn {
         if (!begun && attempts != null && engine.delegation.takes(keys.size())) {
             FirstRead read = new FirstRead(keys, deadline);
             begin(keys, deadline, read::ask);
-            return start.then(read::values);
+            return start.then(timestamp -> values(keys, read.answer, timestamp, deadline));
+        }
+        boolean isFirst = awaitsFirstRead;
+        awaitsFirstRead = false;
+        // One key takes one frame either way.
+        if (isFirst && start.timestamp() != 0 && keys.size() > 1 && engine.delegation.takes(keys.size())) {
+            return read(keys, deadline, timestamp -> {
+                CompletableFuture<Response> answer = new CompletableFuture<>();
+                engine.delegation.read(keys, timestamp, deadline, answer::complete);
+                return answer.thenCompose(response -> values(keys, response.getCoordinated(), timestamp, deadline));
+            });
         }
         return read(keys, deadline, timestamp -> {
             turns.hurry(timestamp);
@@ -163,22 +176,24 @@ public final class Txn {
                 start.ask(deadline, false);
             }
         }
+    }
 
-        CompletableFuture<List<Optional<ByteString>>> values(long timestamp) {
-            List<Optional<ByteString>> values = new ArrayList<>(keys.size());
-            for (int i = 0; i < answer.getFoundCount() && !answer.getFound(i).getOmitted(); i++) {
-                Coordinated.Found found = answer.getFound(i);
-                if (found.getContended()) {
-                    contended.add(keys.get(i));
-                }
-                values.add(found.hasValue() ? Optional.of(found.getValue()) : Optional.empty());
+    /** From a coordinator's answer, or from the leaders if it lacks any. */
+    private CompletableFuture<List<Optional<ByteString>>> values(
+            List<ByteString> keys, Coordinated answer, long timestamp, long deadline) {
+        List<Optional<ByteString>> values = new ArrayList<>(keys.size());
+        for (int i = 0; i < answer.getFoundCount() && !answer.getFound(i).getOmitted(); i++) {
+            Coordinated.Found found = answer.getFound(i);
+            if (found.getContended()) {
+                contended.add(keys.get(i));
             }
-            if (values.size() < keys.size()) {
-                return new Values(keys, timestamp, deadline).read();
-            }
-            primaries.addAll(keys);
-            return CompletableFuture.completedFuture(values);
+            values.add(found.hasValue() ? Optional.of(found.getValue()) : Optional.empty());
         }
+        if (values.size() < keys.size()) {
+            return new Values(keys, timestamp, deadline).read();
+        }
+        primaries.addAll(keys);
+        return CompletableFuture.completedFuture(values);
     }
 
     private final class Values extends Gets<List<Optional<ByteString>>> {
