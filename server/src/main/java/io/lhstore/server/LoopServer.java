@@ -19,6 +19,8 @@ import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.spill.SpillFiles;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -133,7 +135,11 @@ final class LoopServer implements AutoCloseable {
     /** Asks the loop now. The result waits for its answer, and is for any other thread. */
     Supplier<Readings> read() {
         var info = loop.ask(() -> node.inspect(Request.Inspect.getDefaultInstance()));
-        return () -> new Readings(info.join(), folder.metrics());
+        return () -> {
+            Map<String, Long> figures = new HashMap<>(folder.metrics());
+            figures.put("core_pressure_percent", Math.round(100 * loop.corePressure()));
+            return new Readings(info.join(), figures);
+        };
     }
 
     /** Once the loop has ended. It waits for the disk. */

@@ -44,7 +44,10 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
     /** Queues what the turn has gathered. */
     protected abstract void endTurn();
 
-    protected void turnTook(long nanos) {}
+    /** Returns how long to rest at least. */
+    protected long turnTook(long nanos) {
+        return 0;
+    }
 
     private void turnAfter(long nanos) {
         var unused = schedule(this::beginTurn, nanos, TimeUnit.NANOSECONDS);
@@ -56,8 +59,8 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
             endTurn();
             policy.writeDue();
             busy = false;
-            turnTook(System.nanoTime() - busySince);
-            LockSupport.parkNanos(policy.restAfterTurn(clients()));
+            long rest = turnTook(System.nanoTime() - busySince);
+            LockSupport.parkNanos(Math.max(rest, policy.restAfterTurn(clients())));
         }
         return super.runIo();
     }

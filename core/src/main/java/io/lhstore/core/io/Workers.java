@@ -22,4 +22,9 @@ public interface Workers {
 
     /** Runs the action on the node's thread, for waits that are shorter than a tick. */
     void after(long micros, Runnable action);
+
+    /** Whether a sync of the log may begin, which it then must. If not, the node gets a turn once it may. */
+    default boolean maySync() {
+        return true;
+    }
 }

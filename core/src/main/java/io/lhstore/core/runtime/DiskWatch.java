@@ -102,6 +102,11 @@ public final class DiskWatch implements Workers {
     }
 
     @Override
+    public boolean maySync() {
+        return workers.maySync();
+    }
+
+    @Override
     public void after(long micros, Runnable action) {
         workers.after(micros, action);
     }

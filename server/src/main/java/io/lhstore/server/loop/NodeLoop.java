@@ -1,13 +1,17 @@
 package io.lhstore.server.loop;
 
+import io.lhstore.core.io.Workers;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.transport.PacedLoop;
+import io.lhstore.transport.Thrift;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The thread that owns a node, the sockets of a process, or both. Each turn reads every ready socket, runs the timers and the workers'
@@ -20,20 +24,31 @@ public final class NodeLoop extends PacedLoop {
     private static final int PATIENCE_SECONDS = 5;
 
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private final boolean hasNode;
+    private final Thrift thrift = new Thrift();
+    private volatile @Nullable Thread thread;
+    private boolean awaitsSync;
     private Runnable flush = () -> {};
     private LongConsumer turnNanos = nanos -> {};
     private IntSupplier clients = () -> 0;
 
     public NodeLoop() {
-        this("lhstore-loop");
+        this("lhstore-loop", true);
     }
 
-    public NodeLoop(String name) {
+    /** For the sockets of several loops. */
+    public static NodeLoop withoutNode() {
+        return new NodeLoop("lhstore-sockets", false);
+    }
+
+    private NodeLoop(String name, boolean hasNode) {
         super(ThreadPriority.LOOP.threads(new DefaultThreadFactory(name, true)));
+        this.hasNode = hasNode;
     }
 
     /** From this loop's thread: what ends each turn that did something, and who is told how long the turn took. */
     public void endTurnsWith(Runnable flush, LongConsumer turnNanos) {
+        thread = Thread.currentThread();
         this.flush = flush;
         this.turnNanos = turnNanos;
     }
@@ -72,6 +87,30 @@ public final class NodeLoop extends PacedLoop {
         return answer.orTimeout(PATIENCE_SECONDS, TimeUnit.SECONDS);
     }
 
+    /** From any thread: urgent work has come, or is about to. */
+    public void hurry() {
+        if (inEventLoop()) {
+            thrift.hurry();
+        } else if (thrift.pressure() > 0) {
+            LockSupport.unpark(thread);
+        }
+    }
+
+    /** From any thread. See {@link Thrift#pressure}. */
+    public double corePressure() {
+        return thrift.pressure();
+    }
+
+    /** See {@link Workers#maySync}. */
+    boolean maySync() {
+        long wait = thrift.untilSync(policy().crowdPressure());
+        if (wait > 0 && !awaitsSync) {
+            awaitsSync = true;
+            var _ = schedule(() -> guard(() -> awaitsSync = false), wait, TimeUnit.NANOSECONDS);
+        }
+        return wait <= 0;
+    }
+
     /** Before the first turn. */
     public void countClientsWith(IntSupplier clients) {
         this.clients = clients;
@@ -93,7 +132,8 @@ public final class NodeLoop extends PacedLoop {
     }
 
     @Override
-    protected void turnTook(long nanos) {
+    protected long turnTook(long nanos) {
         turnNanos.accept(nanos);
+        return hasNode ? thrift.restAfterTurn(nanos, clients()) : 0;
     }
 }

@@ -86,6 +86,11 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
         loop.schedule(() -> loop.guard(action), micros, TimeUnit.MICROSECONDS);
     }
 
+    @Override
+    public boolean maySync() {
+        return loop.maySync();
+    }
+
     /** Waits for running work, without interrupting it: an interrupt would close a file channel under it. */
     @Override
     public void close() {

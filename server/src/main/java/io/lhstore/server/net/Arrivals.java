@@ -18,6 +18,7 @@ final class Arrivals {
         List<Parcel> parcels = new ArrayList<>();
         long bytes;
         boolean hurried;
+        boolean urgent;
 
         Batch(Inbox inbox) {
             this.inbox = inbox;
@@ -32,7 +33,11 @@ final class Arrivals {
             }
             boolean large = bytes >= SendQueue.LARGE_FRAME_BYTES;
             inbox.post(parcels, bytes, hurried || large, large ? drained : () -> {});
+            if (urgent) {
+                inbox.loop.hurry();
+            }
             hurried = false;
+            urgent = false;
             parcels = new ArrayList<>(parcels.size());
             bytes = 0;
         }
@@ -65,6 +70,7 @@ final class Arrivals {
         }
         batch.parcels.add(new Parcel(connection, frame));
         batch.hurried = batch.hurried || !FlushPolicy.isUnhurried(frame);
+        batch.urgent = batch.urgent || FlushPolicy.isUrgent(frame);
         batch.bytes += FRAME_OVERHEAD_BYTES + bytes;
         if (batch.bytes >= Inbox.BACKLOG_BYTES / 4 || batch.parcels.size() >= BATCH_FRAMES) {
             batch.post();

@@ -2,6 +2,7 @@ package io.lhstore.server.net;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.server.loop.NodeLoop;
+import io.lhstore.transport.FlushPolicy;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
@@ -86,6 +87,9 @@ final class Inbox {
 
     /** From the loop. */
     void deliver(long connection, Frame frame) {
+        if (FlushPolicy.isUrgent(frame)) {
+            loop.hurry();
+        }
         loop.guard(() -> receiver.accept(frame, connection));
     }
 

@@ -62,7 +62,7 @@ public final class NettyNetwork {
 
     public NettyNetwork(
             List<NodeLoop> nodes, NetworkConfig config, ObjLongConsumer<Request.OperationCase> requestNanos) {
-        this.loop = nodes.size() == 1 ? nodes.getFirst() : new NodeLoop("lhstore-sockets");
+        this.loop = nodes.size() == 1 ? nodes.getFirst() : NodeLoop.withoutNode();
         this.config = config;
         this.self = config.advertise().toString();
         this.requestNanos = requestNanos;

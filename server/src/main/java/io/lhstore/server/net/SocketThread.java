@@ -38,8 +38,9 @@ final class SocketThread extends PacedLoop {
     }
 
     @Override
-    protected void turnTook(long nanos) {
+    protected long turnTook(long nanos) {
         lastTurn = new Turn(nanos, System.nanoTime());
+        return 0;
     }
 
     void stop() {

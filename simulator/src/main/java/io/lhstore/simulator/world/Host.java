@@ -485,6 +485,12 @@ public final class Host implements Wires.Endpoint {
             return dice.chance(0.05) ? 0 : Long.MAX_VALUE;
         }
 
+        /** Later loops are shorter of cores. */
+        @Override
+        public long syncSpacing() {
+            return 2 * World.MILLI * Math.min(2, Loops.index(self.getAddress()));
+        }
+
         @Override
         public void onLoop(Runnable input) {
             loop.submit(input);

@@ -19,6 +19,9 @@ final class Lanes implements Workers {
         void onWorker(Runnable work);
 
         void onLoop(Runnable input);
+
+        /** The least time from one sync's start to the next, as when cores are short. */
+        long syncSpacing();
     }
 
     private record Task(Lane lane, Supplier<Runnable> work) {}
@@ -31,12 +34,23 @@ final class Lanes implements Workers {
     private final Deque<Task> writes = new ArrayDeque<>();
     private final List<Task> stuck = new ArrayList<>();
     private List<Lane> hung = List.of();
+    private boolean resting;
 
     Lanes(World world, Dice dice, Supplier<Hardware> hardware, Owner owner) {
         this.world = world;
         this.dice = dice;
         this.hardware = hardware;
         this.owner = owner;
+    }
+
+    @Override
+    public boolean maySync() {
+        boolean may = !resting;
+        if (may && owner.syncSpacing() > 0) {
+            resting = true;
+            after(owner.syncSpacing(), () -> resting = false);
+        }
+        return may;
     }
 
     @Override
