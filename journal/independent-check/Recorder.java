@@ -42,7 +42,10 @@ public class Recorder {
     public static void main(String[] args) throws Exception {
         name = args[2];
         out = new FileOutputStream(Path.of(args[1], name + ".rec").toFile());
-        Supplier<Store.Builder> builder = () -> Store.builder().addresses(args[0]).timeout(Duration.ofSeconds(Long.getLong("timeout", 30)));
+        Supplier<Store.Builder> builder = () -> {
+            Store.Builder plain = Store.builder().addresses(args[0]).timeout(Duration.ofSeconds(Long.getLong("timeout", 30)));
+            return Optional.ofNullable(System.getenv("LHSTORE_TLS")).map(Path::of).map(plain::tls).orElse(plain);
+        };
         stores = IntStream.range(0, 12).mapToObj(i -> switch (i) {
             case 1 -> builder.get().timeout(Duration.ofSeconds(1));
             case 4 -> builder.get().timeout(Duration.ofSeconds(1)).coordinated(true);
@@ -134,6 +137,10 @@ public class Recorder {
                 List<Key> keys = some(1 + random(4), () -> Key.of("r" + random(300), "c" + random(12)));
                 transact(crowd.get(), tx -> get(tx, keys), Recorder::uniqueOrNone);
                 return 1000;
+            }
+            case "begun" -> {
+                begun(stores[new int[] {4, 4, 6, 7}[random(4)]]);
+                return 30;
             }
             case "changes" -> {
                 readChanges(random(3) == 0 ? random(55_000) : random(1500));
@@ -340,6 +347,30 @@ public class Recorder {
                 log("A", last.start);
             }
             throw e;
+        }
+    }
+
+    /** As the job `handed`, but from `begin()`. Some ask for their timestamp first, or write keys that they have not read. */
+    static void begun(Store store) {
+        long asked = System.nanoTime();
+        try (Transaction tx = store.begin()) {
+            List<Key> keys = some(1 + random(4), Recorder::common);
+            if (random(4) == 0) {
+                tx.timestamp();
+            }
+            get(tx, keys.subList(0, 1 + random(keys.size())));
+            write(tx, keys, Recorder::uniqueOrNone);
+            long start = issued(tx.timestamp(), asked);
+            long sent = System.nanoTime();
+            try {
+                tx.commit();
+                log("C", start, issued(tx.commitTimestamp(), sent));
+            } catch (CommitUnknownException e) {
+                log("U", start);
+                settle(e.handle(), start, asked, 0);
+            } catch (StoreException e) {
+                log("A", start);
+            }
         }
     }
 

@@ -13,7 +13,7 @@ all (observers, holds, scans in parts and backups, through SIGTERM, two emptied 
 leases (that load, with leaders and oracles that are deposed and don't know it), all-power (that load, with the faults of power),
 emptied (that load, with two emptied disks again and again), handed (commits that nodes coordinate, with the usual faults and slow nodes),
 twins (two processes as one node), outage (two nodes stay down until clean-up goes on without their buckets).
-In handed and all, the interpreter must have the Python client. changes.py, sweeps.py and erasure.py add scenarios of their own.
+In handed and all, the interpreter must have the Python client. changes.py, sweeps.py, erasure.py and fleet.py add scenarios of their own.
 Except in upgrade and reopen, OLDER_BUILD only gives one recorder its client.
 MEMORY=2GiB,512MiB gives the nodes these sizes in turn. From 1 GiB on, a node has another collector and a longer log tail.
 """
@@ -53,6 +53,7 @@ if OBSERVED:
 NODES, TWIN = range(1, 6), 6
 nodes, builds, recorders, tally, peak = {}, dict.fromkeys(NODES, old if scenario in ("upgrade", "reopen") else new), {}, Counter(), Counter()
 backups = {}
+node_options, admin_options = {new: [], old: []}, []
 rng = random.Random(seed)
 
 
@@ -68,7 +69,7 @@ CLUSTER = ",".join(map(address, NODES))
 
 
 def cli(*words, check=True):
-    done = subprocess.run([f"{new}/bin/lhstore", *map(str, words), "--cluster", CLUSTER], capture_output=True, text=True)
+    done = subprocess.run([f"{new}/bin/lhstore", *map(str, words), "--cluster", CLUSTER, *admin_options], capture_output=True, text=True)
     assert not check or done.returncode == 0, f"{words}: {done.returncode} {done.stdout} {done.stderr}"
     return done.stdout
 
@@ -86,7 +87,7 @@ def start(k, *options):
     nodes[k] = subprocess.Popen(
         ["setpriv", f"--reuid={5000 + k}", "--inh-caps=+dac_override", "--ambient-caps=+dac_override",  # They share backups.
          "env", *preload, f"{builds.get(k, new)}/bin/lhstore", "node", "--data", data(k),
-         "--listen", address(k), "--join", CLUSTER, "--memory", MEMORY[(k - 1) % len(MEMORY)], *slow, *options], cwd=folder,
+         "--listen", address(k), "--join", CLUSTER, "--memory", MEMORY[(k - 1) % len(MEMORY)], *slow, *node_options[builds.get(k, new)], *options], cwd=folder,
         stdout=open(folder / f"n{k}.log", "a"), stderr=subprocess.STDOUT)
 
 

@@ -66,7 +66,7 @@ def read_changes(store: lhstore.Store, record: Record) -> None:
 def work(number: int) -> None:
     folder = Path(sys.argv[2])
     record, job = Record(folder / "python.rec"), update if number else read_changes
-    with lhstore.connect(sys.argv[1], timeout=30 if number % 2 else 3) as store:
+    with lhstore.connect(sys.argv[1], tls=os.environ.get("LHSTORE_TLS"), timeout=30 if number % 2 else 3) as store:
         while not (folder / "stop").exists():
             began, result = time.monotonic_ns(), "ok"
             try:
