@@ -17,6 +17,7 @@ In handed and all, the interpreter must have the Python client. changes.py, swee
 Except in upgrade and reopen, OLDER_BUILD only gives one recorder its client.
 MEMORY=2GiB,512MiB gives the nodes these sizes in turn. From 1 GiB on, a node has another collector and a longer log tail.
 """
+import http.client
 import json
 import os
 import random
@@ -99,7 +100,7 @@ def kill(*victims):
             for line in urllib.request.urlopen(f"http://{address(k)}/metrics", timeout=2).read().decode().splitlines():
                 if line.startswith("lhstore_") and "{" not in line:
                     tally[line.split()[0]] += float(line.split()[1])
-        except OSError:
+        except (OSError, http.client.HTTPException):
             pass
     for k in victims:
         nodes[k].kill()

@@ -11,6 +11,7 @@ import signal
 import socket
 import subprocess
 import time
+from unittest.mock import patch
 
 import faults
 from faults import NODES, address, cli, data, folder, healthy, kill, nap, new, old, others, recorders, rng, say, start
@@ -195,7 +196,9 @@ def set_up() -> None:
 
 def load_with_faults() -> None:
     light = ["-XX:TieredStopAtLevel=1"]
-    cli("observers", "define", "receipts", "--column", "o")
+    with patch.dict(os.environ, {"LHSTORE_TLS": str(folder / "certs/admin")} if faults.admin_options else {}):
+        faults.record("define", new, [], "-Ddefine=true", *light)
+    assert recorders.pop("define").wait(60) == 0, "no observer"
     faults.OBSERVED, faults.VICTIM_JOBS = True, ["mix=1", "begun=1"]
     faults.record("first", old, ["mix=1", "read=1", "grow=2", "scan=1"], *light)
     faults.record("second", new, "mix=1 handed=1 begun=2 glance=1 race=1 note=1 observe=1 sleeper=8 list=1 die=1 big=1".split(), *light)
