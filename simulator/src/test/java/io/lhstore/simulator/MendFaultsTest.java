@@ -8,12 +8,14 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.NodeInfo.Replica;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -262,6 +264,54 @@ class MendFaultsTest extends Script {
         seconds(15);
         assertThat(hostsWith("a/")).containsExactly(behind);
         put("a/", "again");
+    }
+
+    /** The children's offers are refused until the parent's is taken, and each time it waits behind them all. */
+    @Test
+    void aReplicaThatMissedSplitsCatchesUpHoweverSeldomItsOfferComes() {
+        Host behind = leaveOneBehind("a/");
+        growTo(2);
+        writeAWhile();
+        behind.start();
+        until("it runs", behind::isUp);
+        for (int round = 0;
+                round < 3 && replica(behind, 0).map(Replica::getLevel).orElse(0) == 0;
+                round++) {
+            Hold<PeerMessage> question = hold(PeerMessage.class, PeerMessage::hasCopyQuestion);
+            until("it has an offer, and asks", question::hasCaught);
+            Hold<PeerMessage> offers = hold(PeerMessage.class, MendFaultsTest::isOffer);
+            question.release();
+            seconds(20);
+            offers.stopCatching();
+        }
+        assertThat(replica(behind, 0).orElseThrow().getLevel()).isPositive();
+    }
+
+    @Test
+    void aQuestionAboutACopyOutlastsItsReading() {
+        Host behind = leaveOneBehind("a/");
+        Host asked = followers(0).stream().filter(Host::isUp).findFirst().orElseThrow();
+        growTo(2);
+        writeAWhile();
+        assertThat(leader(1)).isNotEqualTo(asked);
+        Hold<PeerMessage> question = hold(PeerMessage.class, PeerMessage::hasCopyQuestion);
+        behind.start();
+        until("it has an offer, and asks", question::hasCaught);
+        Hold<PeerMessage> offers = hold(PeerMessage.class, MendFaultsTest::isOffer);
+        asked.hang(List.of(Lane.BULK));
+        question.release();
+        seconds(2);
+
+        Hold<PeerMessage> answer = hold(PeerMessage.class, PeerMessage::hasCopyAnswer);
+        asked.hang(List.of());
+        seconds(1);
+        assertThat(answer.hasCaught()).isTrue();
+        answer.release();
+        offers.stopCatching();
+    }
+
+    private static boolean isOffer(PeerMessage message) {
+        return message.hasSnapshotPart() && message.getSnapshotPart().getNumber() == 0;
     }
 
     @Test

@@ -26,14 +26,23 @@ import org.jspecify.annotations.NullMarked;
  */
 @NullMarked
 final class OldRows {
-    /** In election periods: how long answers outlast the last interest in them. */
+    /** In election periods: how long answers outlast the last interest in them, at the least. */
     private static final int PERIODS_KEPT = 10;
+
+    private static final long FORGET_MILLIS = 3_600_000;
 
     private static final class Inquiry {
         /** Each node's latest. */
         final Map<Integer, CopyAnswer> answers = new TreeMap<>();
 
         long askedAt;
+
+        /** Between the last two questions. An offer waits behind all others of its sender, however many they are. */
+        long gap;
+
+        Inquiry(long askedAt) {
+            this.askedAt = askedAt;
+        }
     }
 
     private final Context context;
@@ -67,11 +76,14 @@ final class OldRows {
 
     void tick() {
         if (isKeeping || !inquiries.isEmpty()) {
-            long kept = PERIODS_KEPT * (context.settings.get(Setting.ELECTION_MILLIS) + context.pace.answerAllowance());
-            inquiries.values().removeIf(inquiry -> context.now() - inquiry.askedAt > kept);
-            isKeeping &= context.now() - keptAt <= kept;
+            inquiries.values().removeIf(inquiry -> context.now() - inquiry.askedAt > FORGET_MILLIS);
+            isKeeping &= context.now() - keptAt <= keptMillis();
             context.disk.observeKeptAge(isKeeping ? keptAt - keptSince : 0);
         }
+    }
+
+    private long keptMillis() {
+        return PERIODS_KEPT * (context.settings.get(Setting.ELECTION_MILLIS) + context.pace.answerAllowance());
     }
 
     /** Goes by the answers so far, and asks again. */
@@ -123,7 +135,12 @@ final class OldRows {
                 .setCopyQuestion(CopyQuestion.newBuilder().setPosition(position).setApplied(applied))
                 .build();
         nodes.forEach(node -> context.outbox.send(node, question));
-        Inquiry inquiry = inquiries.computeIfAbsent(position, _ -> new Inquiry());
+        Inquiry inquiry = inquiries.computeIfAbsent(position, _ -> new Inquiry(context.now()));
+        long gap = context.now() - inquiry.askedAt;
+        if (gap > Math.max(keptMillis(), 2 * inquiry.gap)) {
+            inquiry.answers.clear();
+        }
+        inquiry.gap = gap;
         inquiry.askedAt = context.now();
         return inquiry.answers;
     }

@@ -4,14 +4,13 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.CopyAnswer;
 import io.lhstore.protocol.wire.CopyQuestion;
 import io.lhstore.protocol.wire.MendAnswer.Verdict;
 import io.lhstore.protocol.wire.PeerMessage;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.NullMarked;
 
 /** Tells other nodes' {@link OldRows} whether this node has a newer copy, and has read it through without damage. */
@@ -21,7 +20,7 @@ final class Voucher {
 
     private final Context context;
     private final Replicas replicas;
-    private final Map<Asked, Long> waitingUntil = new LinkedHashMap<>();
+    private final Set<Asked> waiting = new LinkedHashSet<>();
 
     Voucher(Context context, Replicas replicas) {
         this.context = context;
@@ -29,14 +28,12 @@ final class Voucher {
     }
 
     void receive(int from, CopyQuestion question) {
-        waitingUntil.put(
-                new Asked(from, question.getPosition(), question.getApplied()),
-                context.now() + context.settings.get(Setting.ELECTION_MILLIS));
+        waiting.add(new Asked(from, question.getPosition(), question.getApplied()));
     }
 
     void tick() {
-        if (!waitingUntil.isEmpty()) {
-            waitingUntil.entrySet().removeIf(entry -> answer(entry.getKey()) || entry.getValue() < context.now());
+        if (!waiting.isEmpty()) {
+            waiting.removeIf(this::answer);
         }
     }
 
