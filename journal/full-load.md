@@ -29,3 +29,25 @@ by the error in the small run had not yet proven its disk. That is two faults at
 
 *Do 2,000 clients through links commit 120,000 a second on 24 machines of 4 cores, where they did 26,000 without?* One machine can't say: its packets are cheap, so the gap between writes
 never acts there, and it has a third of the cores. The same machines then say what several loops in a process cost once writes are spaced, which decides the shape of the larger runs.
+
+Yes. At 518e229a, with the oracle on the storage nodes, 4 million pages and 2 billion scores. Twelve machines of 8 cores each ran one agent, and 167 clients in one JVM. The machines were
+virtual and unequal, and talked through a tunnel that uses their cores. One run each, in this order. The closed loop had 24,576 at once, for 20 s after 40 s of warm-up.
+
+| | closed loop, a second | at 100,000: p50, p99, ms | round trip, ms | µs a commit in nodes, agents, workers | on all hosts |
+|---|--:|--:|--:|--:|--:|
+| One loop, with both faults, 100 s | **138,077** | 125, 619 | 2.5 | 352, 128, 286 | 968 |
+| Two loops, no fault, 50 s | **149,917** | 132, 459 | 4.2 | 478, 116, 293 | 1,094 |
+| One loop, a gap of 2 ms and not 8, no fault, 50 s | 134,218 | 144, 465 | 4.4 | 405, 116, 271 | 1,098 |
+
+Nothing failed or was dropped, none of 171 million checks was wrong, and no request needed a third forward, not even in the faults. In the first run 259 buckets split under the load, 29 of them under 300 locks.
+
+**None passed on latency.** In the first run the limit was 125 ms. p99 stayed at 235 to 450 ms for half a minute after the wake, and then at 143 to 250. The oracle's death showed for one second, with a longest transaction of
+1.0 s. The lost machine showed for eight, with 3.4 s. No surge kept up with 130,000 either, though those of the last two runs lasted only 3 s, of which the first answers take a twentieth.
+
+Our guess was that the gap makes the latency, since a commit has about sixteen legs. A quarter of the gap made it no shorter, and cost more CPU. Three nodes were set aside as slow in the first run, and one loop that we
+looked at was 77% busy, so queues on the weakest machines are the next suspect. Each closed loop also had a longest transaction of 6 to 15 s.
+
+## A quarter
+
+*With the gap, the relays and heirs on few machines, do 10 processes of 15 loops carry 37,500 a second from 500 clients, at under 700 µs a commit and within the limit on p99? And how does that compare with
+fewer loops on the same machines?* One machine was full at a third of that rate, and its gap never acts.
