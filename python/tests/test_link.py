@@ -11,6 +11,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import Self
 
 import pytest
 from conftest import ROOT, LocalCluster
@@ -25,7 +26,7 @@ class Agent:
             self.address = f"127.0.0.1:{free.getsockname()[1]}"
         self.tls = tls
 
-    def __enter__(self) -> "Agent":
+    def __enter__(self) -> Self:
         command = [ROOT / "bin/lhstore", "link", "--listen", self.address, *(["--tls", self.tls] if self.tls else [])]
         self.process = subprocess.Popen(command, stdout=subprocess.PIPE)
         assert self.process.stdout and b"listening" in self.process.stdout.readline()
@@ -42,7 +43,7 @@ class Agent:
             context.load_cert_chain(self.tls / "tls.crt", self.tls / "tls.key")
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
         with opener.open(f"http{'s' if self.tls else ''}://{self.address}/metrics") as page:
-            return float(re.findall(r"^lhstore_link_frames_total (.*)", page.read().decode(), re.M)[0])
+            return float(re.findall(r"^lhstore_link_frames_total (.*)", page.read().decode(), re.MULTILINE)[0])
 
     def await_use(self, call: Callable[[], object]) -> None:
         before, deadline = self.frames(), time.monotonic() + 60
