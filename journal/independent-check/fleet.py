@@ -14,7 +14,23 @@ import time
 from unittest.mock import patch
 
 import faults
-from faults import NODES, address, cli, data, folder, healthy, kill, nap, new, old, others, recorders, rng, say, start
+from faults import (
+    NODES,
+    address,
+    cli,
+    data,
+    folder,
+    healthy,
+    kill,
+    nap,
+    new,
+    old,
+    others,
+    recorders,
+    rng,
+    say,
+    start,
+)
 
 AGENT = "127.0.0.1:16399"
 LHSTORE = f"{new}/bin/lhstore"
