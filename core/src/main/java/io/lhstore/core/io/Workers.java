@@ -23,8 +23,12 @@ public interface Workers {
     /** Runs the action on the node's thread, for waits that are shorter than a tick. */
     void after(long micros, Runnable action);
 
-    /** Whether a sync of the log may begin, which it then must. If not, the node gets a turn once it may. */
-    default boolean maySync() {
+    /**
+     * Whether a sync of the log may begin, which it then must. If not, the node gets a turn once it may.
+     *
+     * @param own only this node's leaders wait for it, and they wait for a follower's sync too
+     */
+    default boolean maySync(boolean own) {
         return true;
     }
 }

@@ -102,8 +102,8 @@ public final class DiskWatch implements Workers {
     }
 
     @Override
-    public boolean maySync() {
-        return workers.maySync();
+    public boolean maySync(boolean own) {
+        return workers.maySync(own);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.lhstore.server.loop;
 
 import io.lhstore.core.io.Workers;
 import io.lhstore.storage.os.ThreadPriority;
+import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Thrift;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -23,8 +24,12 @@ import org.jspecify.annotations.Nullable;
 public final class NodeLoop extends PacedLoop {
     private static final int PATIENCE_SECONDS = 5;
 
+    /** A container's quota counts too, and polling would use up a small one. */
+    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
+
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final boolean hasNode;
+    private final Vigil vigil = new Vigil(System::nanoTime, NodeLoop::offerCore);
     private final Thrift thrift = new Thrift();
     private volatile @Nullable Thread thread;
     private boolean awaitsSync;
@@ -102,8 +107,10 @@ public final class NodeLoop extends PacedLoop {
     }
 
     /** See {@link Workers#maySync}. */
-    boolean maySync() {
-        long wait = thrift.untilSync(policy().crowdPressure());
+    boolean maySync(boolean own) {
+        boolean quiet = HAS_SPARE_CORES && clients() < FlushPolicy.CROWD && !policy().isBusy();
+        long lingers = vigil.untilSync(own && quiet);
+        long wait = lingers > 0 ? lingers : thrift.untilSync(policy().crowdPressure());
         if (wait > 0 && !awaitsSync) {
             awaitsSync = true;
             var _ = schedule(() -> guard(() -> awaitsSync = false), wait, TimeUnit.NANOSECONDS);
@@ -121,6 +128,16 @@ public final class NodeLoop extends PacedLoop {
         return stopped;
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Nothing depends on who runs next.
+    private static void offerCore() {
+        Thread.yield();
+    }
+
+    @Override
+    protected boolean polls() {
+        return vigil.polls();
+    }
+
     @Override
     protected int clients() {
         return clients.getAsInt();
@@ -134,6 +151,7 @@ public final class NodeLoop extends PacedLoop {
     @Override
     protected long turnTook(long nanos) {
         turnNanos.accept(nanos);
+        vigil.turnEnded();
         return hasNode ? thrift.restAfterTurn(nanos, clients()) : 0;
     }
 }

@@ -87,8 +87,8 @@ public final class ThreadWorkers implements Workers, AutoCloseable {
     }
 
     @Override
-    public boolean maySync() {
-        return loop.maySync();
+    public boolean maySync(boolean own) {
+        return loop.maySync(own);
     }
 
     /** Waits for running work, without interrupting it: an interrupt would close a file channel under it. */

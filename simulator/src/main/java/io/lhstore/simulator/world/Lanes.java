@@ -44,7 +44,7 @@ final class Lanes implements Workers {
     }
 
     @Override
-    public boolean maySync() {
+    public boolean maySync(boolean own) {
         boolean may = !resting;
         if (may && owner.syncSpacing() > 0) {
             resting = true;
