@@ -1,6 +1,9 @@
 package io.lhstore.storage.parity;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.OptionalInt;
 import java.util.zip.CRC32C;
@@ -11,6 +14,8 @@ import java.util.zip.CRC32C;
  */
 public final class Parity {
     public static final int BYTES = 512;
+
+    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private Parity() {}
 
@@ -26,9 +31,10 @@ public final class Parity {
         int from = (int) (earlier % BYTES);
         for (int at = 0; at < bytes.limit(); from = 0) {
             int to = from + Math.min(BYTES - from, bytes.limit() - at);
+            Arrays.fill(piece, to, BYTES, (byte) 0);
             bytes.get(at, piece, from, to - from);
-            for (int i = from; i < to; i++) {
-                parity[i] ^= piece[i];
+            for (int i = 0; i < BYTES; i += Long.BYTES) {
+                LONGS.set(parity, i, (long) LONGS.get(parity, i) ^ (long) LONGS.get(piece, i));
             }
             at += to - from;
         }
