@@ -100,6 +100,7 @@ the [manual](../README.md#manual) describes the product.
 - [Holding large answers back](answer-flow.md)
 - [Threads and sockets of a node](threads.md)
 - [Several loops in one process](loops.md)
+- [A lone commit](lone-commit.md)
 - [Many thin loops on few cores](thrift.md)
 - [The codec and the sockets of a commit](wire.md)
 - [The speed of the crawl, step by step](speed.md)

@@ -106,6 +106,11 @@ public final class NodeLoop extends PacedLoop {
         return thrift.pressure();
     }
 
+    /** From any thread: the time that it has spent awake without work. */
+    public long polledNanos() {
+        return vigil.polledNanos();
+    }
+
     /** See {@link Workers#maySync}. */
     boolean maySync(boolean own) {
         boolean quiet = HAS_SPARE_CORES && clients() < FlushPolicy.CROWD && !policy().isBusy();

@@ -29,6 +29,8 @@ final class Vigil {
     private long shyUntil;
     private long lingerUntil;
     private boolean lingering;
+    private long polledAt;
+    private volatile long polledNanos;
 
     Vigil(LongSupplier nanos, Runnable offerCore) {
         this.nanos = nanos;
@@ -52,14 +54,23 @@ final class Vigil {
     void turnEnded() {
         long now = nanos.getAsLong();
         pollUntil = commitUntil - now > 0 && now - shyUntil >= 0 ? now + POLL_NANOS : now;
+        polledAt = now;
+    }
+
+    /** From any thread. */
+    long polledNanos() {
+        return polledNanos;
     }
 
     /** Whether the loop should look for work once more, and not sleep. */
+    @SuppressWarnings("NonAtomicVolatileUpdate") // Other threads only read.
     boolean polls() {
         long now = nanos.getAsLong();
         if (pollUntil - now <= 0) {
             return false;
         }
+        polledNanos += now - polledAt;
+        polledAt = now;
         offerCore.run();
         long took = nanos.getAsLong() - now;
         if (took > LONGEST_POLL_NANOS) {
