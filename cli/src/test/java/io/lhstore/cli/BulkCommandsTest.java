@@ -66,6 +66,37 @@ class BulkCommandsTest {
     }
 
     @Test
+    void aResumedImportSkipsWhatIsWrittenAndRefusesAnotherInput() {
+        String state = "--state=" + folder.resolve("state");
+        String first = line("resumed", "a", 1);
+        String done = first + line("resumed", "b", 2);
+        String rest = line("resumed", "c", 3);
+        cli.piped(done + "{}\n", "import", "-", state).fails(2, "line 3");
+        cli.run("put", "resumed", "b", "newer").ok();
+
+        cli.piped(first + line("resumed", "b", 9) + rest, "import", "-", "--resume", state)
+                .fails(2, "without --resume");
+        cli.piped(first, "import", "-", "--resume", state).fails(2, "without --resume");
+        cli.piped(done + rest, "import", "-", "--resume", state).ok();
+        assertThat(cli.run("list", "resumed").ok()).isEqualTo("a\t1\nb\tnewer\nc\t3\n");
+        assertThat(folder.resolve("state/lhstore/imports")).isEmptyDirectory();
+    }
+
+    @Test
+    void theImportsOfAllPartsAddUpToTheFile() {
+        String file = IntStream.range(0, 400)
+                .mapToObj(line -> line("parted" + line % 200, "c", line / 200))
+                .collect(Collectors.joining());
+        cli.piped(file, "import", "-", "--part=1/2").ok();
+        String half = cli.run("scan", "--row-prefix=parted").ok();
+        cli.piped(file, "import", "-", "--part=2/2").ok();
+        assertThat(cli.run("scan", "--row-prefix=parted", "--part=1/2").ok()).isEqualTo(half);
+        assertThat(cli.run("scan", "--row-prefix=parted").ok().lines())
+                .hasSize(200)
+                .allMatch(line -> line.endsWith("\t1"));
+    }
+
+    @Test
     void theLastLineForAKeyWins() {
         String file = IntStream.range(0, 15_000)
                 .mapToObj(line -> line("again", "c" + line % 1500, line / 1500))

@@ -1,5 +1,6 @@
 package io.lhstore.cli.bulk;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.cli.text.JsonLinesReader;
@@ -9,6 +10,8 @@ import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.ScanFilters;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -36,8 +39,9 @@ public final class JsonLines {
      *
      * @return whether it brought {@linkplain ImportedAdditions additions for a combiner}
      */
-    public static boolean load(InputStream in, Store store, Progress progress) throws IOException {
-        try (Loader loader = new Loader(store, progress);
+    public static boolean load(InputStream in, Scan part, Bookmark bookmark, Store store, Progress progress)
+            throws IOException {
+        try (Loader loader = new Loader(store, progress, bookmark);
                 JsonLinesReader reader = new JsonLinesReader(in, loader::finish)) {
             BadInputException badLine = null;
             boolean hasAdditions = false;
@@ -46,25 +50,36 @@ public final class JsonLines {
                     for (Cell cell; (cell = reader.next()) != null; ) {
                         hasAdditions |= cell.value() != null
                                 && CombinerQueues.isRecord(cell.key().encoded());
-                        loader.add(cell, reader.line());
+                        Bookmark.Place place = bookmark.pass(cell, reader.line());
+                        if (place != null && isIn(part, cell.key().encoded())) {
+                            loader.add(cell, place);
+                        }
                     }
+                    bookmark.inputEnded();
                 } catch (BadInputException e) {
                     badLine = e;
                 }
                 loader.finish();
             } catch (IOException | RuntimeException e) {
+                bookmark.save();
                 throw new UnfinishedException(
                         "everything before line %d was imported, and lines from there to %d may have been;"
-                                        .formatted(loader.committedThrough() + 1, reader.line())
-                                + " import the file again to finish",
+                                        .formatted(bookmark.committedLine() + 1, reader.line())
+                                + " import the file again with --resume to finish",
                         e);
             }
             if (badLine != null) {
+                bookmark.save();
                 throw new BadInputException(
                         "line %d: %s; imported: the keys before it (%,d); not imported: all from there on"
                                 .formatted(reader.line(), badLine.getMessage(), progress.keys()));
             }
+            bookmark.discard();
             return hasAdditions;
         }
+    }
+
+    private static boolean isIn(Scan part, ByteString key) {
+        return Keys.ORDER.compare(key, part.from()) >= 0 && !ScanFilters.isBeyond(part.filter(), key);
     }
 }

@@ -19,23 +19,23 @@ final class Loader implements AutoCloseable {
         final Map<Key, Cell> values = new HashMap<>();
         long cells;
         long bytes;
-        long lastPosition;
+        Bookmark.Place last = Bookmark.Place.START;
     }
 
     private final Store store;
     private final Progress progress;
+    private final Bookmark bookmark;
     private final Pipeline<Batch> commits = new Pipeline<>(BATCHES_AT_ONCE, this::committed);
     private final Set<Key> committing = new HashSet<>();
     private Batch filling = new Batch();
-    private long committedThrough;
 
-    Loader(Store store, Progress progress) {
+    Loader(Store store, Progress progress, Bookmark bookmark) {
+        this.bookmark = bookmark;
         this.store = store;
         this.progress = progress;
     }
 
-    /** @param position where the cell is in the input */
-    void add(Cell cell, long position) throws IOException {
+    void add(Cell cell, Bookmark.Place place) throws IOException {
         // Batches in flight commit in any order, so two of them must not share a key.
         if (committing.contains(cell.key())) {
             commits.drain();
@@ -43,7 +43,7 @@ final class Loader implements AutoCloseable {
         filling.values.put(cell.key(), cell);
         filling.cells++;
         filling.bytes += cell.bytes();
-        filling.lastPosition = position;
+        filling.last = place;
         if (filling.values.size() >= BATCH_KEYS || filling.bytes >= BATCH_BYTES) {
             send();
         }
@@ -55,11 +55,6 @@ final class Loader implements AutoCloseable {
             send();
         }
         commits.drain();
-    }
-
-    /** Everything up to this position has committed. */
-    long committedThrough() {
-        return committedThrough;
     }
 
     @Override
@@ -79,7 +74,7 @@ final class Loader implements AutoCloseable {
 
     private void committed(Batch batch) {
         batch.values.keySet().forEach(committing::remove);
-        committedThrough = batch.lastPosition;
+        bookmark.advance(batch.last);
         progress.add(batch.cells, batch.bytes);
     }
 }

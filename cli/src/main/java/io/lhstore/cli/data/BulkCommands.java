@@ -2,6 +2,7 @@ package io.lhstore.cli.data;
 
 import io.lhstore.backup.archive.Durable;
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.bulk.Bookmark;
 import io.lhstore.cli.bulk.ImportedAdditions;
 import io.lhstore.cli.bulk.JsonLines;
 import io.lhstore.cli.bulk.Progress;
@@ -109,6 +110,20 @@ public final class BulkCommands {
                         + " import and earlier ones have brought. It needs no FILE.")
         boolean finish;
 
+        @Option(
+                names = "--part",
+                paramLabel = "I/N",
+                description = "Only the rows of part I of N, from 1. Give each of the N importers the whole file.")
+        String part = "1/1";
+
+        @Option(
+                names = "--resume",
+                description = "Skip what an interrupted import of this input has written from this machine.")
+        boolean resume;
+
+        @Option(names = "--state", hidden = true, defaultValue = "${env:XDG_STATE_HOME:-${sys:user.home}/.local/state}")
+        Path state = Path.of("");
+
         @Mixin
         final ClusterOptions cluster = new ClusterOptions();
 
@@ -117,10 +132,15 @@ public final class BulkCommands {
             if (file == null && !finish) {
                 throw new BadInputException("give a FILE to import, or - for standard input");
             }
+            Scan rows = ScanOptions.inPart(part, Scan.all()::part);
+            if (finish && ScanOptions.inPart(part, (_, count) -> count > 1)) {
+                throw new BadInputException(
+                        "other parts may still be running: run `lhstore import --finish` once all have ended");
+            }
             try (InputStream in = file == null ? null : open(file);
                     Store store = cluster.connect()) {
                 if (in != null) {
-                    load(in, store);
+                    load(in, rows, store);
                 }
                 if (finish) {
                     System.err.printf(
@@ -130,9 +150,12 @@ public final class BulkCommands {
             }
         }
 
-        private void load(InputStream in, Store store) throws IOException {
+        private void load(InputStream in, Scan rows, Store store) throws IOException {
             Progress progress = new Progress(System.err, "imported");
-            boolean hasAdditions = JsonLines.load(in, store, progress);
+            String name =
+                    "%x-%s".formatted(store.admin().table().getParameters().getCluster(), part.replace("/", "-of-"));
+            var bookmark = new Bookmark(state.resolve("lhstore", "imports", name), resume, System.err::println);
+            boolean hasAdditions = JsonLines.load(in, rows, bookmark, store, progress);
             System.err.println(progress);
             if (hasAdditions && !finish) {
                 System.err.println("a combiner's additions were among them, and wait: run `lhstore import --finish`"

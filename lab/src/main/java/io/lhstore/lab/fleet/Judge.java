@@ -76,9 +76,9 @@ record Judge(Load load, Timetable times, Scorecard score) {
                 "third forwards refused before any fault",
                 beforeFaults.forwards().refusedThird());
         if (load.faults) {
-            score.report("the same in the whole run", (double) all.refusedThird());
+            score.report("those of the clients' own requests, in the whole run", (double) all.refusedThird());
         } else {
-            score.none("the same in the whole run", all.refusedThird());
+            score.none("those of the clients' own requests, in the whole run", all.refusedThird());
         }
     }
 

@@ -1,0 +1,127 @@
+package io.lhstore.cli.bulk;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lhstore.cli.text.BadInputException;
+import io.lhstore.cli.text.Cell;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far an unfinished import has come, in a file on the importer's machine. An input is known by its keys and values,
+ * not by its name. So it may come through a pipe, and a bad line may be mended before the import goes on.
+ */
+public final class Bookmark {
+    private static final long NANOS_BETWEEN_SAVES = Duration.ofSeconds(1).toNanos();
+
+    /** The input up to this line: its number of keys, and their checksum. */
+    record Place(long line, long cells, long checksum) {
+        static final Place START = new Place(0, 0, 0);
+    }
+
+    private final Path stem;
+    private final boolean resumes;
+    private final Consumer<String> say;
+    private final CRC32C checksum = new CRC32C();
+    private final ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
+    private @Nullable Path file;
+    private Place earlier = Place.START;
+    private Place read = Place.START;
+    private Place committed = Place.START;
+    private long savedAt = System.nanoTime();
+
+    /** @param stem how the file's name begins. It tells clusters and parts apart */
+    public Bookmark(Path stem, boolean resumes, Consumer<String> say) {
+        this.stem = stem;
+        this.resumes = resumes;
+        this.say = say;
+    }
+
+    /** Takes each cell of the input in turn, and returns its place, or null if an earlier import has written it. */
+    @Nullable
+    Place pass(Cell cell, long line) throws IOException {
+        byte[] value = cell.value();
+        checksum.update(lengths.clear()
+                .putInt(cell.key().encoded().size())
+                .putInt(value == null ? -1 : value.length)
+                .array());
+        checksum.update(cell.key().encoded().toByteArray());
+        if (value != null) {
+            checksum.update(value);
+        }
+        read = new Place(line, read.cells + 1, checksum.getValue());
+        if (read.cells == 1) {
+            open(stem.resolveSibling("%s-%08x".formatted(stem.getFileName(), read.checksum)));
+        }
+        if (read.cells == earlier.cells) {
+            if (read.checksum != earlier.checksum) {
+                throw differs();
+            }
+            committed = read;
+            say.accept("going on after line " + line);
+        }
+        return read.cells > earlier.cells ? read : null;
+    }
+
+    void inputEnded() {
+        if (read.cells < earlier.cells) {
+            throw differs();
+        }
+    }
+
+    /** Everything up to this place has committed. */
+    void advance(Place place) {
+        committed = place;
+        if (System.nanoTime() - savedAt >= NANOS_BETWEEN_SAVES) {
+            save();
+        }
+    }
+
+    long committedLine() {
+        return committed.line;
+    }
+
+    /** An import is worth more than its bookmark, so it goes on without one. */
+    void save() {
+        savedAt = System.nanoTime();
+        if (file == null || committed.cells == 0) {
+            return;
+        }
+        try {
+            Path next = Files.createTempFile(Files.createDirectories(file.getParent()), "next", "");
+            new ObjectMapper().writeValue(next.toFile(), committed);
+            Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException e) {
+            say.accept("--resume won't know how far this import came, since " + file + " can't be written");
+            file = null;
+        }
+    }
+
+    void discard() throws IOException {
+        if (file != null && Files.exists(file)) {
+            Files.deleteIfExists(file);
+        }
+    }
+
+    private void open(Path named) throws IOException {
+        file = named;
+        if (resumes && Files.exists(named)) {
+            earlier = new ObjectMapper().readValue(named.toFile(), Place.class);
+        } else if (resumes) {
+            say.accept("this machine knows of no unfinished import of that input, so it starts at the first line");
+        } else {
+            discard();
+        }
+    }
+
+    private BadInputException differs() {
+        return new BadInputException("the interrupted import had another input up to its line " + earlier.line
+                + ", so import this one without --resume");
+    }
+}
