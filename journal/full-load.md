@@ -51,3 +51,16 @@ looked at was 77% busy, so queues on the weakest machines are the next suspect. 
 
 *With the gap, the relays and heirs on few machines, do 10 processes of 15 loops carry 37,500 a second from 500 clients, at under 700 µs a commit and within the limit on p99? And how does that compare with
 fewer loops on the same machines?* One machine was full at a third of that rate, and its gap never acts.
+
+They carry it, but at neither that cost nor that latency. At d11916d9, with ten storage machines of 8 cores, ten workers' machines of 6 and three control machines of 2. Two million pages, 100 s with both faults, one run each.
+
+| loops in a process | closed loop of 8,000, a second | at 37,500: p50, p99, ms | p99 from 5 s after the wake, the oracle's death, the lost machine | µs a commit in nodes, agents, workers | log syncs a commit |
+|--:|--:|--:|--:|--:|--:|
+| 15 | 64,505 | 90, 473 | 313, 157, 309 | 1,201, 115, 381 | 2.1 |
+| 3 | 75,899 | 79, 230 | 185, 193, 194 | 684, 122, 366 | 0.4 |
+
+The limit was 112 ms. Nothing failed, was dropped or was wrong. Fifteen loops kept up with the surge, and three missed it by 0.3%. The run with fifteen showed three things to mend:
+
+- Its log threads took a quarter of a process's CPU.
+- Three of the ten machines were set aside as slow after the wake, and the others then led up to twice their share.
+- The nodes refused 89 requests a third forward, with no fault given. The clients counted none of them.
