@@ -34,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
@@ -173,10 +174,9 @@ public final class BlockingTransaction implements Transaction {
 
     Stream<Entry> list(ByteString prefix, ByteString after) {
         ByteString from = Keys.ORDER.compare(after, prefix) > 0 ? after : prefix;
-        Pager.Pages pages = (same, next, limit) -> session.submit(engine -> txn.scan(prefix, next, limit));
+        Pager.Pages pages = (next, limit) -> session.submit(engine -> txn.scan(prefix, next, limit));
         return stream(
-                pages,
-                from.startsWith(prefix) ? List.of(prefix) : List.of(),
+                from.startsWith(prefix) ? Stream.of(new Pager.Stretch(from, pages)) : Stream.empty(),
                 from,
                 key -> key.startsWith(prefix),
                 key -> true);
@@ -185,14 +185,14 @@ public final class BlockingTransaction implements Transaction {
     @Override
     public Stream<Entry> scan(Scan scan) {
         checkOpen();
-        ScanPages pages = new ScanPages(session, timestamp(), scan);
-        return stream(
-                (prefix, from, limit) -> pages.fetch(prefix, from, limit).whenComplete((page, failure) -> {
+        UnaryOperator<Pager.Pages> notingAge =
+                pages -> (from, limit) -> pages.fetch(from, limit).whenComplete((page, failure) -> {
                     if (failure != null && Engine.cause(failure) instanceof SnapshotTooOldException) {
                         session.post(engine -> txn.noteTooOld());
                     }
-                }),
-                ScanPages.prefixes(scan),
+                });
+        return stream(
+                ScanPages.plain(session, timestamp(), scan, false).map(stretch -> stretch.through(notingAge)),
                 scan.from(),
                 key -> !ScanFilters.isBeyond(scan.filter(), key),
                 key -> ScanFilters.accepts(scan.filter(), key));
@@ -237,8 +237,7 @@ public final class BlockingTransaction implements Transaction {
 
     /** Own writes are copied, so the stream does not change if the caller writes while reading it. */
     private Stream<Entry> stream(
-            Pager.Pages pages,
-            List<ByteString> prefixes,
+            Stream<Pager.Stretch> stretches,
             ByteString from,
             Predicate<ByteString> within,
             Predicate<ByteString> wanted) {
@@ -248,11 +247,12 @@ public final class BlockingTransaction implements Transaction {
                 .filter(write -> wanted.test(write.getKey()))
                 .map(write -> Map.entry(write.getKey(), write.getValue()))
                 .toList();
-        Pager.Pages whileOpen = (prefix, next, limit) -> {
+        UnaryOperator<Pager.Pages> whileOpen = pages -> (next, limit) -> {
             checkOpen();
-            return pages.fetch(prefix, next, limit);
+            return pages.fetch(next, limit);
         };
-        return StreamSupport.stream(new Listing(new Pager(whileOpen, prefixes, from), own), false);
+        return StreamSupport.stream(
+                new Listing(new Pager(stretches.map(stretch -> stretch.through(whileOpen))), own), false);
     }
 
     @Override

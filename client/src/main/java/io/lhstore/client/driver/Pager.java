@@ -2,84 +2,79 @@ package io.lhstore.client.driver;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Page;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The pages under some prefixes, in order. Several prefixes are read ahead by one page each, which bounds the memory. */
+/** The pages of some stretches of keys, in order. Several are read ahead by one page each, which bounds the memory. */
 public final class Pager {
-    private static final int PREFIXES_AHEAD = 16;
+    private static final int STRETCHES_AHEAD = 16;
     /** A caller that wants only the first few columns should not pay for a full page. */
     private static final int FIRST_PAGE_KEYS = 256;
 
-    private static final int PAGE_KEYS = 4096;
+    static final int PAGE_KEYS = 4096;
 
     interface Pages {
-        CompletableFuture<Page> fetch(ByteString prefix, ByteString from, int limit);
+        CompletableFuture<Page> fetch(ByteString from, int limit);
     }
 
-    private record Cursor(ByteString prefix, CompletableFuture<Page> page) {}
+    /** Some keys from the first on. Each of its pages can be asked for only once the one before has come. */
+    record Stretch(ByteString first, Pages pages) {
+        Stretch through(UnaryOperator<Pages> wrapper) {
+            return new Stretch(first, wrapper.apply(pages));
+        }
+    }
 
-    private final Pages pages;
-    private final Iterator<ByteString> prefixes;
-    private final ByteString from;
-    private final boolean sparse;
+    private record Cursor(Pages pages, CompletableFuture<Page> page) {}
+
+    private final Iterator<Stretch> stretches;
     private final Deque<Cursor> cursors = new ArrayDeque<>();
+    private int limit;
 
-    /** The prefixes are in key order. Keys before {@code from} are left out. */
-    Pager(Pages pages, List<ByteString> prefixes, ByteString from) {
-        this(pages, prefixes.iterator(), from, false);
+    /** The stretches are in key order, and each is taken only when it is about to be read. */
+    Pager(Stream<Stretch> stretches) {
+        this(stretches, FIRST_PAGE_KEYS);
     }
 
-    private Pager(Pages pages, Iterator<ByteString> prefixes, ByteString from, boolean sparse) {
-        this.pages = pages;
-        this.prefixes = prefixes;
-        this.from = from;
-        this.sparse = sparse;
+    private Pager(Stream<Stretch> stretches, int firstLimit) {
+        this.stretches = stretches.iterator();
+        limit = firstLimit;
     }
 
-    /** For many stretches of which most take one page. The first key of each stands for its prefix. */
-    static Pager sparse(Pages pages, Iterator<ByteString> firstKeys, ByteString from) {
-        return new Pager(pages, firstKeys, from, true);
+    /** For a caller that reads to the end. */
+    static Pager withFullPages(Stream<Stretch> stretches) {
+        return new Pager(stretches, PAGE_KEYS);
     }
 
     /** With values as they are stored. A page may be empty, and null is the end. */
     public @Nullable List<Response.Entry> next() {
-        return next(PREFIXES_AHEAD);
+        return next(STRETCHES_AHEAD);
     }
 
     /** The same, with at most so many pages fetched or under way. */
     public @Nullable List<Response.Entry> next(int ahead) {
-        while (cursors.size() < ahead && prefixes.hasNext()) {
-            ByteString prefix = prefixes.next();
-            cursors.add(
-                    new Cursor(prefix, pages.fetch(prefix, firstKey(prefix), sparse ? PAGE_KEYS : FIRST_PAGE_KEYS)));
+        while (cursors.size() < ahead && stretches.hasNext()) {
+            Stretch stretch = stretches.next();
+            cursors.add(new Cursor(stretch.pages, stretch.pages.fetch(stretch.first, limit)));
         }
+        limit = PAGE_KEYS;
         if (cursors.isEmpty()) {
             return null;
         }
         // The cursor is removed only after its page has come, so that a failure can't make a gap.
         Page fetched = Driver.join(cursors.element().page);
-        ByteString prefix = cursors.element().prefix;
-        Cursor following = fetched.resume().isEmpty()
-                ? null
-                : new Cursor(prefix, pages.fetch(prefix, fetched.resume(), PAGE_KEYS));
+        Pages pages = cursors.element().pages;
+        Cursor following = fetched.resume().isEmpty() ? null : new Cursor(pages, pages.fetch(fetched.resume(), limit));
         cursors.remove();
         if (following != null) {
             cursors.addFirst(following);
         }
         return fetched.entries();
-    }
-
-    /** A request is routed by a whole position, so a shorter prefix is padded. */
-    private ByteString firstKey(ByteString prefix) {
-        ByteString first =
-                prefix.concat(ByteString.copyFrom(new byte[Math.max(0, Keys.POSITION_BYTES - prefix.size())]));
-        return Keys.ORDER.compare(first, from) < 0 ? from : first;
     }
 }

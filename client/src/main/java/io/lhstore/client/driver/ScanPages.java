@@ -16,17 +16,22 @@ import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.ScanFilter;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The pages of a {@link Scan} at a timestamp that the caller keeps readable. */
-public final class ScanPages implements Pager.Pages {
-    private static final int FIRST_BYTE_SHIFT = Long.SIZE - Byte.SIZE;
+public final class ScanPages {
+    /** A full bucket has some hundreds of pages, and a new one none. */
+    private static final int FIRST_LEVELS_WITHIN_BUCKET = 5;
+
+    /** No narrowing divides a long row. */
+    private static final int MOST_LEVEL = 32;
+
+    /** A third of what a node sends while transactions run. */
+    private static final int SHORT_PAGE_BYTES = 80 << 10;
 
     /** Changes are read in stretches of about a bucket, and in at least 2 to the power of this if they may be many. */
     private static final int LEVEL_FOR_MANY = 10;
@@ -41,19 +46,15 @@ public final class ScanPages implements Pager.Pages {
     /** A plain scan's entries have their commits too. */
     private final boolean dated;
 
-    /** The positions of one stretch differ only in these bits. */
-    private final long stretchMask;
+    /** The positions of the next stretch agree in this many bits. */
+    private volatile int level;
 
     /** The bucket that was last skipped. Each of its other stretches would wait out the timeout again. */
     private volatile @Nullable Range skipped;
 
-    ScanPages(Driver driver, long timestamp, Scan scan) {
-        this(driver, timestamp, scan, null, false, Byte.SIZE);
-    }
-
     private ScanPages(
             Driver driver, long timestamp, Scan scan, Request.@Nullable Scan changes, boolean dated, int level) {
-        stretchMask = -1L >>> level;
+        this.level = level;
         this.driver = driver;
         this.timestamp = timestamp;
         this.scan = scan;
@@ -69,52 +70,80 @@ public final class ScanPages implements Pager.Pages {
         }
         Request.Scan changes =
                 Request.Scan.newBuilder().setSince(since).setKeysOnly(keysOnly).build();
-        int buckets = driver.awaitInTime(engine -> CompletableFuture.completedFuture(engine.image()));
-        int level = Math.max(Lh.level(buckets), ScanFilters.isRecent(since, timestamp) ? 0 : LEVEL_FOR_MANY);
-        ScanPages pages = new ScanPages(driver, timestamp, scan, changes, false, level);
-        return Pager.sparse(pages, pages.stretches(), scan.from());
-    }
-
-    /** The first key of each. */
-    private Iterator<ByteString> stretches() {
-        return Stream.iterate(
-                        ScanFilters.isBeyond(scan.filter(), scan.from()) ? null : scan.from(),
-                        Objects::nonNull,
-                        start -> lastOf(start) == scan.filter().getLast() ? null : Keys.startOf(lastOf(start) + 1))
-                .iterator();
-    }
-
-    /** The last position to read in the key's stretch. */
-    private long lastOf(ByteString key) {
-        return ScanFilters.last(scan.filter(), Keys.position(key) | stretchMask);
+        int level = Math.max(bucketLevel(driver), ScanFilters.isRecent(since, timestamp) ? 0 : LEVEL_FOR_MANY);
+        return Pager.withFullPages(new ScanPages(driver, timestamp, scan, changes, false, level).stretches());
     }
 
     public static Pager dated(Driver driver, long timestamp, Scan scan) {
-        return new Pager(new ScanPages(driver, timestamp, scan, null, true, Byte.SIZE), prefixes(scan), scan.from());
+        return new Pager(plain(driver, timestamp, scan, true));
     }
 
-    /** The first bytes of its keys. */
-    static List<ByteString> prefixes(Scan scan) {
-        return ScanFilters.isBeyond(scan.filter(), scan.from())
-                ? List.of()
-                : IntStream.rangeClosed(scan.from().byteAt(0) & 0xff, (int)
-                                (scan.filter().getLast() >>> FIRST_BYTE_SHIFT))
-                        .mapToObj(first -> ByteString.copyFrom(new byte[] {(byte) first}))
-                        .toList();
+    static Stream<Pager.Stretch> plain(Driver driver, long timestamp, Scan scan, boolean dated) {
+        int level = Math.max(Byte.SIZE, bucketLevel(driver) + FIRST_LEVELS_WITHIN_BUCKET);
+        return new ScanPages(driver, timestamp, scan, null, dated, level).stretches();
     }
 
-    @Override
-    public CompletableFuture<Page> fetch(ByteString prefix, ByteString from, int limit) {
+    private static int bucketLevel(Driver driver) {
+        return Lh.level(driver.awaitInTime(engine -> CompletableFuture.completedFuture(engine.image())));
+    }
+
+    private Stream<Pager.Stretch> stretches() {
+        return Stream.iterate(
+                        ScanFilters.isBeyond(scan.filter(), scan.from()) ? null : new Part(scan.from()),
+                        Objects::nonNull,
+                        part -> part.last == scan.filter().getLast() ? null : new Part(Keys.startOf(part.last + 1)))
+                .map(part -> new Pager.Stretch(part.first, part));
+    }
+
+    /**
+     * One stretch. Only different ones are read side by side, so a plain scan makes them about a page long: narrower
+     * after one that took more, and wider after one that had little.
+     */
+    private final class Part implements Pager.Pages {
+        final int ownLevel = level;
+        final ByteString first;
+        final long last;
+
+        Part(ByteString first) {
+            this.first = first;
+            last = ScanFilters.last(scan.filter(), Keys.position(first) | -1L >>> ownLevel);
+        }
+
+        @Override
+        public CompletableFuture<Page> fetch(ByteString from, int limit) {
+            return ScanPages.this.fetch(from, last, limit).thenApply(page -> {
+                if (changes == null && limit == Pager.PAGE_KEYS) {
+                    adapt(page, from.equals(first));
+                }
+                return page;
+            });
+        }
+
+        private void adapt(Page page, boolean isFirst) {
+            if (!page.resume().isEmpty()) {
+                level = Math.min(MOST_LEVEL, ownLevel + 1);
+            } else if (isFirst && isShort(page.entries())) {
+                level = Math.max(Byte.SIZE, ownLevel - 1);
+            }
+        }
+    }
+
+    private static boolean isShort(List<Response.Entry> entries) {
+        return entries.size() < Pager.PAGE_KEYS / 3
+                && entries.stream().mapToLong(Response.Entry::getSerializedSize).sum() < SHORT_PAGE_BYTES;
+    }
+
+    private CompletableFuture<Page> fetch(ByteString from, long last, int limit) {
         Gaps gaps = scan.gaps();
         Range lost = skipped;
         if (gaps != null && lost != null && lost.contains(Keys.position(from))) {
-            return CompletableFuture.completedFuture(skip(from, lost, gaps));
+            return CompletableFuture.completedFuture(skip(from, last, lost, gaps));
         }
         Request.Builder request = Request.newBuilder().setKey(from).setTimestamp(timestamp);
         ScanFilter filter =
-                scan.filter().toBuilder().setLast(lastOf(from)).setDated(dated).build();
+                scan.filter().toBuilder().setLast(last).setDated(dated).build();
         (changes == null
-                        ? request.getScanBuilder().setPrefix(prefix)
+                        ? request.getScanBuilder().setPrefix(from.substring(0, 1))
                         : request.getChangesBuilder().mergeFrom(changes))
                 .setLimit(limit)
                 .setFilter(filter);
@@ -122,7 +151,7 @@ public final class ScanPages implements Pager.Pages {
         return gaps == null
                 ? page
                 : page.exceptionallyCompose(failure -> isClustersFault(Engine.cause(failure))
-                        ? skipBucket(from, gaps)
+                        ? skipBucket(from, last, gaps)
                         : CompletableFuture.failedFuture(failure));
     }
 
@@ -144,7 +173,7 @@ public final class ScanPages implements Pager.Pages {
     }
 
     /** If no node gives the table either, it is not one bucket that is unavailable, and the scan fails. */
-    private CompletableFuture<Page> skipBucket(ByteString from, Gaps gaps) {
+    private CompletableFuture<Page> skipBucket(ByteString from, long last, Gaps gaps) {
         return ask(Request.newBuilder().setFetchTable(Request.FetchTable.getDefaultInstance()))
                 .thenApply(response -> {
                     Layout layout = new Layout();
@@ -152,12 +181,11 @@ public final class ScanPages implements Pager.Pages {
                     Placement bucket = Objects.requireNonNull(layout.placement(layout.owner(Keys.hash(from))));
                     Range lost = Range.of(bucket.getGroup(), bucket.getLevel());
                     skipped = lost;
-                    return skip(from, lost, gaps);
+                    return skip(from, last, lost, gaps);
                 });
     }
 
-    private Page skip(ByteString from, Range bucket, Gaps gaps) {
-        long end = lastOf(from);
+    private Page skip(ByteString from, long end, Range bucket, Gaps gaps) {
         long last = Long.compareUnsigned(bucket.last(), end) < 0 ? bucket.last() : end;
         gaps.add(new Gap(Keys.position(from), last, null));
         return new Page(List.of(), last == end ? ByteString.EMPTY : Keys.startOf(last + 1));

@@ -15,7 +15,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -36,7 +38,7 @@ class ListingTest {
                 default -> stored.put(key, value);
             }
         }
-        Pager.Pages pages = (prefix, from, limit) -> {
+        Function<ByteString, Pager.Pages> pages = prefix -> (from, limit) -> {
             List<Response.Entry> rest = stored.tailMap(from).entrySet().stream()
                     .filter(entry -> entry.getKey().startsWith(prefix))
                     .map(entry -> Response.Entry.newBuilder()
@@ -49,15 +51,13 @@ class ListingTest {
                     rest.subList(0, size),
                     size == rest.size() ? ByteString.EMPTY : rest.get(size).getKey()));
         };
-        List<ByteString> prefixes = IntStream.range(0, 256)
+        Stream<Pager.Stretch> stretches = IntStream.range(0, 256)
                 .mapToObj(first -> ByteString.copyFrom(new byte[] {(byte) first}))
-                .toList();
+                .map(prefix -> new Pager.Stretch(prefix, pages.apply(prefix)));
 
         Map<ByteString, ByteString> expected = new TreeMap<>(stored);
         own.forEach((key, value) -> expected.compute(key, (same, old) -> value.orElse(null)));
-        assertThat(StreamSupport.stream(
-                                new Listing(new Pager(pages, prefixes, ByteString.EMPTY), List.copyOf(own.entrySet())),
-                                false)
+        assertThat(StreamSupport.stream(new Listing(new Pager(stretches), List.copyOf(own.entrySet())), false)
                         .toList())
                 .isEqualTo(expected.entrySet().stream()
                         .map(entry -> new Entry(

@@ -19,13 +19,12 @@ class PagerTest {
     }
 
     private Pager pager() {
-        return Pager.sparse(
-                (prefix, from, limit) -> {
-                    held++;
-                    return CompletableFuture.completedFuture(new Page(List.of(), ByteString.EMPTY));
-                },
-                LongStream.range(0, 1024).mapToObj(Keys::startOf).iterator(),
-                ByteString.EMPTY);
+        Pager.Pages pages = (from, limit) -> {
+            held++;
+            return CompletableFuture.completedFuture(new Page(List.of(), ByteString.EMPTY));
+        };
+        return Pager.withFullPages(
+                LongStream.range(0, 1024).mapToObj(first -> new Pager.Stretch(Keys.startOf(first), pages)));
     }
 
     private int mostHeld(Pager pager) {
