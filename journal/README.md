@@ -78,6 +78,8 @@ the [manual](../README.md#manual) describes the product.
 - [Storage, measured again](storage-measured-again.md)
 - [A tight disk](tight-disk.md)
 - [Beyond memory: PostgreSQL, the roofline and the stalls](storage-beyond-memory.md)
+- [Lookups without RocksDB, and reads in batches](own-lookups.md)
+- [Scans: stretches of one page](scan-ahead.md)
 - [Storage's regulators, each by itself](storage-regulators.md)
 - [Damaged rows are holes, and are mended key by key](mending.md)
 - [Deleted means gone](erasure.md)

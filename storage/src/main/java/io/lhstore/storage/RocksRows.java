@@ -216,6 +216,11 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
+    public void prepareReads(List<ByteString> keys) {
+        database.run(() -> reader.prepare(keys));
+    }
+
+    @Override
     public @Nullable Answer readAtOnce(ByteString key, long before) {
         HoleLedger.Moment began = ledger.now();
         Answer answer = database.call(() -> Optional.ofNullable(reader.readAtOnce(key, before)))

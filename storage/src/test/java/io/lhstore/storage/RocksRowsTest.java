@@ -83,7 +83,35 @@ class RocksRowsTest extends RowsContract {
             }
         }
         assertThat(scan(ByteString.EMPTY, Range.of(0, 0), 20, 1000)).hasSize(30 * perRound);
-        assertThat(metric("rows_cache_bytes")).isLessThan(30L * perRound * 8000 / 4);
+        assertThat(metric("rows_cache_bytes") + metric("rows_index_bytes")).isLessThan(30L * perRound * 8000 / 4);
+    }
+
+    /** Each table has a part of some rows, and a filter of several blocks. */
+    @Test
+    void theFiltersOfTablesHideNothingFromListingsChangesOrReads() {
+        int count = 12_000;
+        List<Version> all = new ArrayList<>();
+        for (int step = 1; step <= 4; step++) {
+            List<Version> some = new ArrayList<>();
+            for (int row = 0; row < count; row += step) {
+                some.add(version(key("row" + row, "c" + step), 10L * step, "v" + row));
+            }
+            write(some);
+            rows.flush();
+            all.addAll(some);
+        }
+        rows = restart();
+        rows.flush();
+        for (int row = 0; row < count; row++) {
+            int number = row;
+            assertThat(scan(key("row" + row, ""), Range.ALL, 50, 10)).hasSize((int) IntStream.rangeClosed(1, 4)
+                    .filter(step -> number % step == 0)
+                    .count());
+        }
+        assertThat(changes(rows, Range.ALL, 40, 50, 100)).hasSize(count / 4);
+        all.forEach(version -> assertThat(rows.read(version.key(), 50)).isEqualTo(version));
+        assertThat(metric("rows_indexed_lookups_total")).isEqualTo(all.size());
+        assertThat(metric("rows_rocksdb_lookups_total")).isZero();
     }
 
     private long metric(String name) {

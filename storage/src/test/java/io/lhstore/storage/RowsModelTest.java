@@ -236,6 +236,9 @@ class RowsModelTest {
     private void checkKey(ByteString key) {
         // The node refuses a time below the safe point only after the call, so any answer will do, but no failure.
         long tooOld = random.nextLong(safePoint);
+        if (tooOld % 2 == 0) {
+            rows.prepareReads(List.of(key));
+        }
         rows.read(key, tooOld);
         rows.outcome(key, tooOld);
         rows.scan(key, key, -1, tooOld, 5, 10_000);

@@ -101,6 +101,9 @@ public interface Rows {
     @Nullable
     Version read(ByteString key, long before);
 
+    /** This thread is about to {@link #read} the keys. Together they wait for the disk about as long as one would. */
+    default void prepareReads(List<ByteString> keys) {}
+
     /**
      * A {@link #read} for the node's own thread: it takes a few microseconds, waits for neither the disk nor a write,
      * and gives no value of more than a few pages. Null if that is not possible, which it may be for any key.

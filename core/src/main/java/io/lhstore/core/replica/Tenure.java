@@ -123,7 +123,8 @@ public final class Tenure {
     /** If the read meets a hole, the call is refused, and {@code refused} runs in place of {@code done}. */
     public <T> void read(
             Call call, Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done, Runnable refused) {
-        context.rows.read(read, bytes, whileLasting(done), whileLasting(hole -> {
+        ByteString key = call.request().hasGet() ? call.request().getKey() : null;
+        context.rows.read(key, read, bytes, whileLasting(done), whileLasting(hole -> {
             context.rows.refuse(call, hole);
             refused.run();
         }));

@@ -36,7 +36,7 @@ public final class Context extends PeerContext {
         log = new SharedLog(watched, settings, clock, pace, counters);
         spill = new SharedSpill(
                 environment, counters, settings.get(Setting.DISK_RESERVE_BYTES), settings.get(Setting.TAIL_DISK_BYTES));
-        rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES), counters);
+        rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES), counters, clock);
     }
 
     public void identify(int id) {

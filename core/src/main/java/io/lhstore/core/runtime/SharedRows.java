@@ -40,8 +40,14 @@ public final class SharedRows {
     /** How often a read that no call waits for tries a hole again. */
     private static final long HOLE_RETRY_MICROS = 250_000;
 
-    /** Enough to spread the cost of a hand-off, and few enough to keep a cold disk's queue busy. */
-    private static final int READS_PER_TASK = 8;
+    /** The keys of a task wait for the disk together. */
+    private static final int KEYS_PER_TASK = 32;
+
+    /** Other reads wait one after another, so each counts for this many, which keeps a cold disk's queue busy. */
+    private static final int KEYS_PER_OTHER_READ = 4;
+
+    /** Reached only if a disk is slow. Most batches end sooner. */
+    private static final int GATHER_MILLIS = 2;
 
     private static final int BYTES_AT_ONCE = 32 << 10;
     private static final int ROW_OVERHEAD_BYTES = 64;
@@ -51,6 +57,7 @@ public final class SharedRows {
     private final Layout layout;
     private final long batchBytes;
     private final Counters counters;
+    private final Clock clock;
     private Mending mending = Mending.NONE;
     private @Nullable Watcher watcher;
 
@@ -62,10 +69,16 @@ public final class SharedRows {
     private boolean awaited;
     private int unfinishedReads;
 
-    /** Each does its read, and returns what to do with the result on the node's thread. */
-    private List<Function<Rows, Fetched>> reads = new ArrayList<>();
+    /** While the last batch has only keys and is running, the next keys gather until this time at most. */
+    private long gatherUntil = Long.MIN_VALUE;
 
-    SharedRows(Environment environment, SharedLog log, Layout layout, long batchBytes, Counters counters) {
+    private long batches;
+
+    private List<Read> reads = new ArrayList<>();
+    private int gathered;
+
+    SharedRows(Environment environment, SharedLog log, Layout layout, long batchBytes, Counters counters, Clock clock) {
+        this.clock = clock;
         this.counters = counters;
         this.layout = layout;
         this.environment = environment;
@@ -159,11 +172,19 @@ public final class SharedRows {
         awaited = true;
     }
 
-    /** Reads in a batch with others, which ends early once the {@code bytes} of its results are many. */
+    /**
+     * Reads in a batch with others, which ends early once the {@code bytes} of its results are many.
+     *
+     * @param key the one whose value it reads, or null if it does anything else
+     */
     public <T> void read(
-            Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done, Consumer<HoleException> damaged) {
+            @Nullable ByteString key,
+            Function<Rows, T> read,
+            ToLongFunction<T> bytes,
+            Consumer<T> done,
+            Consumer<HoleException> damaged) {
         unfinishedReads++;
-        enqueue(rows -> attempt(rows, read, bytes, done, damaged));
+        enqueue(new Read(key, rows -> attempt(rows, read, bytes, done, damaged)));
     }
 
     private <T> Fetched attempt(
@@ -224,9 +245,10 @@ public final class SharedRows {
         return answer;
     }
 
-    private void enqueue(Function<Rows, Fetched> read) {
+    private void enqueue(Read read) {
         reads.add(read);
-        if (reads.size() == READS_PER_TASK) {
+        gathered += read.key == null ? KEYS_PER_OTHER_READ : 1;
+        if (gathered >= KEYS_PER_TASK) {
             startReads();
         }
     }
@@ -275,7 +297,9 @@ public final class SharedRows {
         if (awaited || changeBytes >= batchBytes) {
             startWrite();
         }
-        startReads();
+        if (clock.now() >= gatherUntil || !areOfKeys(reads)) {
+            startReads();
+        }
     }
 
     /** While the log is replayed, the node's own thread writes. */
@@ -321,24 +345,46 @@ public final class SharedRows {
         if (reads.isEmpty()) {
             return;
         }
-        List<Function<Rows, Fetched>> batch = reads;
+        List<Read> batch = reads;
         reads = new ArrayList<>();
+        gathered = 0;
+        long number = ++batches;
+        gatherUntil = areOfKeys(batch) ? clock.now() + GATHER_MILLIS : Long.MIN_VALUE;
         environment.workers().run(Lane.READ, () -> fetch(batch), fetched -> {
+            if (number == batches) {
+                gatherUntil = Long.MIN_VALUE;
+            }
             fetched.forEach(this::finish);
             batch.subList(fetched.size(), batch.size()).forEach(this::enqueue);
         });
     }
 
+    private static boolean areOfKeys(List<Read> reads) {
+        return reads.stream().allMatch(read -> read.key != null);
+    }
+
     /** Stops early after large values: all of them at once might not fit in memory. */
-    private List<Fetched> fetch(List<Function<Rows, Fetched>> batch) {
+    private List<Fetched> fetch(List<Read> batch) {
+        List<ByteString> keys = new ArrayList<>(batch.size());
+        for (Read read : batch) {
+            if (read.key != null) {
+                keys.add(read.key);
+            }
+        }
+        if (keys.size() > 1) {
+            environment.rows().prepareReads(keys);
+        }
         List<Fetched> fetched = new ArrayList<>(batch.size());
         for (long bytes = 0;
                 fetched.size() < batch.size() && bytes < batchBytes;
                 bytes += fetched.getLast().bytes()) {
-            fetched.add(batch.get(fetched.size()).apply(environment.rows()));
+            fetched.add(batch.get(fetched.size()).work.apply(environment.rows()));
         }
         return fetched;
     }
+
+    /** The work returns what to do with its result on the node's thread. */
+    private record Read(@Nullable ByteString key, Function<Rows, Fetched> work) {}
 
     private record Fetched(Runnable done, long bytes) {}
 }

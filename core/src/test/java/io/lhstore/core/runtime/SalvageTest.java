@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 @NullMarked
 class SalvageTest {
     private final Bucket bucket = new Bucket(
-            0, BucketState.getDefaultInstance(), new SharedRows(null, null, new Layout(), 1 << 20, null), null);
+            0, BucketState.getDefaultInstance(), new SharedRows(null, null, new Layout(), 1 << 20, null, null), null);
 
     @Test
     void aRowThatSalvageNeverWroteIsNotCountedAsTaken() {

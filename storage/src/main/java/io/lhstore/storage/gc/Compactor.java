@@ -70,15 +70,19 @@ public final class Compactor implements AutoCloseable {
     public CompletableFuture<Boolean> erase(@Nullable Range range) {
         return CompletableFuture.supplyAsync(
                 () -> (range == null || compact(range))
-                        && attempt(options -> database.withNewManifest(
-                                () -> database.rocks.compactRange(database.state, null, null, options))),
+                        && attempt(options -> database.withNewManifest(() -> compactState(options))),
                 thread);
     }
 
     private long compact(List<Range> ranges) {
         long began = System.nanoTime();
-        dead.finish(
-                joinNeighbours(ranges).stream().filter(range -> !compact(range)).toList());
+        List<Range> putOff =
+                joinNeighbours(ranges).stream().filter(range -> !compact(range)).toList();
+        if (ranges.stream().anyMatch(range -> range.first() != range.last()) && !ranges.contains(Range.ALL)) {
+            // The index of changes has had entries for a moved bucket's rows too. It is small, so a failure may stand.
+            attempt(this::compactState);
+        }
+        dead.finish(putOff);
         long now = System.nanoTime();
         return now + Math.min(REST_PER_WORK * (now - began), LONGEST_REST.toNanos());
     }
@@ -91,9 +95,13 @@ public final class Compactor implements AutoCloseable {
             database.rocks.compactRange(database.notes, start, end, options);
             if (range.equals(Range.ALL)) {
                 // The index of changes has had an entry for each of those deletions.
-                database.rocks.compactRange(database.state, null, null, options);
+                compactState(options);
             }
         });
+    }
+
+    private void compactState(CompactRangeOptions options) throws RocksDBException {
+        database.rocks.compactRange(database.state, null, null, options);
     }
 
     private boolean attempt(Compaction compaction) {

@@ -3,8 +3,10 @@ package io.lhstore.storage.memory;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.lookup.Unflushed;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.Tuning;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.foreign.Arena;
@@ -17,6 +19,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -26,7 +29,7 @@ import org.rocksdb.RocksDBException;
  *
  * <p>One thread adds while others look up. A record never changes, and is published by a releasing store.
  */
-public final class Stage {
+public final class Stage implements Unflushed.Keys {
     /** Takes a record's key, followed by its stamp unless it is a note, and its value, which is empty to delete. */
     public interface Sink {
         void accept(boolean isNote, long stamp, ByteBuffer key, ByteBuffer value) throws RocksDBException;
@@ -34,7 +37,6 @@ public final class Stage {
 
     private static final VarHandle LONGS = MethodHandles.arrayElementVarHandle(long[].class);
     private static final VarHandle INTS = MethodHandles.arrayElementVarHandle(int[].class);
-    private static final int BYTES_PER_RECORD = 128;
     private static final int LOOK_AHEAD = 32;
     private static final int CACHE_LINE = 64;
     private static final long HIGH_HALF = -1L << 32;
@@ -95,7 +97,7 @@ public final class Stage {
 
     /** The most records in a stage of that size. */
     public static int capacity(int bytes) {
-        return bytes / BYTES_PER_RECORD;
+        return bytes / Tuning.STAGE_BYTES_PER_RECORD;
     }
 
     /** Until it is, there is room for two more records, so a deletion and its note are never drained apart. */
@@ -249,6 +251,20 @@ public final class Stage {
         byte[] key = new byte[records.getShort(record + KEY_LENGTH)];
         records.get(record + KEY, key);
         return key;
+    }
+
+    @Override
+    public int count() {
+        return count;
+    }
+
+    @Override
+    public void forEachHash(IntConsumer action) {
+        for (long entry : byKey) {
+            if (entry != 0) {
+                action.accept((int) (entry >>> Integer.SIZE));
+            }
+        }
     }
 
     /** Gives all records by key, and a key's oldest first. Nothing may be added any more. */

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from files only what the kernel has in memory, with Linux's {@code RWF_NOWAIT}, which the JDK does not offer.
+ * What the JDK does not offer of the kernel's page cache: reading only what is in it, and filling it ahead of a read.
  * Every failure counts as a miss: the ordinary read that follows will report it.
  */
 public final class CachedPages {
@@ -27,11 +27,18 @@ public final class CachedPages {
 
     private static final int O_CLOEXEC = 0x80000;
     private static final int RWF_NOWAIT = 8;
+    private static final int FADV_RANDOM = 1;
+    private static final int FADV_WILLNEED = 3;
     private static final MethodHandle OPEN = Libc.function(
             "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
     private static final MethodHandle CLOSE = Libc.function("close", FunctionDescriptor.ofVoid(JAVA_INT));
     private static final MethodHandle READ = Libc.function(
             "preadv2", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT, JAVA_LONG, JAVA_INT));
+
+    private static final MethodHandle WAITING_READ =
+            Libc.function("pread", FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle ADVISE =
+            Libc.function("posix_fadvise", FunctionDescriptor.ofVoid(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     private final MemorySegment buffer = Arena.ofAuto().allocate(MAX_BYTES);
 
@@ -55,6 +62,34 @@ public final class CachedPages {
             CLOSE.invokeExact(descriptor);
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call close", e);
+        }
+    }
+
+    public static void neverReadAhead(int descriptor) {
+        advise(descriptor, 0, 0, FADV_RANDOM);
+    }
+
+    /** Has the disk begin to read. A thread that announces all its reads first sleeps once, and not once for each. */
+    public static void willRead(int descriptor, int offset, int length) {
+        if (length > 0) {
+            advise(descriptor, offset, length, FADV_WILLNEED);
+        }
+    }
+
+    private static void advise(int descriptor, long offset, long length, int advice) {
+        try {
+            ADVISE.invokeExact(descriptor, offset, length, advice);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call posix_fadvise", e);
+        }
+    }
+
+    /** This one waits for the disk. Returns whether it has filled the buffer, which the caller must check. */
+    public static boolean readFully(int descriptor, long offset, MemorySegment into) {
+        try {
+            return (long) WAITING_READ.invokeExact(descriptor, into, into.byteSize(), offset) == into.byteSize();
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call pread", e);
         }
     }
 

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
+import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 
 /** The C library, for what Linux offers and the JDK does not. */
@@ -23,8 +24,10 @@ public final class Libc {
         }
     }
 
+    /** One of the C library, or else of a library that this program has loaded. */
     public static MethodHandle function(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
+        return linker.downcallHandle(
+                linker.defaultLookup().or(SymbolLookup.loaderLookup()).findOrThrow(name), descriptor, options);
     }
 }

@@ -90,6 +90,13 @@ public final class Stored {
         return isLarge() ? with(values.read(address(), key, largeBytes())) : inline();
     }
 
+    /** Has the disk begin to read a large value. */
+    public void willLoad(ValueLog values) {
+        if (isLarge()) {
+            values.willRead(address(), key, largeBytes());
+        }
+    }
+
     /** Null if the value is large and not in memory. */
     public @Nullable Version loadAtOnce(ValueLog values) {
         return isLarge() ? with(values.readAtOnce(address(), key, largeBytes())) : inline();
@@ -98,6 +105,15 @@ public final class Stored {
     /** From the value files of a closed folder. Null if the value is large, and missing or damaged there. */
     public @Nullable Version loadFrom(Path values) throws IOException {
         return isLarge() ? with(ClosedValues.read(values, address(), key, largeBytes())) : inline();
+    }
+
+    /** The value is empty, unless this is a deletion. */
+    public Version withoutValue() {
+        return new Version(key, start(), commit(), isDeletion() ? null : ByteString.EMPTY);
+    }
+
+    public int valueBytes() {
+        return isLarge() ? largeBytes() : bytes.limit() - HEADER_BYTES;
     }
 
     private int largeBytes() {

@@ -13,7 +13,7 @@ import org.rocksdb.RocksDBException;
  * top level stays in memory. With keys as long as a block, that would be all of them.
  */
 final class BlockSizes {
-    static final long LEAST_BYTES = 16 << 10;
+    static final long LEAST_BYTES = 8 << 10;
     private static final int KEYS_PER_BLOCK = 32;
 
     private final RocksDB rocks;

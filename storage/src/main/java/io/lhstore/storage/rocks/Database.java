@@ -3,6 +3,8 @@ package io.lhstore.storage.rocks;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.lookup.TableLookups;
+import io.lhstore.storage.lookup.Unflushed;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.os.UnusableFolderException;
@@ -64,6 +66,7 @@ public final class Database {
     public final RocksDB rocks;
     public final Tuning tuning;
     public final JobSizes jobSizes;
+    public final TableLookups lookups;
 
     /** See {@code Stored}. */
     public final ColumnFamilyHandle versions;
@@ -83,6 +86,8 @@ public final class Database {
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-room"));
     private final ScheduledExecutorService rescuer =
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.BACKGROUND.threads("rows-piecewise"));
+    private final ScheduledExecutorService indexer =
+            Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-index"));
     private final CompactionRoom room;
     private final DamagedCompactions damagedCompactions;
     private final Arena listening = Arena.ofAuto();
@@ -135,6 +140,7 @@ public final class Database {
         notes = families.get(1);
         state = families.get(2);
         writes = new Writes(rocks);
+        lookups = new TableLookups(rocks, tuning.cache, tuning.cacheBytes, tuning.stageRecords());
         blockSizes = new BlockSizes(rocks, List.of(versions, notes));
         jobSizes = new JobSizes(rocks, versions, List.of(notes, state), tuning.stageBytes);
         room = new CompactionRoom(rocks, families, tuning, jobSizes, folder, disk);
@@ -149,6 +155,7 @@ public final class Database {
                     () -> ifOpen(this::reviewRoom), REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
             rescuer.scheduleWithFixedDelay(
                     this::rescueCompactions, REVIEW_MILLIS, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
+            indexer.scheduleWithFixedDelay(() -> ifOpen(this::reviewTables), 0, REVIEW_MILLIS, TimeUnit.MILLISECONDS);
         } catch (RuntimeException e) {
             close(() -> {});
             throw e;
@@ -244,7 +251,15 @@ public final class Database {
         }
     }
 
+    /** For a rare batch, which may change any key. Lookups are slower until the next flush. */
     public void write(WriteBatch batch, int longestKey) throws RocksDBException {
+        write(batch, longestKey, Unflushed.Keys.NONE, batch.count() == 0 ? List.of() : List.of(Range.ALL));
+    }
+
+    /** For a batch that changes no versions but of those keys, and in those ranges. */
+    public void write(WriteBatch batch, int longestKey, Unflushed.Keys keys, List<Range> ranges)
+            throws RocksDBException {
+        lookups.willWrite(keys, ranges);
         reviewRoom();
         if (BlockSizes.isLong(longestKey)) {
             whenThereIsRoom(blockSizes::review);
@@ -258,6 +273,14 @@ public final class Database {
             room.review();
         } catch (RocksDBException | IOException | UncheckedIOException e) {
             LOG.debug("Compactions keep their limits", e);
+        }
+    }
+
+    private void reviewTables() {
+        try {
+            lookups.review(0);
+        } catch (RocksDBException | RuntimeException e) {
+            LOG.debug("Lookups keep their tables", e);
         }
     }
 
@@ -320,6 +343,7 @@ public final class Database {
     public void flush() throws RocksDBException {
         Long began = System.nanoTime();
         flushNanos.add(began);
+        long sequence = rocks.getLatestSequenceNumber();
         // Without the permission to stall, a flush waits for as long as compactions are behind.
         try (FlushOptions options = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true);
                 WriteBatch nothing = new WriteBatch()) {
@@ -328,6 +352,7 @@ public final class Database {
                 writes.write(nothing);
                 rocks.flush(options, List.of(versions, notes, state));
             });
+            lookups.review(sequence);
         } finally {
             flushNanos.remove(began);
         }
@@ -355,6 +380,7 @@ public final class Database {
     public Map<String, Long> metrics() throws RocksDBException {
         Map<String, String> levels = rocks.getMapProperty(versions, "rocksdb.cfstats");
         Map<String, Long> metrics = new TreeMap<>(room.metrics());
+        metrics.putAll(lookups.metrics());
         metrics.put("rows_flush_written_bytes_total", writtenBytes(levels, 0));
         metrics.put(
                 "rows_compaction_written_bytes_total",
@@ -382,9 +408,11 @@ public final class Database {
             if (!closed) {
                 closed = true;
                 reviewer.shutdown();
+                indexer.shutdown();
                 release.run();
                 rocks.cancelAllBackgroundWork(false);
                 rescuer.close();
+                lookups.close();
                 rocks.close();
                 writes.close();
                 tuning.close();

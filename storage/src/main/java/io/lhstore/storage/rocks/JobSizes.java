@@ -18,11 +18,20 @@ public final class JobSizes {
     /** Bounds a compaction below level 0, and so its temporary space. */
     private static final int TABLES_PER_COMPACTION = 16;
 
+    // RocksDB merges level 0 once it has so many tables. More cost less to write, but a listing reads each that has its
+    // row.
+    private static final int FEW_LEVEL0_TABLES = 8;
+    private static final int MANY_LEVEL0_TABLES = 24;
+
+    /** From this size on, few rows are in more than one table of level 0, and compactions cost the most. */
+    private static final int STAGES_OF_LARGE_STORE = 64;
+
     private final RocksDB rocks;
     private final ColumnFamilyHandle versions;
     private final List<ColumnFamilyHandle> others;
     private final long stageBytes;
     private volatile long firstLevelBytes;
+    private int level0Tables;
 
     JobSizes(RocksDB rocks, ColumnFamilyHandle versions, List<ColumnFamilyHandle> others, long stageBytes) {
         this.rocks = rocks;
@@ -47,7 +56,7 @@ public final class JobSizes {
 
     /** Follows only large changes, since compactions themselves make the free space swing. */
     void fit(long freeBytes) throws RocksDBException {
-        long most = 2L * Tuning.LEVEL0_TABLES * stageBytes;
+        long most = 2L * FEW_LEVEL0_TABLES * stageBytes;
         long wanted = Math.clamp(freeBytes / FREE_PER_FIRST_LEVEL, stageBytes, most);
         long grown = Math.min(2 * firstLevelBytes, most);
         if (wanted < firstLevelBytes * 2 / 3 || (wanted >= grown && wanted > firstLevelBytes)) {
@@ -56,6 +65,21 @@ public final class JobSizes {
                 set(family, Math.min(wanted, 2 * stageBytes), wanted);
             }
             firstLevelBytes = wanted;
+        }
+        fitLevel0();
+    }
+
+    private void fitLevel0() throws RocksDBException {
+        long stages = rocks.getLongProperty(versions, "rocksdb.live-sst-files-size") / stageBytes;
+        boolean isLarge = stages >= STAGES_OF_LARGE_STORE / (level0Tables == MANY_LEVEL0_TABLES ? 2 : 1);
+        int wanted = isLarge ? MANY_LEVEL0_TABLES : FEW_LEVEL0_TABLES;
+        if (wanted != level0Tables) {
+            rocks.setOptions(
+                    versions,
+                    MutableColumnFamilyOptions.builder()
+                            .setLevel0FileNumCompactionTrigger(wanted)
+                            .build());
+            level0Tables = wanted;
         }
     }
 
@@ -68,7 +92,7 @@ public final class JobSizes {
                 MutableColumnFamilyOptions.builder()
                         .setMaxBytesForLevelBase(ownFirstLevel)
                         .setTargetFileSizeBase(table)
-                        .setLevel0SlowdownWritesTrigger(mostTables / 2)
+                        .setLevel0SlowdownWritesTrigger(mostTables / 4 * 3)
                         .setLevel0StopWritesTrigger(mostTables)
                         .setMaxCompactionBytes(Math.min(TABLES_PER_COMPACTION * table, 2 * wanted))
                         .build());

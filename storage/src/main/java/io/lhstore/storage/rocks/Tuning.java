@@ -40,6 +40,8 @@ public final class Tuning implements AutoCloseable {
     /** Of the block cache. The kernel caches data blocks too, and they must not push indexes and filters out. */
     private static final double INDEX_SHARE = 0.85;
 
+    public static final int STAGE_BYTES_PER_RECORD = 128;
+
     private static final int MIN_STAGE_BYTES = 1 << 20;
 
     /** A node with little memory gives its stages a larger share of it, up to this size. */
@@ -61,13 +63,10 @@ public final class Tuning implements AutoCloseable {
 
     static final int LEVELS = 16;
 
-    /** RocksDB merges once there are this many. More cost less to write, and more to look a key up in. */
-    static final int LEVEL0_TABLES = 8;
-
     /** So that the default reserve, a sixteenth of a small disk, has room for four flushes. */
     private static final int STAGES_OF_DISK = 64;
 
-    /** With so many, RocksDB stops writes. It slows them from half as many on. */
+    /** With so many, RocksDB stops writes. It slows them from three quarters as many on. */
     static final int MOST_LEVEL0_TABLES = 60;
 
     /** RocksDB begins a new manifest once the old one has grown by this much. */
@@ -82,6 +81,7 @@ public final class Tuning implements AutoCloseable {
     final ColumnFamilyOptions versions;
     final ColumnFamilyOptions small;
     final Cache cache;
+    final long cacheBytes;
     public final int stageBytes;
     public final long newestCacheBytes;
     public final long keyFilterBytes;
@@ -99,7 +99,7 @@ public final class Tuning implements AutoCloseable {
         // With little memory or much data, RocksDB's indexes and filters need it most.
         boolean isTight = rest < SMALL_CACHES_BYTES || storedBytes > STORED_PER_FILTER_BYTE * rest / 4;
         newestCacheBytes = Math.min(rest / (isTight ? 4 : 2), MAX_NEWEST_CACHE_BYTES);
-        long cacheBytes = rest - newestCacheBytes - keyFilterBytes;
+        cacheBytes = rest - newestCacheBytes - keyFilterBytes;
         cache = new LRUCache(cacheBytes, -1, false, INDEX_SHARE, 0);
         // A filter that has to be read from the disk costs as much as the block that it might spare.
         boolean skipsLastFilters = storedBytes > STORED_PER_FILTER_BYTE * cacheBytes * 2 / 3;
@@ -131,13 +131,17 @@ public final class Tuning implements AutoCloseable {
         // Format 1 has tables in all of 16 levels. RocksDB merges them down, a few tables at a time.
         versions = family(stageBytes / 2, """
                 comparator=leveldb.BytewiseComparator.u64ts
-                level0_file_num_compaction_trigger=%d
                 max_bytes_for_level_multiplier=8
                 num_levels=%d
+                prefix_extractor=rocksdb.FixedPrefix.%d
                 max_sequential_skip_in_iterations=64
                 optimize_filters_for_hits=%b
-                """.formatted(LEVEL0_TABLES, LEVELS, skipsLastFilters));
+                """.formatted(LEVELS, View.FILTERED_BYTES, skipsLastFilters));
         small = family(stageBytes / 4, "");
+    }
+
+    int stageRecords() {
+        return stageBytes / STAGE_BYTES_PER_RECORD;
     }
 
     List<ColumnFamilyDescriptor> families() {
@@ -175,21 +179,16 @@ public final class Tuning implements AutoCloseable {
      * insertions one hint, so each searches from the one before. Without it, a key's second version searches from the top.
      */
     private ColumnFamilyOptions family(long memtable, String own) throws RocksDBException {
-        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
-                        parse("""
+        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(parse("""
                         write_buffer_size=%d
                         disable_auto_compactions=true
                         max_write_buffer_number=2
                         ttl=0
                         periodic_compaction_seconds=0
                         compression=kLZ4Compression
-                        memtable_whole_key_filtering=true
-                        memtable_prefix_bloom_size_ratio=0.02
                         memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.0
                         memtable_max_range_deletions=200
-                        level0_slowdown_writes_trigger=%d
-                        level0_stop_writes_trigger=%d
-                        """.formatted(memtable, MOST_LEVEL0_TABLES / 2, MOST_LEVEL0_TABLES) + own)))
+                        """.formatted(memtable) + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setFormatVersion(TABLE_FORMAT)
                         .setChecksumType(ChecksumType.kXXH3)

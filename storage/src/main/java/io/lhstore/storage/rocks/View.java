@@ -10,13 +10,16 @@ import org.rocksdb.Snapshot;
 public final class View implements AutoCloseable {
     public static final long NEWEST = Long.MAX_VALUE;
 
+    /** The tables' filters have so much of each position too. An iterator that keeps to that passes most tables by. */
+    public static final int FILTERED_BYTES = Integer.BYTES;
+
     public final ReadOptions options = new ReadOptions();
     private final Slice stamp;
     private @Nullable Slice end;
 
     public View(long stamp, @Nullable Snapshot snapshot) {
         this.stamp = new Slice(Stored.stampBytes(stamp));
-        options.setTimestamp(this.stamp).setSnapshot(snapshot);
+        options.setTimestamp(this.stamp).setSnapshot(snapshot).setTotalOrderSeek(true);
     }
 
     /** For iterating over the newest versions of the keys below {@code end}. */
@@ -29,6 +32,11 @@ public final class View implements AutoCloseable {
         view.end = new Slice(end);
         view.options.setIterateUpperBound(view.end);
         return view;
+    }
+
+    /** After each seek, the iterator ends where the first {@link #FILTERED_BYTES} of the keys change. */
+    public ReadOptions forRows() {
+        return options.setTotalOrderSeek(false).setPrefixSameAsStart(true);
     }
 
     @Override

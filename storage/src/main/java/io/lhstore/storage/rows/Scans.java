@@ -27,6 +27,9 @@ import org.rocksdb.RocksDBException;
 public final class Scans {
     private static final int KEYS_PER_PAGE = 10_000;
 
+    /** More would make the reads of transactions queue behind them. */
+    private static final int KEYS_READ_TOGETHER = 64;
+
     private final Database database;
     private final Staging staging;
     private final Clears clears;
@@ -165,7 +168,7 @@ public final class Scans {
             throws RocksDBException {
         stored.seek(start);
         NavigableSet<ByteString> staged = allStaged.subSet(start, true, UnsafeByteOperations.unsafeWrap(end), false);
-        List<Version> versions = new ArrayList<>();
+        List<Stored> versions = new ArrayList<>();
         long size = 0;
         for (int seen = 0; ; seen++) {
             ByteString storedKey = stored.key();
@@ -175,17 +178,17 @@ public final class Scans {
             if (key == null
                     || (seen > 0
                             && (versions.size() >= query.limit() || size >= query.bytes() || seen >= KEYS_PER_PAGE))) {
-                return new Page(versions, key);
+                return new Page(load(versions, query), key);
             }
             boolean wanted = query.wanted().test(key);
             Stored newest = !wanted ? null : isStaged ? reader.newest(key) : new Stored(key, stored.value());
-            Version version = read(newest, query);
+            Stored version = reader.around(newest, query.before()).before();
             if (run != null) {
                 run.pass(key, wanted && isDead(newest));
             }
-            if (version != null) {
+            if (version != null && query.takes(version.commit(), version.isDeletion())) {
                 versions.add(version);
-                size += Stored.bytesOf(version);
+                size += key.size() + (query.keysOnly() ? 0 : version.valueBytes());
             }
             if (key.equals(storedKey)) {
                 stored.next();
@@ -193,13 +196,21 @@ public final class Scans {
         }
     }
 
-    private @Nullable Version read(@Nullable Stored newest, Query query) throws RocksDBException {
-        Stored found = reader.around(newest, query.before()).before();
-        if (found == null || !query.takes(found.commit(), found.isDeletion())) {
-            return null;
+    /** Each large value lies elsewhere, so the disk is given many at once. */
+    private List<Version> load(List<Stored> found, Query query) throws RocksDBException {
+        if (query.keysOnly()) {
+            return found.stream().map(Stored::withoutValue).toList();
         }
-        return query.keysOnly()
-                ? new Version(found.key, found.start(), found.commit(), found.isDeletion() ? null : ByteString.EMPTY)
-                : reader.read(found, query.before());
+        List<Version> versions = new ArrayList<>(found.size());
+        for (int i = 0; i < found.size(); i++) {
+            if (i % KEYS_READ_TOGETHER == 0) {
+                found.subList(i, Math.min(found.size(), i + KEYS_READ_TOGETHER)).forEach(reader::willRead);
+            }
+            Version version = reader.read(found.get(i), query.before());
+            if (version != null) {
+                versions.add(version);
+            }
+        }
+        return versions;
     }
 }

@@ -205,7 +205,11 @@ public final class Staging implements AutoCloseable {
                 }
             }
             values.sync();
-            database.write(batch, longestKey);
+            database.write(
+                    batch,
+                    longestKey,
+                    stage,
+                    clears.stream().map(Clears.Clear::range).toList());
             checkpoints.noteWritten();
         } catch (RocksDBException e) {
             throw database.failure(e);

@@ -23,18 +23,25 @@ final class StoredKeys implements AutoCloseable {
     private @Nullable ByteString key;
     private int slot;
 
-    /** The slots are in order, and null stands for all. */
+    /** With slots, the iterator ends before this one, where the filtered part of its last target changes. */
+    private long unreachedSlot;
+
+    /** The slots are in order, and null stands for all. Spans are skipped only within one row. */
     StoredKeys(Database database, byte[] end, @Nullable LongList slots, @Nullable DeadSpans skipped) {
         this.skipped = skipped;
         this.slots = slots;
         view = slots != null && slots.isEmpty() ? null : View.until(end, null);
-        iterator = view == null ? null : database.rocks.newIterator(view.options);
+        // Any other scan passes each block once, and would only push those of these out of the cache.
+        boolean seeksRows = slots != null || skipped != null;
+        iterator = view == null
+                ? null
+                : database.rocks.newIterator(seeksRows ? view.forRows() : view.options.setFillCache(false));
     }
 
     void seek(ByteString start) throws RocksDBException {
         if (iterator != null) {
             ByteString first = slots == null ? start : startOf(slots.getLong(0));
-            iterator.seek((Keys.ORDER.compare(first, start) > 0 ? first : start).toByteArray());
+            jump(iterator, Keys.ORDER.compare(first, start) > 0 ? first : start);
             settle(iterator);
         }
     }
@@ -60,23 +67,31 @@ final class StoredKeys implements AutoCloseable {
             key = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
             ByteString beyond = key == null || skipped == null ? null : skipped.endOf(key);
             if (beyond != null) {
-                at.seek(beyond.toByteArray());
+                jump(at, beyond);
                 continue;
             }
-            if (key == null || slots == null) {
+            if (slots == null) {
                 return;
             }
-            long own = Keys.position(key) >>> ChangeIndex.SLOT_SHIFT;
+            long own = key == null ? unreachedSlot : Keys.position(key) >>> ChangeIndex.SLOT_SHIFT;
             while (slot < slots.size() && slots.getLong(slot) < own) {
                 slot++;
             }
             if (slot == slots.size()) {
                 key = null;
                 return;
-            } else if (slots.getLong(slot) == own) {
+            } else if (key != null && slots.getLong(slot) == own) {
                 return;
             }
-            at.seek(startOf(slots.getLong(slot)).toByteArray());
+            jump(at, startOf(slots.getLong(slot)));
+        }
+    }
+
+    private void jump(RocksIterator at, ByteString target) {
+        at.seek(target.toByteArray());
+        if (slots != null) {
+            long last = Keys.position(target) | -1L >>> (View.FILTERED_BYTES * Byte.SIZE);
+            unreachedSlot = (last >>> ChangeIndex.SLOT_SHIFT) + 1;
         }
     }
 

@@ -8,6 +8,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Rows.Answer;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.lookup.Places;
 import io.lhstore.storage.memory.KeyFilter;
 import io.lhstore.storage.memory.NewestCache;
 import io.lhstore.storage.record.FlatKey;
@@ -85,12 +86,12 @@ public final class VersionReader implements AutoCloseable {
     }
 
     public @Nullable Stored newest(ByteString key) throws RocksDBException {
-        return newest(key, true);
+        return newest(key, new FlatKey(key), true, null);
     }
 
     /** For the writer and the cleaner, whose keys are not worth a place in the cache. */
     public @Nullable Stored peek(ByteString key) throws RocksDBException {
-        return newest(key, false);
+        return newest(key, new FlatKey(key), false, null);
     }
 
     /** Brings what {@link #written} will need into the processor's cache. The result means nothing. */
@@ -164,19 +165,43 @@ public final class VersionReader implements AutoCloseable {
         cache.clear(range);
     }
 
-    private @Nullable Stored newest(ByteString key, boolean remember) throws RocksDBException {
-        FlatKey flat = new FlatKey(key);
+    private @Nullable Stored newest(ByteString key, FlatKey flat, boolean remember, @Nullable Places places)
+            throws RocksDBException {
         byte[] value = cache.get(flat, remember);
         if (value == null) {
             int ticket = cache.ticket(flat);
             value = filter.excludes(flat)
                     ? NO_VERSION
-                    : Objects.requireNonNullElse(find(flat, View.NEWEST), NO_VERSION);
+                    : Objects.requireNonNullElse(find(flat, View.NEWEST, places), NO_VERSION);
             if (remember) {
                 cache.fill(flat, ticket, value);
             }
         }
         return value.length == 0 ? null : new Stored(key, value);
+    }
+
+    /** Has the disk read the keys' blocks side by side, and then their values. The cache keeps what is found. */
+    public void prepare(List<ByteString> keys) throws RocksDBException {
+        FlatKey[] flat = new FlatKey[keys.size()];
+        @Nullable Places[] places = new Places[flat.length];
+        for (int i = 0; i < flat.length; i++) {
+            flat[i] = new FlatKey(keys.get(i));
+            boolean isKnown = cache.get(flat[i], false) != null
+                    || filter.excludes(flat[i])
+                    || staging.find(flat[i], View.NEWEST) != null;
+            places[i] = isKnown ? null : database.lookups.willFind(flat[i]);
+        }
+        // The last read that was begun tends to end last, so the thread sleeps only once.
+        for (int i = flat.length - 1; i >= 0; i--) {
+            Stored newest = newest(keys.get(i), flat[i], true, places[i]);
+            if (newest != null) {
+                willRead(newest);
+            }
+        }
+    }
+
+    void willRead(Stored version) {
+        version.willLoad(values);
     }
 
     /** Answers only with the newest version, and only if the cache or the filter knows it. */
@@ -294,8 +319,16 @@ public final class VersionReader implements AutoCloseable {
     }
 
     private byte @Nullable [] find(FlatKey key, long stamp) throws RocksDBException {
+        return find(key, stamp, null);
+    }
+
+    private byte @Nullable [] find(FlatKey key, long stamp, @Nullable Places places) throws RocksDBException {
         long cleared = clears.stampAt(key.position);
         byte[] value = staging.find(key, stamp);
+        if (value == null && stamp == View.NEWEST && !key.isNote) {
+            value = database.lookups.find(key, places);
+            value = isMerged(key.bytes) ? null : value;
+        }
         if (value == null) {
             value = database.salvaging(() -> Optional.ofNullable(
                             key.isNote ? database.rocks.get(database.notes, key.bytes) : get(key.bytes, stamp, null)))
@@ -323,7 +356,7 @@ public final class VersionReader implements AutoCloseable {
     /** It comes after the lookup, since a burial may have begun during that. */
     private byte @Nullable [] checked(byte @Nullable [] found, byte[] key, long stamp, @Nullable Snapshot snapshot)
             throws RocksDBException {
-        if (mergedKeys.isEmpty() || !mergedKeys.contains(Arrays.hashCode(key))) {
+        if (!isMerged(key)) {
             return found;
         }
         try (View view = View.until(Arrays.copyOf(key, key.length + 1), stamp, snapshot);
@@ -331,6 +364,10 @@ public final class VersionReader implements AutoCloseable {
             merged.seek(key);
             return Database.hasEntry(merged) ? merged.value() : null;
         }
+    }
+
+    private boolean isMerged(byte[] key) {
+        return !mergedKeys.isEmpty() && mergedKeys.contains(Arrays.hashCode(key));
     }
 
     @Override

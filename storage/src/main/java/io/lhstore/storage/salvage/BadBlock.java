@@ -1,10 +1,11 @@
 package io.lhstore.storage.salvage;
 
+import static io.lhstore.storage.lookup.BlockReader.TRAILER_BYTES;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.lhstore.storage.lookup.BlockReader;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -26,13 +27,8 @@ record BadBlock(Path table, long offset, int size, boolean isFilter) {
     private static final Pattern REPORT = Pattern.compile(
             "block checksum mismatch.* in (.+\\.sst) offset (\\d+) size (\\d+)(, block_type = Filter\\b)?");
 
-    /** The kind of compression (1), and the checksum (4). */
-    private static final int TRAILER_BYTES = 5;
-
     /** How far before the table's end its footer has the number that is mixed into each checksum. */
     private static final int CONTEXT_FROM_END = 44;
-
-    private static final int COMPRESSION_FACTOR = 0x6b9083d9;
 
     private static final int MOST_HASHED_BYTES = (1 << 16) - 1;
     private static final int HASHED = 1 << 31;
@@ -109,8 +105,6 @@ record BadBlock(Path table, long offset, int size, boolean isFilter) {
 
     private int checksum(ByteBuffer block, FileChannel file) throws IOException {
         int context = read(file, file.size() - CONTEXT_FROM_END, Integer.BYTES).getInt();
-        int hash = (int) Hashing.xxh3_64().hashBytesToLong(block.array(), 0, size);
-        int place = context == 0 ? 0 : context ^ ((int) offset + (int) (offset >>> Integer.SIZE));
-        return (hash ^ Byte.toUnsignedInt(block.get(size)) * COMPRESSION_FACTOR) + place;
+        return BlockReader.checksum(block.array(), size, context, offset);
     }
 }

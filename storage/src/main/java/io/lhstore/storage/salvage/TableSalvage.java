@@ -108,6 +108,7 @@ public final class TableSalvage {
             throw new DamagedException(path + " is damaged: " + report, null);
         }
         try {
+            database.lookups.leaveToRocksDb(path);
             return blankBadBlocks(table, report) || database.rewrite(table);
         } catch (RocksDBException e) {
             throw database.failure(e);

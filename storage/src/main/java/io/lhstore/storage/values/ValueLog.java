@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ValueLog implements AutoCloseable {
     private static final long DELETED_BYTES_PER_CALL = 16 << 20;
+    private static final int MOST_BYTES_READ_AHEAD = 256 << 10;
     private static final String BLANKS = "blanks";
 
     /** What is saved with the rows. Format 1 has no ranges: each of its files may hold any key. */
@@ -236,6 +237,13 @@ public final class ValueLog implements AutoCloseable {
             }
             syncs.writtenOver(file);
             syncs.syncAll();
+        }
+    }
+
+    public void willRead(long address, ByteString key, int valueBytes) {
+        ValueFile file = fileOf(address);
+        if (file != null && valueBytes <= MOST_BYTES_READ_AHEAD) {
+            CachedPages.willRead(file.descriptor, (int) address, ValueFile.HEADER_BYTES + key.size() + valueBytes);
         }
     }
 
