@@ -29,6 +29,7 @@ public class Recorder {
     static final String OBSERVER = "receipts";
     static final long FIRST_HOLD = System.nanoTime() + 60_000_000_000L;
     static final int CHURN_KEYS = 80_000;
+    static final int SLOWER = Integer.parseInt(System.getenv().getOrDefault("SLOWER", "1"));
     static final ScheduledExecutorService later = Executors.newScheduledThreadPool(8);
     static final AtomicInteger unsettled = new AtomicInteger();
     static final AtomicInteger grown = new AtomicInteger();
@@ -99,7 +100,7 @@ public class Recorder {
                 result = "UNDOCUMENTED";
             }
             log("J", job, result, began, System.nanoTime());
-            for (int left = random(2 * pause + 1); left > 0 && !stopped; left -= 200) {
+            for (int left = random(2 * pause * SLOWER + 1); left > 0 && !stopped; left -= 200) {
                 sleep(Math.min(left, 200));
             }
         } while (!stopped);

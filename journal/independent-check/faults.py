@@ -15,6 +15,7 @@ emptied (that load, with two emptied disks again and again), handed (commits tha
 twins (two processes as one node), outage (two nodes stay down until clean-up goes on without their buckets).
 In handed and all, the interpreter must have the Python client. changes.py, sweeps.py, erasure.py and fleet.py add scenarios of their own.
 Except in upgrade and reopen, OLDER_BUILD only gives one recorder its client.
+SLOWER=4 makes the clients pause four times as long, for a machine with few cores.
 MEMORY=2GiB,512MiB gives the nodes these sizes in turn. From 1 GiB on, a node has another collector and a longer log tail.
 """
 import http.client
@@ -117,7 +118,7 @@ def healthy():
         if status.get("healthy"):
             return status
         assert time.monotonic() < deadline, f"not healthy after two minutes: {status.get('problems')}"
-        time.sleep(0.5)
+        time.sleep(0.5 * int(os.environ.get("SLOWER", "1")))
 
 
 def record(name, build, jobs, *options, cluster=CLUSTER):

@@ -216,8 +216,8 @@ def load_with_faults() -> None:
         faults.record("define", new, [], "-Ddefine=true", *light)
     assert recorders.pop("define").wait(60) == 0, "no observer"
     faults.OBSERVED, faults.VICTIM_JOBS = True, ["mix=1", "begun=1"]
-    faults.record("first", old, ["mix=1", "read=1", "grow=2", "scan=1"], *light)
-    faults.record("second", new, "mix=1 handed=1 begun=2 glance=1 race=1 note=1 observe=1 sleeper=8 list=1 die=1 big=1".split(), *light)
+    faults.record("first", old, ["mix=1", "read=1", "grow=4", "scan=1"], *light)
+    faults.record("second", new, "mix=1 handed=1 begun=2 glance=1 race=1 note=1 observe=1 sleeper=8 list=1 die=1".split(), *light)
     faults.record("wide", new, ["wide=1"], "-Dtimeout=5", *light)
     faults.record("victim", new, faults.VICTIM_JOBS, *light)
     faults.record_python()

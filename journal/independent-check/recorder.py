@@ -74,7 +74,7 @@ def work(number: int) -> None:
             except (lhstore.UnavailableError, lhstore.TooOldError) as error:
                 result = type(error).__name__
             record.log("J", f"python-{job.__name__}", result, began, time.monotonic_ns())
-            time.sleep(0.02 if number else 3)
+            time.sleep((0.02 if number else 3) * int(os.environ.get("SLOWER", "1")))
 
 
 if __name__ == "__main__":
