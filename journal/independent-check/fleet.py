@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the recorders through a link agent, against nodes of two loops that relay for each other, through double faults.
+"""Runs the recorders through a link agent, against nodes of two loops and a relay, through double faults.
 Wherever the manual promises that the cluster serves with no operator, or after one command, a commit in every bucket is demanded.
 
 Usage: [TLS=1] [FAULTS=NAME,...] unshare --net fleet.py NEW_FOLDER fleet|upgrade SECONDS SEED BUILD [OLDER_BUILD]
@@ -14,27 +14,12 @@ import time
 from unittest.mock import patch
 
 import faults
-from faults import (
-    NODES,
-    address,
-    cli,
-    data,
-    folder,
-    healthy,
-    kill,
-    nap,
-    new,
-    old,
-    others,
-    recorders,
-    rng,
-    say,
-    start,
-)
+from faults import NODES, address, cli, data, folder, healthy, kill, nap, new, old, others, recorders, rng, say, start
 
 AGENT = "127.0.0.1:16399"
 LHSTORE = f"{new}/bin/lhstore"
 PATIENCE_SECONDS = 25
+RELAY = faults.TWIN
 
 
 def status() -> dict:
@@ -185,6 +170,23 @@ def wake_control_isolated(_: int) -> None:
     faults.wake_isolated(control_leader())
 
 
+def start_relay() -> None:
+    """The five nodes' first loops all hold the control group, and so relay for nobody."""
+    with patch.dict(faults.node_options, {new: [word for word in faults.node_options[new] if word != "--loops=2"]}):
+        start(RELAY, "--role", "relay")
+
+
+def crash_relay(_: int) -> None:
+    count(address(RELAY), "admin", "reports_relayed_total")
+    kill(RELAY)
+    demand_commit("without the relay")
+    start_relay()
+
+
+def pause_relay(_: int) -> None:
+    faults.pause(RELAY)
+
+
 def long_pause(k: int) -> None:
     """It is passed over and benched, and wakes while another node restarts."""
     healthy()
@@ -204,7 +206,7 @@ def set_up() -> None:
         faults.admin_options += ["--tls", folder / "certs/admin"]
         for options in faults.node_options.values():
             options += ["--tls", folder / "certs/node"]
-    faults.node_options[new] += ["--loops", "2", "--set", "nodes-per-relay=2"]
+    faults.node_options[new] += ["--loops=2", "--set", "nodes-per-relay=2"]
     os.environ["LHSTORE_LINK"] = AGENT
     faults.set_up()
     start_agent()
@@ -231,12 +233,15 @@ def load_with_faults() -> None:
             faults.crash(k)
             healthy()
             faults.run_faults(simple, 1)
+    start_relay()
+    time.sleep(8)
+    simple += [crash_relay, pause_relay]
     chosen = os.environ.get("FAULTS", "").split(",")
     faults.run_faults([fault for fault in simple + double if fault.__name__ in chosen] or simple + double, faults.seconds)
 
 
 def count_and_stop_agent() -> None:
-    for k in NODES:
+    for k in faults.nodes:
         count(address(k), "admin", "reports_relayed_total", "benches_total", "linked_clients", "coordinated_commits_total")
     stop_agent()
 

@@ -7,15 +7,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.world.Agent;
 import io.lhstore.simulator.world.Host;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Where relays and benches meet failovers, recoveries and full disks. */
+/** Where relays, benches and link agents meet failovers, recoveries, upgrades and full disks. */
 @NullMarked
 class MeetingFaultsTest extends Script {
     @Test
@@ -42,8 +47,8 @@ class MeetingFaultsTest extends Script {
         put("k/", "kept");
         seconds(2);
         Host hub = busiestRelay();
-        List<Host> lost = List.of(
-                leader(Groups.CONTROL), followers(Groups.CONTROL).getFirst(), hub);
+        List<Host> lost =
+                List.of(leader(Groups.CONTROL), followers(Groups.CONTROL).getFirst(), hub);
         List<Integer> ids = lost.stream()
                 .flatMap(host -> host.loops().stream())
                 .map(this::id)
@@ -82,7 +87,7 @@ class MeetingFaultsTest extends Script {
     }
 
     @Test
-    void aNodeThatDiedInTheUpgradeIsBenchedOnceItsLevelIsReached() {
+    void anUpgradedClusterBenchesItsDead() {
         featureLevel = 4;
         start(3, 2);
         for (Host host : cluster.hosts()) {
@@ -98,6 +103,29 @@ class MeetingFaultsTest extends Script {
         cluster.host(2).start();
         put("k/", "served");
         cluster.host(1).start();
+    }
+
+    @Test
+    void anAgentsConnectionFromBeforeARebootMakesNoNodeSeemDown() {
+        start(3, 1);
+        Agent agent = new Agent(world, cluster.wires, "agent", 1 << 27);
+        cluster.agents = () -> Optional.of(agent);
+        Host rebooted = cluster.host(3);
+        inspect(client(), rebooted);
+        seconds(1);
+        rebooted.crash();
+        rebooted.start();
+        seconds(2);
+
+        assertThat(inspect(client(), rebooted).getMember().getId()).isEqualTo(3);
+    }
+
+    private NodeInfo inspect(Client client, Host host) {
+        Request request = Request.newBuilder()
+                .setInspect(Request.Inspect.getDefaultInstance())
+                .build();
+        return await(on(client, () -> client.engine.call(host.self().getAddress(), request, 3000)))
+                .getInfo();
     }
 
     private void startRelayed() {

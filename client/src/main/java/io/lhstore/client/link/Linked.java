@@ -268,12 +268,18 @@ public final class Linked implements Transport {
                     way.held.clear();
                 }
                 case CLOSE -> goRound(way);
-                case BROKEN -> {
-                    String reason = text();
-                    end(way);
-                    way.loops.forEach(address -> around.tell(engine -> engine.disconnected(address, reason)));
-                }
+                case BROKEN -> broken(way, text());
                 default -> throw unexpected(kind);
+            }
+        }
+
+        /** A new route may have joined an idle connection from before the node's machine last started. */
+        private void broken(Way way, String reason) {
+            if (way.answered) {
+                end(way);
+                way.loops.forEach(address -> around.tell(engine -> engine.disconnected(address, reason)));
+            } else {
+                goRound(way);
             }
         }
 
@@ -291,6 +297,7 @@ public final class Linked implements Transport {
         }
 
         private void deliver(Way way, Frame frame) {
+            way.answered = true;
             around.deliver(way.address(frame.getFromLoop()), frame);
         }
 
@@ -306,6 +313,7 @@ public final class Linked implements Transport {
             routes.remove(way.route);
             way.route = 0;
             way.open = false;
+            way.answered = false;
             way.doubted = true;
             way.askAt = around.millis() + RETRY_MILLIS;
             way.pieces = ByteString.EMPTY;

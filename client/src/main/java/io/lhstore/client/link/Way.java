@@ -25,6 +25,9 @@ final class Way {
 
     boolean open;
 
+    /** The node has sent something along this route. */
+    boolean answered;
+
     /** Its last route failed, so frames don't wait for the next. */
     boolean doubted;
 

@@ -221,6 +221,7 @@ public final class Cluster {
                 // A recovery may give an id out again.
                 Violation.unless(
                         layout.recovery().hasLineage()
+                                || frame.hasLineage()
                                 || voters.stream().map(Host::loops).distinct().count() == voters.size(),
                         () -> "one process has two votes: " + FrameText.of(message));
             }

@@ -2,6 +2,7 @@ package io.lhstore.simulator.load;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Cursor;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.Engine;
@@ -186,15 +187,23 @@ final class FeedReader {
     }
 
     private CompletableFuture<Response> ask(FeedOrder.Builder order) {
-        return call(Request.newBuilder().setAdmin(about(order))).thenApply(answer -> {
-            if (answer.getCode() != Response.Code.OK) {
-                Violation.unless(mayEnd, () -> "nothing has happened to the feed, and yet: " + answer.getDetail());
-                exists = false;
-                world.count("feeds ended", 1);
-                throw new SnapshotTooOldException(answer.getDetail());
-            }
-            return answer;
-        });
+        return call(Request.newBuilder().setAdmin(about(order)))
+                .exceptionallyCompose(failure -> Engine.cause(failure) instanceof RefusedException refusal
+                        ? CompletableFuture.failedFuture(ended(refusal.toString()))
+                        : CompletableFuture.failedFuture(failure))
+                .thenApply(answer -> {
+                    if (answer.getCode() != Response.Code.OK) {
+                        throw ended(answer.getDetail());
+                    }
+                    return answer;
+                });
+    }
+
+    private SnapshotTooOldException ended(String why) {
+        Violation.unless(mayEnd, () -> "nothing has happened to the feed, and yet: " + why);
+        exists = false;
+        world.count("feeds ended", 1);
+        return new SnapshotTooOldException(why);
     }
 
     private CompletableFuture<?> order(FeedOrder.Builder order) {
