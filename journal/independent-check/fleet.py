@@ -2,7 +2,7 @@
 """Runs the recorders through a link agent, against nodes of two loops and a relay, through double faults.
 Wherever the manual promises that the cluster serves with no operator, or after one command, a commit in every bucket is demanded.
 
-Usage: [TLS=1] [FAULTS=NAME,...] unshare --net fleet.py NEW_FOLDER fleet|upgrade SECONDS SEED BUILD [OLDER_BUILD]
+Usage: [TLS=1] [CROWD=1] [FAULTS=NAME,...] unshare --net fleet.py NEW_FOLDER fleet|upgrade SECONDS SEED BUILD [OLDER_BUILD]
 """
 import json
 import os
@@ -14,12 +14,29 @@ import time
 from unittest.mock import patch
 
 import faults
-from faults import NODES, address, cli, data, folder, healthy, kill, nap, new, old, others, recorders, rng, say, start
+from faults import (
+    NODES,
+    address,
+    cli,
+    data,
+    folder,
+    healthy,
+    kill,
+    nap,
+    new,
+    old,
+    others,
+    recorders,
+    rng,
+    say,
+    start,
+)
 
 AGENT = "127.0.0.1:16399"
 LHSTORE = f"{new}/bin/lhstore"
 PATIENCE_SECONDS = 25
 RELAY = faults.TWIN
+MARK_SLOTS, COPY_SLOTS, HEADER_BYTES = (0, 4096), (8192, 24576), 28
 
 
 def status() -> dict:
@@ -134,6 +151,27 @@ def power_loss(k: int) -> None:
     healthy()
 
 
+def lose_last_batches(_: int) -> None:
+    """Every log's segments lose the batches that have copies. If those did not come back, all replicas would lack commits."""
+    healthy()
+    kill(*NODES)
+    for path in folder.glob("n[1-5]/**/LOG_END"):
+        end = path.read_bytes()
+        marked = max(end[at + 8:at + 16] for at in MARK_SLOTS)
+        headers = [end[at:at + HEADER_BYTES] for at in COPY_SLOTS if end[at + 8:at + 16] >= marked]
+        for segment in path.parent.glob("log/*.segment"):
+            with open(segment, "r+b") as file:
+                content = file.read()
+                for header in filter(content.__contains__, headers):
+                    file.seek(content.index(header))
+                    file.write(bytes(4096))
+                    faults.tally["batches lost"] += 1
+    for k in NODES:
+        start(k)
+    healthy()
+    assert not list(folder.glob("n*/**/damaged")), "a node set its disk aside"
+
+
 def await_answers(some: list[int]) -> None:
     deadline = time.monotonic() + 60
     while not all(socket.socket().connect_ex((faults.host(k), 12500 + k)) == 0 for k in some):
@@ -223,9 +261,12 @@ def load_with_faults() -> None:
     faults.record("wide", new, ["wide=1"], "-Dtimeout=5", *light)
     faults.record("victim", new, faults.VICTIM_JOBS, *light)
     faults.record_python()
+    if os.environ.get("CROWD"):
+        faults.record("crowd", new, ["crowd=140"], *light)
     time.sleep(15)
     simple = [crash_agent, pause_agent, faults.wake_isolated, crash_control, wake_control_isolated, faults.kill_worker]
-    double = [restart_beside_dead, old_disk_beside_dead, empty_disk_beside_dead, power_loss, lose_one_of_the_pair, long_pause]
+    double = [restart_beside_dead, old_disk_beside_dead, empty_disk_beside_dead, power_loss, lose_one_of_the_pair, long_pause,
+              lose_last_batches]
     if faults.scenario == "upgrade":
         for k in rng.sample(NODES, len(NODES)):
             say("upgrade", k)
