@@ -96,6 +96,7 @@ the [manual](../README.md#manual) describes the product.
 - [Falling behind: what the run on 600 machines met](falling-behind.md)
 - [What each regulator gains by itself](regulators.md)
 - [Admission: a queue that the node keeps at its clients](admission.md). Partly superseded by falling-behind.md.
+- [Permits: a flood keeps the peak](permits.md)
 - [One owner for admission, for kinds of key, and for a node's health](one-admission.md)
 - [One flush policy, and frames that nobody waits for](flush-policy.md)
 - [Serving 2,000 separate clients](crowd.md). Partly superseded by admission.md and flush-policy.md.

@@ -1,5 +1,6 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.client.admin.survey.NodeTrouble;
 import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
@@ -296,9 +297,10 @@ final class Diagnosis {
                         .getWarningsList()
                         .forEach(warning ->
                                 firstToSay.putIfAbsent(warning, info.getMember().getId())));
-        return firstToSay.entrySet().stream()
+        Stream<String> said = firstToSay.entrySet().stream()
                 .map(warning ->
-                        "node " + Loops.nodeOf(warning.getValue(), layout) + " says that " + warning.getKey() + ".")
+                        "node " + Loops.nodeOf(warning.getValue(), layout) + " says that " + warning.getKey() + ".");
+        return Stream.concat(said, NodeTrouble.overload(survey.infos()).stream())
                 .toList();
     }
 

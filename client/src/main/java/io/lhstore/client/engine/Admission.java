@@ -6,10 +6,14 @@ import io.lhstore.client.engine.calls.Gates;
 import io.lhstore.client.engine.calls.Tally;
 import io.lhstore.client.engine.calls.Timers;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the transactions in progress. New ones wait here, before they have a snapshot or have cost the cluster
@@ -23,7 +27,8 @@ final class Admission {
     private record Waiter(CompletableFuture<Void> admitted, long arrival, long deadline) {}
 
     private final Timers timers;
-    private final Tally tally;
+    private final LongConsumer waited;
+    private final @Nullable Supplier<UnavailableException> refusal;
     private final IntUnaryOperator toHold;
     private final BooleanSupplier mayStart;
     private int limit;
@@ -34,10 +39,34 @@ final class Admission {
     private final Queue<Waiter> queue = new ArrayDeque<>();
     private int inProgress;
 
+    /** No waiter's is earlier. Those that have waited elsewhere come out of order. */
+    private long firstDeadline = Long.MAX_VALUE;
+
     /** @param toHold given the number in progress, how many should wait briefly although there is room */
     Admission(Timers timers, Tally tally, int limit, IntUnaryOperator toHold, BooleanSupplier mayStart) {
+        this(timers, limit, toHold, mayStart, millis -> tally.queuedMillis += millis, null);
+    }
+
+    /** For a limit that is not the store's own. */
+    Admission(
+            Timers timers,
+            int limit,
+            BooleanSupplier mayStart,
+            LongConsumer waited,
+            Supplier<UnavailableException> refusal) {
+        this(timers, limit, inProgress -> 0, mayStart, waited, refusal);
+    }
+
+    private Admission(
+            Timers timers,
+            int limit,
+            IntUnaryOperator toHold,
+            BooleanSupplier mayStart,
+            LongConsumer waited,
+            @Nullable Supplier<UnavailableException> refusal) {
         this.mayStart = mayStart;
-        this.tally = tally;
+        this.waited = waited;
+        this.refusal = refusal;
         this.toHold = toHold;
         this.timers = timers;
         this.limit = limit;
@@ -56,6 +85,7 @@ final class Admission {
         }
         Waiter waiter = new Waiter(new CompletableFuture<>(), timers.now(), deadline);
         queue.add(waiter);
+        firstDeadline = Math.min(firstDeadline, deadline);
         expiry.wake();
         return waiter.admitted;
     }
@@ -66,6 +96,10 @@ final class Admission {
 
     int inProgress() {
         return inProgress;
+    }
+
+    int waiters() {
+        return queue.size();
     }
 
     void leave() {
@@ -83,7 +117,7 @@ final class Admission {
                 return;
             }
             inProgress++;
-            tally.queuedMillis += timers.now() - queue.element().arrival;
+            waited.accept(timers.now() - queue.element().arrival);
             queue.remove().admitted.complete(null);
         }
     }
@@ -105,14 +139,21 @@ final class Admission {
     }
 
     private boolean expire() {
-        while (!queue.isEmpty() && queue.element().deadline <= timers.now()) {
-            queue.remove().admitted.completeExceptionally(overloaded());
+        long now = timers.now();
+        if (firstDeadline <= now) {
+            List<Waiter> expired =
+                    queue.stream().filter(waiter -> waiter.deadline <= now).toList();
+            queue.removeIf(waiter -> waiter.deadline <= now);
+            firstDeadline = queue.stream().mapToLong(Waiter::deadline).min().orElse(Long.MAX_VALUE);
+            expired.forEach(waiter -> waiter.admitted.completeExceptionally(overloaded()));
         }
         return !queue.isEmpty();
     }
 
     private UnavailableException overloaded() {
-        return new UnavailableException("overloaded: this store has " + inProgress + " transactions in progress and "
-                + queue.size() + " waiting");
+        return refusal != null
+                ? refusal.get()
+                : new UnavailableException("overloaded: this store has " + inProgress + " transactions in progress and "
+                        + queue.size() + " waiting");
     }
 }

@@ -47,6 +47,7 @@ public final class Engine {
     final Oracle oracle;
     final Renewals renewals;
     final BusyNodes busyNodes;
+    final Windows windows;
     final Delegation delegation = new Delegation(this);
     final LargeCommits largeCommits = new LargeCommits(timers);
     final Admission admission;
@@ -79,6 +80,7 @@ public final class Engine {
         this.calls = node == null ? remote : new HostedCalls(timers, backoff, tally, node);
         this.oracle = new Oracle(timers, calls, cluster);
         this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
+        this.windows = new Windows(this, router::leaderOf, transport::mayStart);
         this.renewals = new Renewals(timers, calls, busyNodes);
         this.admission =
                 new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
@@ -101,6 +103,7 @@ public final class Engine {
         Peer peer = peers.at(address);
         peer.receivedWhole(timers.now());
         busyNodes.heard(peer, frame.getStartDelayMillis());
+        busyNodes.heardOfLine(peer, frame.getPermitWaitMillis());
         delegation.heard(frame.getInvitesCoordination());
         remote.receive(peer, frame);
     }
@@ -124,6 +127,7 @@ public final class Engine {
 
     /** Sends what has gathered: as a rule one frame for each node. */
     public void flush() {
+        windows.admit();
         admission.admit();
         runAdmission.admit();
         readAdmission.admit();
@@ -250,6 +254,7 @@ public final class Engine {
 
     /** Fails what has not reached its commit, and completes once the rest, and all clean-up, has been delivered. */
     public CompletableFuture<Void> close() {
+        windows.close();
         admission.close();
         runAdmission.close();
         readAdmission.close();

@@ -37,6 +37,10 @@ final class Restraint {
         };
     }
 
+    int waiters() {
+        return waiters;
+    }
+
     /** How many new transactions should be waiting to start. */
     int toHold(int inProgress) {
         boolean limited = timers.now() < until && waiters * SMALL_SHARE >= inProgress;

@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -157,18 +158,42 @@ public final class Txn {
         private final List<ByteString> keys;
         private final long deadline;
         private Coordinated answer = Coordinated.getDefaultInstance();
+        private Windows.@Nullable Window window;
 
         FirstRead(List<ByteString> keys, long deadline) {
             this.keys = keys;
             this.deadline = deadline;
         }
 
+        @SuppressWarnings("FutureReturnValueIgnored")
         void ask() {
-            engine.delegation.firstRead(keys, deadline, this);
+            Windows.Window wanted = engine.windows.of(keys.get(0));
+            if (wanted == null) {
+                engine.delegation.firstRead(keys, 0, deadline, this);
+                return;
+            }
+            long since = engine.timers.now();
+            wanted.enter(deadline).whenComplete((entered, refusal) -> {
+                if (refusal != null) {
+                    start.failed(refusal);
+                } else {
+                    window = wanted;
+                    Objects.requireNonNull(ticket).credit(engine.timers.now() - since);
+                    engine.delegation.firstRead(keys, wanted.lineMillis(), deadline, this);
+                }
+            });
         }
 
         @Override
         public void take(Response response) {
+            if (window != null) {
+                window.leave();
+                window = null;
+            }
+            if (response.getCode() == Response.Code.ROLLED_BACK) {
+                ask();
+                return;
+            }
             answer = response.getCoordinated();
             if (response.getCode() == Response.Code.OK) {
                 start.issued(response.getTimestamp());

@@ -14,13 +14,17 @@ import io.lhstore.protocol.wire.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's budgets. It keeps its queues short by asking clients for a {@link StartDelay}, and refuses work where that is
+ * A node's budgets. It keeps its queues short by {@link Permits} and by asking clients for a {@link StartDelay}, and refuses work where that is
  * not enough to bound its memory and its disk.
  */
 public final class Admission {
+    /** Permits aim at this part of the queue at which the start delay begins. */
+    private static final double PERMITS_SHARE = 0.3;
+
     public final Reserve reserve;
     public final BulkQueue bulk;
     public final LockIntake intake;
+    public final Permits permits;
     final LockMemory locks;
     final ValueRoom values;
 
@@ -40,6 +44,10 @@ public final class Admission {
         backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
         tickMillis = context.settings.get(Setting.TICK_MILLIS);
         startDelay = new StartDelay(context.settings.get(Setting.QUEUE_MILLIS));
+        permits = new Permits(
+                PERMITS_SHARE * context.settings.get(Setting.QUEUE_MILLIS),
+                context.settings.get(Setting.LEAST_PERMITS),
+                backlogLimit / 2);
         requests = new RequestRoom(context);
         reserve = new Reserve(context, environment.rows());
         bulk = new BulkQueue(context);
@@ -89,6 +97,7 @@ public final class Admission {
         long late = Math.max(0, monotonicMillis - tickedAt - tickMillis);
         tickedAt = monotonicMillis;
         long elsewhere = Math.max(context.disk.readQueueMillis(), context.surroundings.socketQueueMillis());
+        permits.sample(context.now(), Math.max(late, elsewhere));
         startDelay.sample(
                 tickedAt,
                 Math.max(late, elsewhere),
@@ -108,11 +117,24 @@ public final class Admission {
                 .setDiskAtFloor(reserve.isAtFloor())
                 .setLockFavoured(rule.favoured())
                 .setLockCutoff(rule.cutoff())
+                .setPermitWaitMillis(permitWaitMillis())
+                .setQueueMicros(permits.queueMicros())
                 .setStartDelayMillis(startDelay.millis());
     }
 
     public void heard(Frame peers) {
         locks.note(peers.getFrom(), new LockRule(peers.getLockFavoured(), peers.getLockCutoff()));
+        if (peers.getQueueMicros() != 0) {
+            permits.heard(context.now(), peers.getQueueMicros());
+        }
+    }
+
+    public int permitWaitMillis() {
+        return permits.waitMillis(context.now());
+    }
+
+    public int permitLimit() {
+        return permits.limit();
     }
 
     public int startDelayMillis() {

@@ -226,6 +226,8 @@ public final class Node {
                 .setDiskFull(context.disk.isFull())
                 .setScrub(context.disk.scrub())
                 .setCondition(reporter.condition())
+                .setPermitWaitMillis(admission.permitWaitMillis())
+                .setPermits(admission.permitLimit())
                 .setQueueMillis(admission.queueMillis())
                 .setStartDelayMillis(admission.startDelayMillis())
                 .setLogBytes(checkpoints.logBytes())

@@ -1,6 +1,7 @@
 package io.lhstore.core.routing;
 
 import io.lhstore.core.admission.Admission;
+import io.lhstore.core.admission.Permits;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -39,10 +40,17 @@ public final class Coordination {
     /** With fewer, a node has time for its clients' frames, and a coordinator only adds a hop. */
     private static final int LEAST_CLIENTS = 128;
 
+    /** The objects of a parsed key. */
+    private static final int KEY_BYTES = 112;
+
+    /** Clients take a request for lost soon after. */
+    private static final int LONGEST_WAIT_MILLIS = 2000;
+
     private final Context context;
     private final Router router;
     private final Directory directory;
     private final Admission admission;
+    private final Permits permits;
 
     private Coordinator.@Nullable Factory factory;
     private @Nullable Run run;
@@ -77,6 +85,7 @@ public final class Coordination {
         this.router = router;
         this.directory = directory;
         this.admission = admission;
+        permits = admission.permits;
     }
 
     public void use(Coordinator.Factory factory) {
@@ -85,6 +94,10 @@ public final class Coordination {
 
     public void serve(long connection, Request request) {
         context.outbox.haste.asked(connection, request);
+        serve(connection, request, false);
+    }
+
+    private void serve(long connection, Request request, boolean hasWaited) {
         long id = request.getId();
         // The coordinator has its own form of a commit, and the parsed one would take as much again.
         Request again = request.getCoordinate().hasCommit() ? null : request;
@@ -98,17 +111,65 @@ public final class Coordination {
             reply.accept(answer);
         } else if (factory == null) {
             reply.accept(Response.newBuilder().setCode(Code.UNSUPPORTED));
+        } else if (!hasWaited && inviting && !permits.isOpen() && isStart(request)) {
+            awaitPermit(connection, request);
         } else {
             context.count(
                     request.getCoordinate().hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
             Coordinator coordinator = engage(factory);
             Refusal refusal = admission.judge(request.getCoordinate(), coordinator);
             if (refusal == null) {
-                coordinator.serve(request, reply);
+                coordinator.serve(request, withPermit(request, reply));
             } else {
                 reply.accept(context.refuse(refusal));
             }
         }
+    }
+
+    /** A rerun has waited already, and others may be waiting for its turns. */
+    private static boolean isStart(Request request) {
+        Coordinate order = request.getCoordinate();
+        return request.getTimestamp() == 0 && order.hasRead() && order.getTicket() == 0;
+    }
+
+    private void awaitPermit(long connection, Request request) {
+        context.count(Counter.PERMIT_WAITS);
+        long generation = context.generation();
+        int timeout = request.getCoordinate().getTimeoutMillis();
+        long longest = timeout > 0 ? Math.min(timeout / 2, LONGEST_WAIT_MILLIS) : LONGEST_WAIT_MILLIS;
+        long bytes = request.getSerializedSize()
+                + (long) KEY_BYTES * request.getCoordinate().getRead().getKeysCount();
+        permits.await(context.now(), context.now() + longest, bytes, free -> {
+            if (generation != context.generation()) {
+                return;
+            }
+            if (free || !request.getCoordinate().getAsksAgain() || request.getId() == 0) {
+                serve(connection, request, true);
+            } else {
+                reply(
+                        connection,
+                        Response.newBuilder()
+                                .setId(request.getId())
+                                .setCode(Code.ROLLED_BACK)
+                                .build(),
+                        null);
+            }
+        });
+    }
+
+    private Consumer<Response.Builder> withPermit(Request request, Consumer<Response.Builder> reply) {
+        if (!inviting) {
+            return reply;
+        } else if (isStart(request)) {
+            permits.take(context.now());
+        }
+        if (!request.getCoordinate().hasCommit()) {
+            return reply;
+        }
+        return response -> {
+            permits.giveBack();
+            reply.accept(response);
+        };
     }
 
     private void reply(long connection, Response response, @Nullable Request again) {
@@ -116,7 +177,7 @@ public final class Coordination {
                 connection,
                 response,
                 again == null ? response : again,
-                again == null ? () -> reply(connection, response, null) : () -> serve(connection, again));
+                again == null ? () -> reply(connection, response, null) : () -> serve(connection, again, true));
     }
 
     /** Null until it has had work in this generation. */
@@ -206,10 +267,11 @@ public final class Coordination {
 
     public boolean hasWork() {
         Run current = current();
-        return current != null && (current.served || !current.answers.isEmpty());
+        return permits.hasNext() || (current != null && (current.served || !current.answers.isEmpty()));
     }
 
     public void flush() {
+        permits.flush();
         Run current = current();
         if (current == null) {
             return;

@@ -41,6 +41,8 @@ public enum Counter {
     FORWARDS_WITHHELD,
     /** Ticks in which the node asked clients to hold back new transactions. */
     START_DELAY_TICKS,
+    /** New transactions that had to wait for a permit. */
+    PERMIT_WAITS,
     /** Heartbeats at which the node allowed for a slow disk or link, its own or a partner's. */
     SLOW_PACE_BEATS,
     ANSWERS_HELD,

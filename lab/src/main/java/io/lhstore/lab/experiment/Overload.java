@@ -41,7 +41,7 @@ public final class Overload extends Experiment {
                         .mapToObj(i -> flood.slice(i * SHORT_SECONDS, (i + 1) * SHORT_SECONDS))
                         .map(part -> Math.round(100 * part.perSecond() / peak) + "%")
                         .toList());
-        lab.score.atLeast("commits at twice the peak, % of the peak", 100 * flood.perSecond() / peak, 90);
+        lab.score.atLeast("commits at twice the peak, % of the peak", 100 * flood.perSecond() / peak, 95);
         lab.score.report("failed transactions", (double) flood.total().failed());
         lab.score.report("arrivals that the generator dropped from its full backlog", (double)
                 flood.total().dropped());

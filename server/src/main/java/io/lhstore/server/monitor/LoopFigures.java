@@ -64,6 +64,8 @@ final class LoopFigures {
         figures.put("settling", node.getCondition().getSettling() ? 1 : 0);
         figures.put("queue_seconds", Unit.millisToSeconds(node.getQueueMillis()));
         figures.put("start_delay_seconds", Unit.millisToSeconds(node.getStartDelayMillis()));
+        figures.put("permits", node.getPermits());
+        figures.put("permit_wait_seconds", Unit.millisToSeconds(node.getPermitWaitMillis()));
         figures.put("table_version", node.getTableVersion());
         return figures;
     }

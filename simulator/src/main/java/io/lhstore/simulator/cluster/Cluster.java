@@ -72,6 +72,9 @@ public final class Cluster {
     /** Gives each new client its link agent. */
     public Supplier<Optional<Agent>> agents = Optional::empty;
 
+    /** How long the nodes hear that frames wait in their sockets. */
+    public long socketQueueMillis;
+
     /** How many loops each storage node has that is added from now on. */
     public int loops = 1;
 
@@ -129,6 +132,11 @@ public final class Cluster {
             @Override
             public int clients() {
                 return crowd;
+            }
+
+            @Override
+            public long socketQueueMillis() {
+                return socketQueueMillis;
             }
 
             @Override

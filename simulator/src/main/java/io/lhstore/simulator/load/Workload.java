@@ -7,6 +7,7 @@ import io.lhstore.checker.History;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Fault;
@@ -91,6 +92,8 @@ public final class Workload {
     private Worker hire() {
         boolean faults = !scenario.faults().isEmpty();
         cluster.crowd = dice.oneOf(0, 1000);
+        // Enough to make permits scarce, and as a rule too little for a start delay.
+        cluster.socketQueueMillis = cluster.crowd == 0 ? 0 : scenario.settings().get(Setting.QUEUE_MILLIS) / 2;
         Options options = new Options(
                 faults ? dice.oneOf(300, 1500, 5000, 30_000) : Options.DEFAULT.timeoutMillis(),
                 dice.chance(0.6),

@@ -75,8 +75,19 @@ public final class Generator {
     private void arrive(double backlog) {
         if (unfinished >= backlog) {
             ended.dropped++;
-            return;
+        } else {
+            launch(() -> {});
         }
+    }
+
+    /** A closed loop. */
+    public void keepOneGoing(long end) {
+        if (world.now() < end) {
+            launch(() -> keepOneGoing(end));
+        }
+    }
+
+    private void launch(Runnable then) {
         long start = world.now();
         Worker worker = dice.pick(workers);
         unfinished++;
@@ -87,6 +98,7 @@ public final class Generator {
             } else {
                 ended.failed++;
             }
+            then.run();
         });
     }
 }

@@ -55,6 +55,8 @@ final class Round {
             Spread frames,
             Spread queueMillis,
             Spread startDelayMillis,
+            Spread permits,
+            Spread permitWaitMillis,
             Spread requests,
             double clientFrames,
             double nodeFrames,
@@ -70,7 +72,8 @@ final class Round {
         public String toString() {
             return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
                             + " loop %s%% (%d over 70%%), relays %s%%, control nodes %s%%,"
-                            + " frames/s %s, queue %s ms, start delay %s ms, requests for a commit %s;"
+                            + " frames/s %s, queue %s ms, start delay %s ms,"
+                            + " permits %s, wait for one %s ms, requests for a commit %s;"
                             + " frames a commit: %.1f with clients, %.1f between nodes, in %.1f packets;"
                             + " %d shed, %d resent, %d hand-overs, %d elections, %d forwarded, %d refused a third; %d slow nodes")
                     .formatted(
@@ -87,6 +90,8 @@ final class Round {
                             frames,
                             queueMillis,
                             startDelayMillis,
+                            permits,
+                            permitWaitMillis,
                             requests,
                             clientFrames,
                             nodeFrames,
@@ -231,6 +236,8 @@ final class Round {
                 Spread.of(frames),
                 gauge(NodeInfo::getQueueMillis),
                 gauge(NodeInfo::getStartDelayMillis),
+                gauge(NodeInfo::getPermits),
+                gauge(NodeInfo::getPermitWaitMillis),
                 Spread.of(requestsEach),
                 commits == 0 ? 0 : clientFrames / commits,
                 commits == 0 ? 0 : nodeFrames / commits,

@@ -117,6 +117,15 @@ public final class Scale {
         @Option(names = "--pages", paramLabel = "N", description = "For each node. Few make conflicts. Default: 20000.")
         int pages = 20_000;
 
+        @Option(
+                names = "--closed",
+                paramLabel = "N",
+                description = "First find the peak, with so many transactions at once.")
+        int closed;
+
+        @Option(names = "--skewed", description = "Draw the scores as `bench crawl` does, and not evenly.")
+        boolean skewed;
+
         @Option(names = "--cold", description = "The clients wake with no connections, and all code is slow at first.")
         boolean cold;
 
@@ -135,6 +144,9 @@ public final class Scale {
     private static final int STORES_PER_GENERATOR = 10;
     private static final int BUCKET_BYTES = 64 << 10;
     private static final String BALLAST = "b".repeat(4000);
+
+    private static final double SCORE_SKEW = 0.6;
+    private static final int SCORES_PER_PAGE = 10;
 
     private static final long PATIENCE = 300 * SECOND;
 
@@ -208,6 +220,9 @@ public final class Scale {
                     first.workers.stream().map(worker -> worker.client.port).toList(), SECOND / shape.narrow);
             world.after(SECOND, () -> first.stopFor(GENERATOR_STOP));
         }
+        if (shape.closed > 0) {
+            findPeak(figures);
+        }
         crawl("crawl", shape.rate, shape.flood > 0 ? 1 : shape.rounds, figures);
         if (shape.flood > 0) {
             crawl("flood", shape.flood, shape.rounds, figures);
@@ -249,6 +264,7 @@ public final class Scale {
             workers.add(worker);
             worker.launch(() -> worker.transact(visit(), true), done -> {});
         }
+        cluster.crowd = workers.size();
         for (int first = 0; first < workers.size(); first += STORES_PER_GENERATOR) {
             List<Worker> own = workers.subList(first, Math.min(workers.size(), first + STORES_PER_GENERATOR));
             generators.add(new Generator(world, own, this::visit));
@@ -313,6 +329,18 @@ public final class Scale {
         }
     }
 
+    private void findPeak(List<Round.Figures> figures) {
+        long end = world.now() + Math.round((1 + shape.seconds) * SECOND);
+        IntStream.range(0, shape.closed)
+                .forEach(i -> generators.get(i % generators.size()).keepOneGoing(end));
+        world.run(SECOND);
+        Round round = new Round(cluster, generators);
+        world.run(end - world.now());
+        figures.add(round.end());
+        out.accept("%d at once: %s".formatted(shape.closed, figures.getLast()));
+        awaitWorkers();
+    }
+
     private Worker helper() {
         helpers.add(new Worker(new Client(cluster, history, "helper" + helpers.size(), Options.DEFAULT), true));
         return helpers.getLast();
@@ -341,7 +369,7 @@ public final class Scale {
     /** Reads a page, a policy and a score, and writes the page, three links and the score. A rerun has the same keys. */
     private Program visit() {
         String page = row("page") + "/";
-        String score = dice.chance(shape.hotShare) ? "hot/" : row("score") + "/";
+        String score = dice.chance(shape.hotShare) ? "hot/" : score() + "/";
         String policy = dice.chance(shape.popularShare) ? "popular/" : row("host") + "/";
         List<String> written = List.of(page, score, link(), link(), link());
         return (client, txn) -> txn.get(List.of(page, policy, score)).thenRun(() -> {
@@ -352,6 +380,11 @@ public final class Scale {
                 }
             }
         });
+    }
+
+    private String score() {
+        double share = StrictMath.pow(dice.nextDouble(), 1 / (1 - SCORE_SKEW));
+        return shape.skewed ? "score" + (long) (share * SCORES_PER_PAGE * shape.pages * shape.nodes) : row("score");
     }
 
     private String link() {

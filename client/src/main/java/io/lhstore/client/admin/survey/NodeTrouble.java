@@ -1,7 +1,11 @@
 package io.lhstore.client.admin.survey;
 
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
 
 /** The words for what ails a node that answers. */
 public final class NodeTrouble {
@@ -15,6 +19,8 @@ public final class NodeTrouble {
     private static final String SLOW_DISK = "slow (disk)";
     private static final String SLOW_NETWORK = "slow (network)";
     private static final String SLOW = "is slow, so it leads nothing until it has kept up for a while. ";
+
+    private static final int LONG_DELAY_MILLIS = 1000;
 
     private NodeTrouble() {}
 
@@ -38,6 +44,18 @@ public final class NodeTrouble {
             case DISK_FULL, DISK_STUCK, UNIMPAIRED, UNRECOGNIZED ->
                 info.getCondition().getErasureLate() ? ERASURE_LATE : "";
         };
+    }
+
+    /** A warning, if any of these makes new transactions wait for more than a moment. */
+    public static Optional<String> overload(List<NodeInfo> nodes) {
+        return nodes.stream()
+                .filter(node -> node.getPermitWaitMillis() >= Limits.LONG_LINE_MILLIS
+                        || node.getStartDelayMillis() >= LONG_DELAY_MILLIS)
+                .max(Comparator.comparingInt(node -> node.getPermitWaitMillis() + node.getStartDelayMillis()))
+                .map(node -> "the cluster is overloaded: at " + node.getMember().getAddress()
+                        + ", new transactions wait " + node.getPermitWaitMillis()
+                        + " ms for a permit, after a start delay of "
+                        + node.getStartDelayMillis() + " ms. If that lasts, add nodes.");
     }
 
     public static String advice(String name, NodeInfo info) {

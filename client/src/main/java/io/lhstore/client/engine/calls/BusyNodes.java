@@ -2,6 +2,7 @@ package io.lhstore.client.engine.calls;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Refusal;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -32,6 +33,11 @@ public final class BusyNodes {
 
         private long waitedMillis;
         private boolean begun;
+
+        /** It has waited that long for a busy node in another way. */
+        public void credit(long millis) {
+            waitedMillis += millis;
+        }
 
         /** Completes when the transaction may send requests for these keys. */
         public CompletableFuture<Void> pass(Collection<ByteString> keys, long deadline) {
@@ -80,6 +86,7 @@ public final class BusyNodes {
     private final Timers.Chore checker;
     private List<Waiter> waiters = new ArrayList<>();
     private long anyBusyUntil = Long.MIN_VALUE;
+    private long anyLineUntil = Long.MIN_VALUE;
     private boolean closed;
 
     public BusyNodes(Timers timers, Random random, Function<ByteString, @Nullable Peer> leaderOf, Tally tally) {
@@ -101,6 +108,19 @@ public final class BusyNodes {
         if (delayMillis > 0) {
             anyBusyUntil = Math.max(anyBusyUntil, until);
         }
+    }
+
+    /** And how long its line for permits is. */
+    public void heardOfLine(Peer node, int waitMillis) {
+        node.hasLine(waitMillis, timers.now() + MEMORY_MILLIS + waitMillis);
+        if (waitMillis >= Limits.LONG_LINE_MILLIS) {
+            anyLineUntil = timers.now() + MEMORY_MILLIS;
+        }
+    }
+
+    /** Whether any node has lately had a long line, or asked for a delay. */
+    public boolean isAnyOverloaded() {
+        return timers.now() < anyLineUntil || isAnyBusy();
     }
 
     /** Those that wait go on, to find the store closed. */

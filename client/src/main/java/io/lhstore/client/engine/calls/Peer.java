@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's address: what waits to be sent there, and how it has been answering. */
 public final class Peer {
-    final String address;
+    public final String address;
     final int loop;
     final Line line;
     final List<Request> outbox = new ArrayList<>();
@@ -55,6 +55,8 @@ public final class Peer {
     private int startDelayMillis;
 
     private long busyUntil;
+    private int permitWaitMillis;
+    private long lineUntil;
 
     boolean urgent;
 
@@ -64,12 +66,22 @@ public final class Peer {
         this.line = line;
     }
 
+    void hasLine(int millis, long until) {
+        permitWaitMillis = millis;
+        lineUntil = until;
+    }
+
+    /** How long it said that new transactions wait there for a permit. */
+    public int permitWaitMillis(long now) {
+        return now < lineUntil ? permitWaitMillis : 0;
+    }
+
     void asksForDelay(int millis, long until) {
         startDelayMillis = millis;
         busyUntil = until;
     }
 
-    int startDelayMillis(long now) {
+    public int startDelayMillis(long now) {
         return now < busyUntil ? startDelayMillis : 0;
     }
 

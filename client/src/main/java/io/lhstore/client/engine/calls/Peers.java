@@ -286,7 +286,8 @@ public final class Peers {
 
     /** A node that says it is overloaded is slow to answer, and pings from every client would finish it off. */
     private long allowance(Peer peer) {
-        return Math.max(lag.allowanceMillis(), Math.min(peer.startDelayMillis(timers.now()), MOST_ALLOWANCE_MILLIS));
+        long busy = peer.startDelayMillis(timers.now()) + 2L * peer.permitWaitMillis(timers.now());
+        return Math.max(lag.allowanceMillis(), Math.min(busy, MOST_ALLOWANCE_MILLIS));
     }
 
     private void pingEvery(Peer peer, int millis) {

@@ -15,7 +15,7 @@ public final class Tally {
     public long conflicts;
     public long turns;
     public long queuedMillis;
-    long delayedMillis;
+    public long delayedMillis;
     public int threads = 1;
 
     public Statistics statistics(int image, long allowanceMillis) {
