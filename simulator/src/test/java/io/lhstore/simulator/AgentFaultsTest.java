@@ -142,7 +142,7 @@ class AgentFaultsTest extends Script {
         finish();
         System.out.printf("%d commits in %d packets; the hot row %d, and %d alone%n", commits, packets, beside, alone);
         assertThat(packets).isLessThan(commits / 2);
-        assertThat(beside).isGreaterThan(alone * 2 / 3);
+        assertThat(beside).isGreaterThan(alone * 9 / 10);
     }
 
     private long packets() {
