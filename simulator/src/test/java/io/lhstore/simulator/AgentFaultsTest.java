@@ -34,7 +34,9 @@ class AgentFaultsTest extends Script {
 
     @Test
     void workersGoRoundADeadOrHungAgentAndComeBack() {
-        startLinked(3, 4);
+        // A node that a worker has not used lately would be another way round.
+        replicas = 1;
+        startLinked(1, 4);
         cluster.wires.setWeather(new Weather(0, 0, Latency.steady(MILLI)));
         LongSummaryStatistics times = work(3, i -> "own" + i + "/");
         assertAllUseTheAgent(3);
