@@ -25,7 +25,11 @@ trap 'kill -9 $agent ${tunnel:-} "${pids[@]}"; wait 2>/dev/null; rm -rf "${D:?}"
 export LHSTORE_CLUSTER=$all
 "$L" init --timeout 60s >/dev/null
 "$L" bench crawl --pages "$PAGES" --load-only >/dev/null 2>&1
-cpu() { for pid in "$@"; do cat "/proc/$pid/stat"; done | awk '{ sum += $14 + $15 } END { printf "%.0f", sum * 10000 }'; }
+# In microseconds, without the compilers.
+cpu() {
+  for pid in "$@"; do grep -sL Compiler /proc/"$pid"/task/*/comm; done | sed 's/comm$/schedstat/' | xargs cat 2>/dev/null |
+    awk '{ sum += $1 } END { printf "%.0f", sum / 1000 }'
+}
 look() { echo "$(cpu "${pids[@]}") $(cpu "$bench") $(cpu $agent) $(awk "/$device:/ { print \$11 }" /proc/net/dev)"; }
 figure() { curl -s "$1/metrics" | awk -v name="$2" '$1 == name { print $2 }'; }
 for run in "$@"; do

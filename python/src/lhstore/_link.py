@@ -25,7 +25,7 @@ _HEADER = struct.Struct(">III")
 _URGENT = 1 << 31
 _ROUTE = 1
 _PING_TICKS = 2
-_SILENT_TICKS = 8
+_SILENT_TICKS = 6
 _RETRY_SECONDS = 1.0
 _ALMIGHTY = [{"commonName": role, "organizationName": "lhstore"} for role in ("admin", "node")]
 

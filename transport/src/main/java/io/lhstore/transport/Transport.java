@@ -12,16 +12,21 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -70,18 +75,31 @@ public final class Transport {
             Address address,
             @Nullable Function<Channel, SslHandler> tls,
             ChannelHandler... handlers) {
+        SocketAddress remote = address.isNumeric()
+                ? address.resolve()
+                : InetSocketAddress.createUnresolved(address.host(), address.port());
+        return open(loops, remote, tls, handlers);
+    }
+
+    /** The same for any kind of socket. */
+    public static ChannelFuture open(
+            EventLoopGroup loops,
+            SocketAddress remote,
+            @Nullable Function<Channel, SslHandler> tls,
+            ChannelHandler... handlers) {
+        Class<? extends Channel> tcp = Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
         return new Bootstrap()
                 .group(loops)
-                .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
+                .channel(remote instanceof DomainSocketAddress ? EpollDomainSocketChannel.class : tcp)
                 .disableResolver()
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
                         tune(channel);
-                        if (!address.isNumeric()) {
+                        if (remote instanceof InetSocketAddress named && named.isUnresolved()) {
                             channel.pipeline()
-                                    .addLast(HostName.of(address.host()).connector(address.port()));
+                                    .addLast(HostName.of(named.getHostString()).connector(named.getPort()));
                         }
                         if (tls != null) {
                             channel.pipeline().addLast(tls.apply(channel));
@@ -89,10 +107,24 @@ public final class Transport {
                         channel.pipeline().addLast(handlers);
                     }
                 })
-                .connect(
-                        address.isNumeric()
-                                ? address.resolve()
-                                : InetSocketAddress.createUnresolved(address.host(), address.port()));
+                .connect(remote);
+    }
+
+    /**
+     * The Unix socket on which a link agent at a loopback address also listens, since it is cheaper. Just those programs
+     * reach it that reach the address.
+     */
+    public static Optional<SocketAddress> shortCutTo(Address agent) {
+        boolean loopback = agent.host().equals("localhost")
+                || (agent.isNumeric() && agent.resolve().getAddress().isLoopbackAddress());
+        return loopback && Epoll.isAvailable()
+                ? Optional.of(new DomainSocketAddress("\0lhstore-link-" + agent))
+                : Optional.empty();
+    }
+
+    /** For a connection without TLS, whose handler keeps none of the bytes that it reads. */
+    public static void readIntoThreadsBuffer(Channel channel) {
+        channel.config().setRecvByteBufAllocator(ThreadReads.INSTANCE);
     }
 
     /** Why a connection failed, in words for the user. */
@@ -107,6 +139,13 @@ public final class Transport {
     }
 
     public static String remoteAddress(Channel channel) {
+        if (channel instanceof EpollDomainSocketChannel local) {
+            try {
+                return "process " + local.peerCredentials().pid();
+            } catch (IOException closed) {
+                return "a process";
+            }
+        }
         return String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "");
     }
 
@@ -152,7 +191,7 @@ public final class Transport {
         channel.config().setRecvByteBufAllocator(READ_SIZES);
         channel.config().setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        if (Epoll.isAvailable()) {
+        if (channel instanceof EpollSocketChannel) {
             channel.pipeline().addFirst(new Liveness(channel, Liveness.QUIET_MILLIS));
         }
     }

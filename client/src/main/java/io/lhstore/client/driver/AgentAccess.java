@@ -42,7 +42,7 @@ record AgentAccess(Address agent, ClientLoop loop, @Nullable Tls tls, Consumer<C
             }
         };
         T made = channel.carry(trunk);
-        channel.dial(agent, tls == null ? null : tls::connectingToAgent);
+        channel.dialAgent(agent, tls == null ? null : tls::connectingToAgent);
         return made;
     }
 }

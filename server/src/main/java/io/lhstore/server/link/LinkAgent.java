@@ -4,6 +4,7 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.server.ServiceManager;
 import io.lhstore.server.monitor.AgentPages;
 import io.lhstore.transport.Address;
+import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Tls;
 import io.lhstore.transport.Transport;
@@ -16,11 +17,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -84,27 +87,32 @@ public final class LinkAgent implements AutoCloseable {
         }
         LinkAgent agent = new LinkAgent(tls);
         Loop first = agent.loops.getFirst();
+        agent.listen(listen, Transport.serverChannel(), socket);
+        Transport.shortCutTo(listen)
+                .ifPresent(local -> agent.listen(listen, EpollServerDomainSocketChannel.class, local));
+        var _ = first.scheduleWithFixedDelay(agent::tick, 0, Switchboard.TICK_MILLIS, TimeUnit.MILLISECONDS);
+        ServiceManager.sayReady(first);
+        return agent;
+    }
+
+    private void listen(Address name, Class<? extends ServerChannel> type, SocketAddress socket) {
         ChannelFuture bound = new ServerBootstrap()
-                .group(first)
-                .channel(Transport.serverChannel())
-                .option(ChannelOption.SO_REUSEADDR, true)
+                .group(loops.getFirst())
+                .channel(type)
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
                     public void channelRead(ChannelHandlerContext context, Object accepted) {
-                        agent.accept((Channel) accepted);
+                        accept((Channel) accepted);
                     }
                 })
                 .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(socket)
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
-            agent.close();
+            close();
             throw new UnavailableException(
-                    "cannot listen on " + listen + ": " + Transport.explain(bound.cause()), bound.cause());
+                    "cannot listen on " + name + ": " + Transport.explain(bound.cause()), bound.cause());
         }
-        var _ = first.scheduleWithFixedDelay(agent::tick, 0, Switchboard.TICK_MILLIS, TimeUnit.MILLISECONDS);
-        ServiceManager.sayReady(first);
-        return agent;
     }
 
     /** Completes when it has been closed, or with the error after which it can't be trusted. */
@@ -158,8 +166,8 @@ public final class LinkAgent implements AutoCloseable {
         Loop loop = leastBusy();
         TrunkChannel channel = new Socket(loop) {
             @Override
-            public void handlerAdded(ChannelHandlerContext context) {
-                count(context.channel(), loop);
+            protected void connected(Channel own, FlushPolicy.Link writes) {
+                count(own, loop);
             }
         };
         T made = channel.carry(trunk);
@@ -217,7 +225,12 @@ public final class LinkAgent implements AutoCloseable {
                 String subject = secured == null
                         ? ""
                         : Tls.otherSide(secured).getSubjectX500Principal().getName();
-                Socket socket = new Socket(loop);
+                Socket socket = new Socket(loop) {
+                    @Override
+                    protected void connected(Channel own, FlushPolicy.Link writes) {
+                        writes.gather();
+                    }
+                };
                 var _ = socket.carry(own -> board.accept(own, Transport.remoteAddress(context.channel()), subject));
                 context.pipeline().addLast(socket).remove(ReadTimeoutHandler.class);
             }

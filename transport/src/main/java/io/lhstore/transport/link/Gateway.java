@@ -13,7 +13,7 @@ import java.util.Queue;
 
 /**
  * A node's end of an agent's trunk. Each worker behind it is a client of its own. Long answers go in pieces, for which
- * the workers take turns, and only while the connection has nothing else to carry.
+ * the workers take turns, a few at a time, so that neither long nor short ones starve.
  */
 public abstract class Gateway extends Trunk {
     /** The route of the agent's own requests. */
@@ -102,6 +102,9 @@ public abstract class Gateway extends Trunk {
     private final IntObjectMap<Way> ways = new IntObjectHashMap<>();
     private final Queue<Way> line = new ArrayDeque<>();
 
+    /** How much the kernel has to take before it has the last round of pieces. */
+    private long untilRoundEnds;
+
     protected Gateway(Socket socket) {
         super(socket);
     }
@@ -168,13 +171,19 @@ public abstract class Gateway extends Trunk {
     }
 
     private void sendPieces() {
-        while (!line.isEmpty() && backlog() < AHEAD_BYTES) {
+        if (untilRoundEnds > 0 || line.isEmpty()) {
+            return;
+        }
+        long before = backlog();
+        while (!line.isEmpty() && backlog() - before < AHEAD_BYTES) {
             line.remove().sendPiece();
         }
+        untilRoundEnds = backlog();
     }
 
     @Override
-    protected final void drained() {
+    protected final void advanced(int bytes) {
+        untilRoundEnds -= bytes;
         sendPieces();
     }
 

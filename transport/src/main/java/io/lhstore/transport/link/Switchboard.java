@@ -70,6 +70,7 @@ public final class Switchboard {
     /** Time is counted in these, so that a pause of the agent is not blamed on the nodes. */
     public void tick() {
         List.copyOf(nodes.values()).forEach(NodeEnd::tick);
+        List.copyOf(workers).forEach(WorkerEnd::tick);
     }
 
     public Map<String, Long> metrics() {

@@ -77,8 +77,8 @@ public abstract class Trunk {
     /** The last chance to add to a write. */
     protected void beforeWrite() {}
 
-    /** The kernel has taken all that was written. */
-    protected void drained() {}
+    /** The kernel has taken so much of the backlog. */
+    protected void advanced(int bytes) {}
 
     protected void backlogChanged(long bytes) {}
 
@@ -149,9 +149,7 @@ public abstract class Trunk {
     public final void written(int bytes) {
         if (!closed) {
             count(-bytes);
-            if (backlog == (out == null ? 0 : out.readableBytes())) {
-                drained();
-            }
+            advanced(bytes);
         }
     }
 

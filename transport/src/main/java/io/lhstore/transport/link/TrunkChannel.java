@@ -11,7 +11,9 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,15 +50,34 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
 
     /** In a later task. A failure closes the trunk. */
     public final void dial(Address address, @Nullable Function<Channel, SslHandler> tls) {
-        firstLoop.execute(() -> {
-            ChannelFuture connecting = Transport.open(firstLoop, address, tls, this);
-            // If not even a socket could be made, the listener runs on another thread.
-            connecting.addListener(attempt -> {
-                if (!attempt.isSuccess()) {
-                    firstLoop.execute(() -> failed(attempt.cause()));
-                }
-            });
-        });
+        attempt(() -> Transport.open(firstLoop, address, tls, new Arrival()), this::failed);
+    }
+
+    /** The same, but by the agent's short cut if it has one. */
+    public final void dialAgent(Address address, @Nullable Function<Channel, SslHandler> tls) {
+        Transport.shortCutTo(address)
+                .ifPresentOrElse(
+                        local -> attempt(
+                                () -> Transport.open(firstLoop, local, tls, new Arrival()),
+                                absent -> dial(address, tls)),
+                        () -> dial(address, tls));
+    }
+
+    private void attempt(Supplier<ChannelFuture> connect, Consumer<Throwable> otherwise) {
+        // If not even a socket could be made, the listener runs on another thread.
+        later(() -> connect.get().addListener(attempt -> {
+            if (!attempt.isSuccess()) {
+                later(() -> otherwise.accept(attempt.cause()));
+            }
+        }));
+    }
+
+    /** A handler can be in only one pipeline, so this one joins that of the attempt which succeeds. */
+    private final class Arrival extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            context.pipeline().replace(this, null, TrunkChannel.this);
+        }
     }
 
     private PacedLoop loop() {
@@ -134,18 +155,17 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
         });
     }
 
-    @Override
-    public void handlerAdded(ChannelHandlerContext context) {
-        if (context.channel().isActive()) {
-            channelActive(context);
-        }
-    }
+    protected void connected(Channel own, FlushPolicy.Link writes) {}
 
     @Override
-    public final void channelActive(ChannelHandlerContext context) {
+    public final void handlerAdded(ChannelHandlerContext context) {
         Channel own = context.channel();
         channel = own;
         link = Transport.link(own, () -> write(own));
+        connected(own, link);
+        if (context.pipeline().get(SslHandler.class) == null) {
+            Transport.readIntoThreadsBuffer(own);
+        }
         wantsWrite(0, true);
         synchronized (lock) {
             if (trunk.isClosed()) {

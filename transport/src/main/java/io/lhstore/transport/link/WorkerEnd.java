@@ -16,10 +16,14 @@ final class WorkerEnd extends Trunk {
     /** Nodes keep their long answers while the worker has this much to read. */
     private static final int HOLD_BYTES = 1 << 20;
 
+    /** Then nodes stop keeping them, as they would for a client of their own. */
+    private static final int STUCK_TICKS = 10;
+
     private final Switchboard board;
     private final String identity;
     private final IntObjectMap<Route> routes = new IntObjectHashMap<>();
     private final Set<Route> held = new LinkedHashSet<>();
+    private int stuckTicks;
 
     WorkerEnd(Switchboard board, Socket socket, String identity) {
         super(socket);
@@ -97,10 +101,17 @@ final class WorkerEnd extends Trunk {
     }
 
     @Override
-    protected void drained() {
-        if (!held.isEmpty()) {
+    protected void advanced(int bytes) {
+        stuckTicks = 0;
+        if (!held.isEmpty() && backlog() <= HOLD_BYTES / 2) {
             held.forEach(route -> route.node().send(Kind.RESUME, route.atNode(), ""));
             held.clear();
+        }
+    }
+
+    void tick() {
+        if (backlog() > 0 && ++stuckTicks >= STUCK_TICKS) {
+            close("it does not read its answers");
         }
     }
 

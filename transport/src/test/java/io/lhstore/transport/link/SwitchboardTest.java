@@ -64,6 +64,35 @@ class SwitchboardTest {
     }
 
     @Test
+    void aNodeKeepsAStuckWorkersAnswersOnlyForSeconds() {
+        stuck.add(one);
+        a.way("one").send(sized(8 << 20));
+        for (int millis = 0; millis < 6000; millis += Switchboard.TICK_MILLIS) {
+            board.tick();
+            settle();
+        }
+        assertThat(a.ways).containsOnlyKeys("two");
+    }
+
+    @Test
+    void aLongAnswerGetsThroughAConnectionThatShortOnesKeepFull() {
+        a.way("one").send(sized(1 << 20));
+        Trunk agent =
+                streams.stream().filter(stream -> stream.from == a).findAny().orElseThrow().to;
+        for (int write = 0; write < 20; write++) {
+            ByteBuf bytes = Objects.requireNonNull(a.take());
+            for (int i = 0; i < 5; i++) {
+                a.way("two").send(sized(30_000));
+            }
+            agent.read(bytes);
+            a.written(bytes.writerIndex());
+        }
+        stuck.add(agent);
+        settle();
+        assertThat(one.kinds).endsWith(Kind.LAST_PIECE);
+    }
+
+    @Test
     void aWorkerThatReadsNoShortAnswersIsDropped() {
         stuck.add(one);
         Gateway.Way way = a.way("one");
