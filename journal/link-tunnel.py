@@ -24,7 +24,9 @@ for command in (
 delay = float(sys.argv[1]) / 1000
 packets: collections.deque[tuple[float, bytearray]] = collections.deque()
 while True:
-    if select.select([tun], [], [], max(0.0, packets[0][0] - time.monotonic()) if packets else None)[0]:
+    if select.select(
+        [tun], [], [], max(0.0, packets[0][0] - time.monotonic()) if packets else None
+    )[0]:
         packet = bytearray(os.read(tun, 65536))
         # The sum of the two addresses stays, and so do the checksums.
         packet[14], packet[18] = 1, 0

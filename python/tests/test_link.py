@@ -41,7 +41,9 @@ class Agent:
         context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
         if self.tls:
             context.load_cert_chain(self.tls / "tls.crt", self.tls / "tls.key")
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
         with opener.open(f"http{'s' if self.tls else ''}://{self.address}/metrics") as page:
             return float(re.findall(r"^lhstore_link_frames_total (.*)", page.read().decode(), re.MULTILINE)[0])
 
@@ -78,7 +80,9 @@ def test_no_commit_fails_while_the_agent_hangs_dies_and_returns(secured: LocalCl
         assert int(store.transact(lambda tx: tx.get(row, ""))) == commits
 
 
-def test_long_values_reach_a_command_through_the_agent(secured: LocalCluster, row: str, monkeypatch) -> None:
+def test_it_carries_long_values_for_programs_and_commands_but_not_for_an_admin(
+    secured: LocalCluster, row: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
     value = os.urandom(3 << 20)
 
     async def write_and_read() -> bytes | None:
@@ -93,6 +97,9 @@ def test_long_values_reach_a_command_through_the_agent(secured: LocalCluster, ro
 
     with Agent(secured.folder / "certs/client") as agent:
         monkeypatch.setenv("LHSTORE_LINK", agent.address)
+        with lhstore.connect(secured.addresses, tls=secured.folder / "certs/admin") as store:
+            store.transact(lambda tx: tx.get(row, ""))
+        assert not agent.frames()
         assert asyncio.run(asyncio.wait_for(write_and_read(), 60)) == value
         get = ("get", row, "--raw", "--cluster", secured.addresses, "--tls", agent.tls)
         agent.await_use(lambda: secured.run(*get) == value or pytest.fail("another value"))

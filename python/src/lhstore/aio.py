@@ -139,12 +139,16 @@ class FeedBatch(_Resource):
         await self._round.open()
 
     @overload
-    def changes(self, *, row_prefix: str = "", column_prefix: str = "") -> AsyncIterator[tuple[str, str, bytes | None]]: ...
+    def changes(
+        self, *, row_prefix: str = "", column_prefix: str = ""
+    ) -> AsyncIterator[tuple[str, str, bytes | None]]: ...
     @overload
     def changes(
         self, *, row_prefix: bytes = b"", column_prefix: bytes = b""
     ) -> AsyncIterator[tuple[bytes, bytes, bytes | None]]: ...
-    def changes(self, *, row_prefix: Name = "", column_prefix: Name = "") -> AsyncIterator[tuple[Name, Name, bytes | None]]:
+    def changes(
+        self, *, row_prefix: Name = "", column_prefix: Name = ""
+    ) -> AsyncIterator[tuple[Name, Name, bytes | None]]:
         return self._round.changes(row_prefix, column_prefix)
 
     async def cursor(self) -> str:

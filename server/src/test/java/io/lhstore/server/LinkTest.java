@@ -138,6 +138,15 @@ class LinkTest {
     }
 
     @Test
+    void aWorkerThatKnowsTheAgentByAnotherNameUsesItsPort() {
+        try (LinkAgent agent = agent("admin");
+                Store worker =
+                        cluster.builder().link("localhost:" + address.port()).connect()) {
+            awaitUse(agent, worker);
+        }
+    }
+
+    @Test
     void longValuesComeThroughTheAgentAndGoRoundIt() {
         Key key = Key.of("long", "");
         byte[] value = new byte[5 << 20];
@@ -152,6 +161,7 @@ class LinkTest {
             });
             awaitUse(agent, reader);
             assertThat(reader.<byte[]>transact(tx -> tx.get(key).orElseThrow())).isEqualTo(value);
+            assertThat(figure(agent, "detours_total")).isZero();
         }
     }
 }
