@@ -98,7 +98,9 @@ the [manual](../README.md#manual) describes the product.
 - [Admission: a queue that the node keeps at its clients](admission.md). Partly superseded by falling-behind.md.
 - [Permits: a flood keeps the peak](permits.md)
 - [One owner for admission, for kinds of key, and for a node's health](one-admission.md)
-- [One flush policy, and frames that nobody waits for](flush-policy.md)
+- [The link agent](link.md)
+- [The gap between writes](gap.md)
+- [One flush policy, and frames that nobody waits for](flush-policy.md). Its gap is superseded by gap.md.
 - [Serving 2,000 separate clients](crowd.md). Partly superseded by admission.md and flush-policy.md.
 - [Holding large answers back](answer-flow.md)
 - [Threads and sockets of a node](threads.md)

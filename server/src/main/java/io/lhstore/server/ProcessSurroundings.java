@@ -74,6 +74,11 @@ record ProcessSurroundings(
     }
 
     @Override
+    public int linkAgents() {
+        return process.linkAgents();
+    }
+
+    @Override
     public int clients() {
         return process.clients();
     }

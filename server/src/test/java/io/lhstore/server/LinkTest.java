@@ -143,6 +143,7 @@ class LinkTest {
                 Store worker =
                         cluster.builder().link("localhost:" + address.port()).connect()) {
             awaitUse(agent, worker);
+            assertThat(worker.admin().status().nodes()).allMatch(node -> node.linkAgents() > 0);
         }
     }
 

@@ -73,6 +73,12 @@ public final class StatusCommand extends AdminCommand {
         return check && !status.healthy() ? Exit.CHECK_FAILED : Exit.DONE;
     }
 
+    private static String links(Status status) {
+        int agents =
+                status.nodes().stream().mapToInt(Status.Node::linkAgents).max().orElse(0);
+        return agents == 0 ? "" : "links     %,d %s\n".formatted(agents, agents == 1 ? "agent" : "agents");
+    }
+
     private static void printSummary(Status status) {
         boolean unsure = status.nodes().stream().anyMatch(node -> node.trouble().equals(Status.NO_ANSWER));
         String upTo = unsure ? "up to " : "";
@@ -86,7 +92,7 @@ public final class StatusCommand extends AdminCommand {
                 forwards  %,d once, %,d twice, %,d refused for needing a third
                 scrub     %s
                 version   %s; feature level %d
-
+                %s
                 """,
                 health(status),
                 unsure ? "at least " : "",
@@ -109,7 +115,8 @@ public final class StatusCommand extends AdminCommand {
                 status.forwards().refusedThird(),
                 scrub(status),
                 versions(status),
-                status.featureLevel());
+                status.featureLevel(),
+                links(status));
     }
 
     private static String health(Status status) {

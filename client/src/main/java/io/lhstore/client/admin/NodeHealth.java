@@ -99,7 +99,8 @@ final class NodeHealth {
                 new Status.Scrub(
                         scrub.getPercent(), scrub.getFinishedMillis(), scrub.getAgeMillis(), scrub.getOverdue()),
                 counters,
-                loops.size());
+                loops.size(),
+                answers.stream().mapToInt(NodeInfo::getLinkAgents).max().orElse(0));
     }
 
     private int replicas(int loop) {

@@ -111,5 +111,6 @@ public record Status(
             String version,
             Scrub scrub,
             Map<String, Long> counters,
-            int loops) {}
+            int loops,
+            int linkAgents) {}
 }

@@ -48,6 +48,10 @@ public interface Surroundings {
         return 0;
     }
 
+    default int linkAgents() {
+        return 0;
+    }
+
     /** How many clients are connected. */
     default int clients() {
         return 0;

@@ -223,6 +223,7 @@ public final class Node {
                 .setStart(starts.own().getNumber())
                 .setTableVersion(context.layout.version())
                 .setRefilling(membership.isRefilling())
+                .setLinkAgents(context.surroundings.linkAgents())
                 .setDiskFull(context.disk.isFull())
                 .setScrub(context.disk.scrub())
                 .setCondition(reporter.condition())

@@ -65,6 +65,10 @@ public final class LiveProcess {
         return network.socketQueueMillis();
     }
 
+    public int linkAgents() {
+        return network.linkAgents();
+    }
+
     public int clients() {
         return network.clients();
     }

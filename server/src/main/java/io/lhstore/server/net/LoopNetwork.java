@@ -147,6 +147,11 @@ public final class LoopNetwork implements Network {
     }
 
     /** Of the whole process. */
+    public int linkAgents() {
+        return sockets.linkAgents();
+    }
+
+    /** Of the whole process. */
     public int clients() {
         return sockets.clients();
     }

@@ -261,6 +261,10 @@ public final class NettyNetwork {
         return TimeUnit.NANOSECONDS.toMillis(socketThreads.queueNanos(System.nanoTime()));
     }
 
+    int linkAgents() {
+        return agents.size();
+    }
+
     int clients() {
         return seats.clients() + workers.size();
     }
