@@ -1,6 +1,6 @@
 # One flush policy, and frames that nobody waits for
 
-This supersedes "When to send" in [crowd.md](crowd.md) and "Space the writes" in [scale.md](scale.md).
+This supersedes "When to send" in [crowd.md](crowd.md) and "Space the writes" in [scale.md](scale.md). Its own gap between writes is superseded by [gap.md](gap.md).
 
 ## The problems
 

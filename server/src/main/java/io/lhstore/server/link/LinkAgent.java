@@ -4,7 +4,6 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.server.ServiceManager;
 import io.lhstore.server.monitor.AgentPages;
 import io.lhstore.transport.Address;
-import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Tls;
 import io.lhstore.transport.Transport;
@@ -166,7 +165,7 @@ public final class LinkAgent implements AutoCloseable {
         Loop loop = leastBusy();
         TrunkChannel channel = new Socket(loop) {
             @Override
-            protected void connected(Channel own, FlushPolicy.Link writes) {
+            protected void connected(Channel own) {
                 count(own, loop);
             }
         };
@@ -225,12 +224,7 @@ public final class LinkAgent implements AutoCloseable {
                 String subject = secured == null
                         ? ""
                         : Tls.otherSide(secured).getSubjectX500Principal().getName();
-                Socket socket = new Socket(loop) {
-                    @Override
-                    protected void connected(Channel own, FlushPolicy.Link writes) {
-                        writes.gather();
-                    }
-                };
+                Socket socket = new Socket(loop);
                 var _ = socket.carry(own -> board.accept(own, Transport.remoteAddress(context.channel()), subject));
                 context.pipeline().addLast(socket).remove(ReadTimeoutHandler.class);
             }

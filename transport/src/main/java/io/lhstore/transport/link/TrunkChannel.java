@@ -155,14 +155,14 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
         });
     }
 
-    protected void connected(Channel own, FlushPolicy.Link writes) {}
+    protected void connected(Channel own) {}
 
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         Channel own = context.channel();
         channel = own;
         link = Transport.link(own, () -> write(own));
-        connected(own, link);
+        connected(own);
         if (context.pipeline().get(SslHandler.class) == null) {
             Transport.readIntoThreadsBuffer(own);
         }
