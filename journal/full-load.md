@@ -64,3 +64,7 @@ The limit was 112 ms. Nothing failed, was dropped or was wrong. Fifteen loops ke
 - Its log threads took a quarter of a process's CPU.
 - Three of the ten machines were set aside as slow after the wake, and the others then led up to twice their share.
 - The nodes refused 89 requests a third forward, with no fault given. The clients counted none of them.
+
+## A quarter again
+
+*Have the fixes for those three worked, and is p99 within its limit with a shorter gap?* With cores to spare, p50 was still 35 round trips, so here the gap may be the cause after all.

@@ -59,6 +59,11 @@ final class CompactionRoom {
         stageBytes = tuning.stageBytes;
     }
 
+    /** The next review takes the tables as grown, even if an old one was deleted meanwhile. */
+    synchronized void flushed() {
+        reviewedTableBytes = 0;
+    }
+
     synchronized void review() throws RocksDBException, IOException {
         long tableBytes = files.getTotalSize();
         // Deletions may fill the disk before a compaction is due, and so before one is refused.

@@ -352,6 +352,7 @@ public final class Database {
                 writes.write(nothing);
                 rocks.flush(options, List.of(versions, notes, state));
             });
+            room.flushed();
             lookups.review(sequence);
         } finally {
             flushNanos.remove(began);
