@@ -20,6 +20,7 @@ import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.Wires.Weather;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +36,7 @@ class PlannedChangesTest extends Script {
         start(20, BUCKETS);
         seconds(10);
         cluster.wires.setWeather(new Weather(0, 0, new Latency(4 * MILLI, 0.1, 30 * MILLI)));
-        askAnyNode(world.newDice(), timestamp());
+        askAnyOf(cluster::hosts, world.newDice(), timestamp());
 
         List<Runnable> cures = new ArrayList<>();
         for (Host host : cluster.hosts().subList(6, 8)) {
@@ -53,6 +54,41 @@ class PlannedChangesTest extends Script {
 
         assertThat(counter("forwards_two")).isPositive();
         assertThat(counter("forwards_refused_third")).isZero();
+    }
+
+    /** As a cold machine did in a bulk load: it loses elections, and is set aside just as it gets its buckets back. */
+    @Test
+    void noHandOverOvertakesARequestThatIsFollowingAHandBack() {
+        controlNodes = 3;
+        start(3, 24);
+        seconds(15);
+        Host cold = cluster.hosts().getLast();
+        List<Wires.Port> peers =
+                cluster.hosts().subList(3, 5).stream().map(Host::port).toList();
+        askAnyOf(() -> List.of(cold), world.newDice(), timestamp());
+        Wires.Cut unheard = cluster.wires.cut(List.of(cold.port()), peers, false);
+        seconds(1);
+        Runnable cure = new Limps(cluster).slander(cold);
+        world.run(1300 * MILLI);
+        unheard.repair();
+        Wires.Tap slowForwards = (from, to, frame) -> {
+            if (frame.getRequestsList().stream().noneMatch(sent -> sent.hasGet() && sent.getForwards() > 0)) {
+                return frame;
+            }
+            Frame late =
+                    frame.toBuilder().clearRaft().clearPeer().clearResponses().build();
+            world.after(100 * MILLI, () -> cluster.wires.inject(from, to, late));
+            return frame.toBuilder().clearRequests().build();
+        };
+        cluster.wires.tap(slowForwards);
+        seconds(4);
+        stopped = true;
+        cure.run();
+        cluster.wires.untap(slowForwards);
+
+        assertThat(counter("forwards_refused_third")).isZero();
+        assertThat(counter("forwards_two")).as("requests that came back").isPositive();
+        assertThat(cold.inspect().getLeaderCount()).isZero();
     }
 
     @Test
@@ -118,10 +154,10 @@ class PlannedChangesTest extends Script {
         return cluster.hosts().stream().map(Host::port).toList();
     }
 
-    private void askAnyNode(Dice dice, long timestamp) {
+    private void askAnyOf(Supplier<List<Host>> hosts, Dice dice, long timestamp) {
         if (!stopped) {
-            cluster.probe.ask(dice.pick(cluster.hosts()), getAt("k" + dice.nextInt(1000) + "/", timestamp), _ -> {});
-            world.after(MILLI / 4, () -> askAnyNode(dice, timestamp));
+            cluster.probe.ask(dice.pick(hosts.get()), getAt("k" + dice.nextInt(1000) + "/", timestamp), _ -> {});
+            world.after(MILLI / 4, () -> askAnyOf(hosts, dice, timestamp));
         }
     }
 }

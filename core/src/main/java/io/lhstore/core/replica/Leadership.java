@@ -116,6 +116,7 @@ final class Leadership {
             leader = raft.leading();
             if (leader != null) {
                 context.count(Counter.ELECTIONS_WON);
+                replica.noteElected();
                 replica.note(Kind.ELECTIONS, () -> "won the election for term " + raft.term());
             } else {
                 replica.note(Kind.ELECTIONS, () -> "stopped leading, now in term " + raft.term());

@@ -39,7 +39,7 @@ final class Mover {
     private final Context context;
     private final Replicas replicas;
     /** By group. */
-    private final Int2LongMap handedOverAt = new Int2LongOpenHashMap();
+    private final Int2LongMap restingSince = new Int2LongOpenHashMap();
     /** By successor. */
     private final Int2LongMap nextBusyHandOver = new Int2LongOpenHashMap();
 
@@ -52,6 +52,18 @@ final class Mover {
 
     void tick() {
         handOversInTick = 0;
+    }
+
+    /**
+     * An election or a hand-back passes no view barrier, so requests may still be following it. They would have no forward
+     * left for a hand-over.
+     */
+    void noteElected(Replica replica) {
+        Placement placement = context.layout.placement(replica.group());
+        boolean ordered = placement != null && placement.getTargetList().indexOf(context.self()) == 0;
+        if (Groups.isBucket(replica.group()) && replica.raft().term() > 1 && !ordered) {
+            restingSince.put(replica.group(), context.now());
+        }
     }
 
     void follow(Replica replica) {
@@ -192,10 +204,10 @@ final class Mover {
                         && context.fitness.of(node) == Health.SLOW);
     }
 
-    /** A hand-over that failed is not tried again at once. */
+    /** No hand-over comes right after one that failed, or after a change of leader that was not ordered. */
     private boolean isRested(Replica replica) {
-        return !handedOverAt.containsKey(replica.group())
-                || context.now() - handedOverAt.get(replica.group())
+        return !restingSince.containsKey(replica.group())
+                || context.now() - restingSince.get(replica.group())
                         >= 3 * (electionMillis() + replica.raft().allowanceMillis());
     }
 
@@ -349,7 +361,7 @@ final class Mover {
         boolean ailing = !context.fitness.isFit(context.self()) && !context.peers.isGone(context.self());
         long patienceMillis = ailing ? 3 * electionMillis() : electionMillis() / 2;
         if (handOversInTick++ < HAND_OVERS_PER_TICK) {
-            handedOverAt.put(replica.group(), context.now());
+            restingSince.put(replica.group(), context.now());
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);
             replica.note(Kind.HAND_OVERS, () -> "handing over to node " + successor);
