@@ -38,7 +38,8 @@ the [manual](../README.md#manual) describes the product.
 - [Orders that take effect once](orders.md)
 - [Control: edit a table, and let each group carry out its own entry](control.md)
 - [The balancer: a ring for peers, and moves that must lower a sum of squares](balancer.md)
-- [Leaders by headroom](headroom.md). Partly superseded by falling-behind.md.
+- [Leaders by headroom](headroom.md). Partly superseded by falling-behind.md and load-or-sickness.md.
+- [Load or sickness](load-or-sickness.md)
 - [Moves that settle](moves-that-settle.md)
 - [Slow and flapping nodes](slow-nodes.md). Partly superseded by headroom.md.
 - [The two-forward fence](two-forward-fence.md)

@@ -228,6 +228,24 @@ class SlowNodesTest extends Script {
     }
 
     @Test
+    void aNodeThatHasRecoveredLeadsAgainWhileAnotherIsStillAside() {
+        startLoad(5);
+        Host recovering = cluster.hosts().get(3);
+        Runnable first = limps.slowDisk(recovering, 90 * MILLI);
+        Runnable second = limps.slowDisk(cluster.hosts().get(4), 90 * MILLI);
+        eventually(
+                "both are aside",
+                () -> impaired().size() == 2 && recovering.inspect().getLeaderCount() == 0);
+        first.run();
+        seconds(12);
+        List<Integer> impaired = impaired();
+        second.run();
+
+        assertThat(impaired).containsExactly(5);
+        assertThat(recovering.inspect().getLeaderCount()).isGreaterThan(1);
+    }
+
+    @Test
     void eachRelapseDoublesTheProbation() {
         startLoad(5);
         Host host = leader(0);

@@ -27,7 +27,7 @@ import java.util.Map;
  * @param sweeps those that run, expiry rules included
  * @param problems what is wrong and what to do, in plain words
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
- * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days, and feeds that are far behind
+ * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days, hot rows, and feeds that are far behind
  * @param maintenanceMillis for about how much longer repair and balancing are put off, or 0
  * @param featureLevel what the nodes may use: it rises by itself once all of them support more
  * @param counters the sums over the nodes that are up, since each one started

@@ -6,8 +6,8 @@ import io.lhstore.core.io.Span;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 
-/** Names damaged keys for people. */
-final class KeyText {
+/** Names keys for people. */
+public final class KeyText {
     private static final int LONGEST_BYTES = 200;
 
     private KeyText() {}
@@ -21,7 +21,7 @@ final class KeyText {
                 .formatted(span.positions().first(), span.positions().last());
     }
 
-    private static String quoted(byte[] name) {
+    public static String quoted(byte[] name) {
         ByteString shown = ByteString.copyFrom(name, 0, Math.min(name.length, LONGEST_BYTES));
         String text = shown.isValidUtf8() && shown.toStringUtf8().chars().noneMatch(Character::isISOControl)
                 ? shown.toStringUtf8()

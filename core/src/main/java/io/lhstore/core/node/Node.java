@@ -6,6 +6,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Surroundings;
+import io.lhstore.core.mend.KeyText;
 import io.lhstore.core.mend.Mender;
 import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.oracle.Oracle;
@@ -239,6 +240,11 @@ public final class Node {
                 .addAllObservers(dispatcher.loads())
                 .addAllWarnings(context.surroundings.warnings())
                 .addAllWarnings(succession.warnings());
+        context.hotRows
+                .majority()
+                .row()
+                .ifPresent(row -> info.getConditionBuilder()
+                        .addWarnings("most of its requests are for the hot row " + KeyText.quoted(row)));
         mender.describe(info.getConditionBuilder());
         Inspection.describe(replicas, what, info);
         if (what.getActivity() != 0) {

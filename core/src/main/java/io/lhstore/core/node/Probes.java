@@ -8,6 +8,7 @@ import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Probe;
@@ -133,6 +134,10 @@ final class Probes {
         reportedAt = context.now();
         Surroundings.Segments segments = context.surroundings.segments();
         vitals.setSegments((int) segments.sent()).setResentSegments((int) segments.resent());
+        context.hotRows
+                .majority()
+                .row()
+                .ifPresent(row -> vitals.setHotBucket(context.layout.owner(Keys.hashOfRow(row))));
         lags.values().forEach(vitals::addLags);
         lags.clear();
         answered = 0;

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,8 @@ public final class RowSample {
     }
 
     private final Clock clock;
+    /** Hears each sample, and how many events it stands for. */
+    private final ObjIntConsumer<ByteString> listener;
     /** Its own, so that being watched changes nothing else that a node does. */
     private final SplittableRandom random = new SplittableRandom(1);
 
@@ -63,7 +66,8 @@ public final class RowSample {
     private int gap = 1;
     private int countdown = 1;
 
-    RowSample(Clock clock) {
+    RowSample(Clock clock, ObjIntConsumer<ByteString> listener) {
+        this.listener = listener;
         this.clock = clock;
     }
 
@@ -77,6 +81,7 @@ public final class RowSample {
         turn();
         current.events += gap;
         current.add(key, gap);
+        listener.accept(key, gap);
         if (++current.samples % (SAMPLES_PER_WINDOW / 4) == 0 && current.samples >= SAMPLES_PER_WINDOW) {
             meanGap *= 2;
         }

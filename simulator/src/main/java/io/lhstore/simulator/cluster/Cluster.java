@@ -130,6 +130,11 @@ public final class Cluster {
             }
 
             @Override
+            public long runningMicros() {
+                return host.runningMicros();
+            }
+
+            @Override
             public int clients() {
                 return crowd;
             }

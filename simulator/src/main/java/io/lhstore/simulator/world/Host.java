@@ -126,6 +126,10 @@ public final class Host implements Wires.Endpoint {
         return boot == null ? 0 : boot.loop.busyMicros();
     }
 
+    public long runningMicros() {
+        return boot == null ? 0 : boot.loop.runningMicros();
+    }
+
     /** Does nothing if the node is running, or the machine was destroyed. */
     public void start() {
         loops.forEach(Host::startLoop);

@@ -35,6 +35,7 @@ public final class Loop {
     private long packetWork;
 
     private long busyMicros;
+    private long runningMicros;
 
     public Loop(World world, Dice dice, Latency gathering, Runnable flush) {
         this.world = world;
@@ -77,6 +78,11 @@ public final class Loop {
     /** The time that all its turns have taken. */
     public long busyMicros() {
         return busyMicros;
+    }
+
+    /** The part of that in which it had its processor. */
+    long runningMicros() {
+        return runningMicros;
     }
 
     /** For each write of the flush: the turn ends this much work later. */
@@ -181,6 +187,7 @@ public final class Loop {
     private void afterWork(Processor on, long work, Runnable next) {
         long duration = on.duration(world.now(), work);
         busyMicros += duration;
+        runningMicros += Math.round(work / on.speed());
         world.after(duration, next);
     }
 }

@@ -71,6 +71,11 @@ final class Evidence {
         return resent < LEAST_RESENT ? 0 : RESEND_MILLIS * Math.sqrt((double) resent / Math.max(resent, segments));
     }
 
+    /** Waits for a processor hold up its syncs too, but not only those. */
+    boolean blamesDiskAlone() {
+        return 4 * diskMillis > 3 * lateMillis;
+    }
+
     boolean blamesDisk() {
         return 2 * diskMillis > lateMillis && lossMillis() < lateness();
     }

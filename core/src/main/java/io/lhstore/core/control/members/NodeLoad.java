@@ -46,6 +46,10 @@ public final class NodeLoad {
     Impairment slowness = Impairment.UNIMPAIRED;
 
     boolean overloaded;
+    /** While it is overloaded: the share of the hash space that it may go on leading. */
+    public double bearableShare;
+    /** The bucket whose one row is most of its work, or -1. That would swamp any other leader too. */
+    public int hotBucket = -1;
     /** It has been slow for so long that its replicas should be elsewhere. */
     boolean staysSlow;
     /** How much longer than in a fast cluster its commits may take. */

@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * against a node and a good one counts a little for it, so one pause does no harm, and slowness that comes and goes still
  * adds up.
  *
- * <p>A node that may only have too much to do is first relieved of most of its leaders. One that is late for any other
+ * <p>A node that may only have too much to do is relieved of its leaders a part at a time. One that is late for any other
  * reason, or in spite of that, is set aside: it leads nothing. If it is still late after a long time, it is replaced.
  */
 public final class SlowNodes {
@@ -32,14 +33,16 @@ public final class SlowNodes {
     private static final int BAD_WINDOW = 3;
 
     private static final int SLOW_SCORE = 4 * BAD_WINDOW;
-    /** Load can explain the lateness of a node that is this busy, unless the usual node is not even a third as busy. */
-    private static final double SATURATED = 0.75;
+    /** Unless the loops of the usual process are this busy between them, only a hot row can overload one. */
+    private static final double LOADED = 0.25;
     /** Up to this many times the limit, a saturated node's lateness may be only the queue that it keeps under overload. */
     private static final int QUEUE_LIMITS = 4;
     /** A node that leads less of what it holds has little left to hand over. */
     private static final double FEW_LEADERS = 0.125;
-    /** Of the usual node's processor time. One that is always busy and gets less is starved, and less work won't cure it. */
-    private static final double STARVED = 0.7;
+    /** Of its leaders, when it is first relieved. */
+    private static final double KEPT_AT_FIRST = 0.75;
+    /** Each time that this was not enough. */
+    private static final double KEPT_AGAIN = 0.5;
     /** The longest that a relieved node may take over its hand-overs. It is judged only after them. */
     private static final int WINDOWS_FOR_RELIEF = 7;
 
@@ -54,6 +57,9 @@ public final class SlowNodes {
         final NodeLoad host;
         Evidence window = new Evidence();
         int score;
+        /** Its recent points that load does not explain, less those that it does. One window is too noisy to say. */
+        double suspicion;
+
         long relievedAt;
         boolean handingOver;
         long setAsideAt;
@@ -65,6 +71,13 @@ public final class SlowNodes {
         Case(NodeLoad host, long now) {
             this.host = host;
             slowAt = now;
+        }
+
+        void count(int points, boolean explained) {
+            score = Math.clamp(score + points, 0, SLOW_SCORE);
+            if (points > 0 || score == 0) {
+                suspicion = score == 0 ? 0 : 0.75 * suspicion + (explained ? -points : points);
+            }
         }
 
         double lateness() {
@@ -96,6 +109,7 @@ public final class SlowNodes {
     }
 
     public void hear(NodeLoad host, Vitals vitals) {
+        host.hotBucket = vitals.hasHotBucket() ? vitals.getHotBucket() : -1;
         caseOf(host).window.addOwn(vitals);
     }
 
@@ -144,37 +158,61 @@ public final class SlowNodes {
     private void judge(List<Case> heard) {
         LOG.debug("Lateness in ms: {}", heard);
         double limit = Math.max((double) floorMillis, TIMES_THE_MEDIAN * median(heard, Case::lateness));
-        boolean loaded = median(heard, node -> node.window.busy()) > SATURATED / 3;
-        double starved = STARVED * median(heard, node -> node.window.running());
+        Map<String, Effort> processes = heard.stream()
+                .collect(Collectors.groupingBy(
+                        node -> node.host.process, Collectors.collectingAndThen(Collectors.toList(), this::effort)));
+        Effort usual =
+                new Effort(median(heard, node -> node.window.busy()), median(heard, node -> node.window.running()), 0);
+        boolean loaded = usual.busy() * heard.size() / processes.size() > LOADED;
         // Where many are short of time, the others could not take over from the worst.
         boolean hopeless = heard.stream().filter(this::isStalled).count() > mostOf(heard.size());
         for (Case node : heard.stream()
                 .sorted(Comparator.comparingDouble(Case::lateness).reversed())
                 .toList()) {
-            if (node.handingOver) {
-                node.handingOver =
-                        node.host.handingOver > 0 && now - node.relievedAt < WINDOWS_FOR_RELIEF * windowMillis;
+            Effort own = effort(List.of(node));
+            boolean saturated = own.busy() > Effort.SATURATED && !own.isStarved(usual);
+            boolean crowded = processes.getOrDefault(node.host.process, own).isCrowded(usual)
+                    && !node.window.blamesDiskAlone()
+                    && node.window.lossMillis() <= limit;
+            boolean swamped = loaded && (saturated || crowded);
+            node.handingOver &= node.host.handingOver > 0 && now - node.relievedAt < WINDOWS_FOR_RELIEF * windowMillis;
+            if (node.handingOver && swamped) {
                 continue;
             }
-            boolean swamped = loaded && node.window.busy() > SATURATED && node.window.running() >= starved;
-            boolean isStarved = node.window.busy() > SATURATED && node.window.running() < starved;
             // The balancer takes leaders off it, as fast as others have room.
-            boolean bottleneck = swamped
-                    && node.lateness() <= QUEUE_LIMITS * limit
-                    && node.host.leaderShare > FEW_LEADERS * node.host.share;
-            int points = (hopeless || bottleneck) && !node.host.isSlow() ? -1 : points(node, limit, swamped, isStarved);
-            node.score = Math.clamp(node.score + points, 0, SLOW_SCORE);
-            if (node.score < SLOW_SCORE) {
-                continue;
-            }
-            if (node.host.isSlow()) {
-                keepAside(node);
-            } else if (swamped && !node.host.overloaded && node.host.leaders > 0) {
-                relieve(node);
-            } else if (findPlace()) {
-                setAside(node);
+            boolean bottleneck = saturated
+                    && (node.host.hotBucket >= 0
+                            ? own.getsProcessor()
+                            : loaded
+                                    && node.lateness() <= QUEUE_LIMITS * limit
+                                    && node.host.leaderShare > FEW_LEADERS * node.host.share);
+            int points = (hopeless || bottleneck) && !node.host.isSlow()
+                    ? -1
+                    : points(node, limit, swamped, own.isStarved(usual));
+            // A saturated loop whose ticks are on time has no queue, so something else holds up its answers.
+            node.count(points, swamped && (crowded || isStalled(node)));
+            if (node.score == SLOW_SCORE) {
+                sentence(node);
             }
         }
+    }
+
+    private void sentence(Case node) {
+        if (node.host.isSlow()) {
+            keepAside(node);
+        } else if (node.suspicion < 0 && node.host.leaders > 0 && !isPastRelief(node.host)) {
+            relieve(node);
+        } else if (findPlace()) {
+            setAside(node);
+        }
+    }
+
+    private static boolean isPastRelief(NodeLoad host) {
+        return host.overloaded && host.bearableShare <= KEPT_AGAIN * FEW_LEADERS * host.share;
+    }
+
+    private Effort effort(List<Case> loops) {
+        return Effort.meanOf(loops.stream().map(loop -> loop.window).toList(), windowMillis);
     }
 
     /** Only so many are set aside. One that has been keeping up gives its place to one that is slow now. */
@@ -219,7 +257,10 @@ public final class SlowNodes {
     }
 
     private void relieve(Case node) {
-        LOG.info("Node {} is overloaded, and gives up most of its leaders: {}", node.host.id, node.window);
+        LOG.info("Node {} is overloaded, and gives up some of its leaders: {}", node.host.id, node.window);
+        node.host.bearableShare = node.host.overloaded
+                ? KEPT_AGAIN * Math.min(node.host.bearableShare, node.host.leaderShare)
+                : KEPT_AT_FIRST * node.host.leaderShare;
         node.host.overloaded = true;
         node.relievedAt = now;
         node.handingOver = true;

@@ -21,6 +21,8 @@ public final class LeaderBalancer {
     private static final double LEAST_SHARE = 1.0 / 7;
     /** A node with much more would be swamped whenever its processor faltered. */
     private static final double MOST_SHARE = 1.5;
+    /** A node with less, as after its probation, must not stand idle while the others also carry a slow one's load. */
+    private static final double FAR_UNDER = 0.9;
 
     /** Of a node's leaders. Takers may put hand-overs off, and the giver must not go on shedding because it is still busy. */
     private static final double MOST_PENDING = 0.1;
@@ -60,18 +62,21 @@ public final class LeaderBalancer {
         this.tolerance = tolerance;
     }
 
-    /** Takes all leaders off the slow nodes, and as many off the overloaded ones as others have room for, at once. */
+    /** Takes all leaders off the slow nodes, and a part off the overloaded ones if others have room for it, at once. */
     public void evacuate(List<NodeLoad> hosts) {
+        double even = 1.0 / Math.max(1, ring.hosts().size());
         for (NodeLoad giver : hosts) {
-            double kept =
-                    giver.isSlow() ? 0 : LEAST_SHARE / Math.max(1, ring.hosts().size());
+            double kept = giver.isSlow() ? 0 : Math.max(giver.bearableShare, LEAST_SHARE * even);
             if (!giver.needsRelief() || giver.leaderShare <= kept) {
                 continue;
             }
             for (Placement placement : placer.sample(giver, EVACUATION_SAMPLE)) {
                 if (giver.leaderShare > kept && placement.getReplicas(0) == giver.id && plan.settled(placement)) {
                     plan.hosts(placement).stream()
-                            .filter(host -> host.health().isFit() && (giver.isSlow() || hasRoom(host, placement)))
+                            .filter(host -> host.health().isFit()
+                                    && (giver.isSlow()
+                                            || (placement.getGroup() != giver.hotBucket
+                                                    && hasRoom(host, placement, even))))
                             .min(LEAST_LOADED_FIRST)
                             .ifPresent(taker -> order(giver, new HandOver(placement, taker)));
                 }
@@ -79,8 +84,10 @@ public final class LeaderBalancer {
         }
     }
 
-    private static boolean hasRoom(NodeLoad taker, Placement placement) {
-        return taker.health() != Health.OVERLOADED && taker.headroom.hasRoomFor(Plan.share(placement));
+    private static boolean hasRoom(NodeLoad taker, Placement placement, double even) {
+        return taker.health() != Health.OVERLOADED
+                && taker.leaderShare < MOST_SHARE * even
+                && taker.headroom.hasRoomFor(Plan.share(placement));
     }
 
     public void order(List<NodeLoad> live) {
@@ -134,10 +141,12 @@ public final class LeaderBalancer {
                 && taker.leaderShare + share <= MOST_SHARE * meanShare;
     }
 
-    /** Not of what a slow node has lent, which will soon go back or move for good. */
+    /** Not of what a slow node has lent, which will soon go back or move for good, except to a node that leads far too little. */
     private @Nullable HandOver forEvenness(NodeLoad giver) {
-        if (anyNear(giver, host -> host.live && host.isSlow())
-                || !anyNear(giver, host -> isIdle(host, 0) && (over(giver) || under(host)))) {
+        Predicate<NodeLoad> mayTake = anyNear(giver, host -> host.live && host.isSlow())
+                ? host -> host.leaders + 1 < FAR_UNDER * meanCount
+                : host -> over(giver) || under(host);
+        if (!anyNear(giver, host -> isIdle(host, 0) && mayTake.test(host))) {
             return null;
         }
         HandOver best = null;
@@ -146,7 +155,7 @@ public final class LeaderBalancer {
             for (NodeLoad taker : plan.hosts(placement)) {
                 double gain = gain(giver, taker, placement)
                         * (ring.hasMate(taker, plan.hosts(placement)) ? 1 : Ring.WORTH_WITHOUT_MATE);
-                if (gain > bestGain && isIdle(taker, Plan.share(placement)) && (over(giver) || under(taker))) {
+                if (gain > bestGain && isIdle(taker, Plan.share(placement)) && mayTake.test(taker)) {
                     best = new HandOver(placement, taker);
                     bestGain = gain;
                 }
@@ -181,6 +190,7 @@ public final class LeaderBalancer {
     private List<Placement> movable(NodeLoad giver) {
         List<Placement> sample = placer.sample(giver, SAMPLE);
         sample.removeIf(placement -> placement.getReplicas(0) != giver.id
+                || placement.getGroup() == giver.hotBucket
                 || !splitter.leavesAlone(placement)
                 || !NodeLoad.allStaying(plan.hosts(placement)));
         return sample;
