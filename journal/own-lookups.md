@@ -5,7 +5,7 @@
 Beyond memory a crawl commit cost 920 µs against a floor of 230, and the aim was twice the rate. A profile of one node put 295 of its 517 µs in the reading threads. Of those, 238 were in
 RocksDB's `Get`: half in `pread`, one sleep for each block, and half in its cache, its index and its filters, which did not fit and were read again.
 
-**The reading threads now take under two fifths of that. The aim is missed**, since they were only 37% of a commit: see [the result](#the-result).
+**The reading threads now take two fifths of that. The aim is missed**, since they were only two fifths of a commit: see [the result](#the-result).
 
 Unless it says otherwise, a figure is from one run of one node of 512 MiB with 1,000,000 pages, whose cached files were dropped every second, on a machine at a load of 10 to 40.
 
@@ -79,11 +79,21 @@ The new one also has the first changes to the loops. The host was short of CPU, 
 
 That is 1.37 times by CPU. With free reads it would be 1.7. The loops and the log are now half, since 96 transactions make small batches.
 
+The same with 1.9 GB each and 384 at once, which fill three cores. These ran one after the other, the new one first, on a machine at a load of 40 to 110.
+
+| | a second | p99, ms | µs a commit | reading | compactions | writer, drains, flushes | loops and log |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 0.4.0 | 3,475 | 195 | 828 | 337 | 158 | 79 | 220 |
+| now | 5,207 | 143 | 548 | 133 | 136 | 65 | 179 |
+
+That is 1.5 times. No answer was wrong in either pair. Compactions fell by only 12 to 14%, and now cost as much as the reads. Every replica repeats them, so the next large step is to compact once for all three.
+
 ## What failed, or was not built
 
 - **Tables straight from the stage.** RocksDB's library refuses to ingest a file that overlaps any key, if the family has timestamps. Its messages say so in 11.8.1 and 11.14.0; it was not run.
 - **Halving the rows in memory is missed.** A node's writer takes 8.6 µs a commit, drains 6.2 and flushes 2.3, and no frame has over 0.7. The cache is about 1 of the writer's, so
   sparing followers that would save 2 of 290, for cold reads after a failover.
+  `RowsBenchmark 10 700 3`, side by side, took 89 and 91 µs with these changes, and 87 and 85 without. So in memory they cost about 1% of a commit.
 - **10 KB a commit** is not in the rows' reach. A node wrote 2.9 KB of log, 1.4 of values and 0.2 of tables.
 - **`import`** is not bound by storage, which is a quarter of a node's CPU there.
 - **RocksDB 11.14.0** was no faster: 70 s of CPU against 66 in the test of compactions. With it, two tests of blanked blocks failed with "bad block contents", and four of tight disks timed out.
