@@ -59,6 +59,17 @@ A transaction that is sent back queues behind younger ones, and the queue expire
 | Beside it: the same without `Starts` | 6 | 15,155 | 91% | 356, 376 | **68,594** |
 
 A queue at the peak is 1 to 3 ms. In the flood, long turns drove the limit down to 64 every few seconds, where the peak has over 200 in use. So the target became 9 ms and the least 128, and one sample counts for four targets at most, not eight.
+Those values have not been run at this size.
+
+With them, one node on one core, with TLS, was flooded for 25 s by a cold generator with 300 stores, beside one Python worker. Single runs on a busy machine, with peaks of 5,500 and 6,000. No answer was wrong.
+
+| the flood's client | permits | of the peak | Python's `transact`: p50, longest |
+|---|---|--:|---|
+| Today's | yes | 76% | 14, 839 ms |
+| 0.4.0 | yes | 66% | 19, 865 ms |
+| 0.4.0 | no | 44% | 19, 3,950 ms |
+
+We expected `PermitsTest` to fail if permits never expired. It does not: with no queue, the limit rises past those that are lost. `PermitLineTest` catches that plant.
 
 ## No regulator became needless
 
