@@ -123,6 +123,7 @@ the [manual](../README.md#manual) describes the product.
 - [A node takes a thin client's steps](coordinator.md)
 - [A flatter transaction engine](flat-engine.md)
 - [What the first cuts in the commit path add up to](flat-path-so-far.md)
+- [What passes between the parts of a commit](flat-path.md)
 - [The Python client](python-client.md)
 - [The launcher and the commands](command-line.md)
 - [What surrounds a node: its log's reader, its memory and its launcher](surroundings.md)
@@ -151,6 +152,7 @@ the [manual](../README.md#manual) describes the product.
 | [backup-packed-pages.patch](backup-packed-pages.patch) | `5bde250` |
 | [bucket-path-ring.patch](bucket-path-ring.patch) | `c396c31` |
 | [coordinator-variants.patch](coordinator-variants.patch) | `6fb4e82` |
+| [flat-path-held.patch](flat-path-held.patch) | `8e5d0cd` |
 | [scale-pace.patch](scale-pace.patch) | `d1c0f9a` |
 | [scale-stalls.patch](scale-stalls.patch) | `bda95fc` |
 | [speed-low-priority.patch](speed-low-priority.patch) | `ccb1a46` |
@@ -159,4 +161,4 @@ the [manual](../README.md#manual) describes the product.
 | [tail-idle.patch](tail-idle.patch) | `d91bff0` |
 | [tail-pretouch.patch](tail-pretouch.patch) | `37bfffd` |
 | [threads.patch](threads.patch) | `dc02c45` |
-| [wire-generated.patch](wire-generated.patch) | `229f31c` |
+| [wire-generated.patch](wire-generated.patch) | `3c29485` |

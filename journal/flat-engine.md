@@ -51,7 +51,7 @@ The next version kept each chore to its old beat, and only spared the run that w
 saw a mean start delay of 482 ms, where it wants over 500. That was not traced either. So the client's timers are as they were.
 
 Both versions are in the history: the first just before "Keep the engine's chores to their old beat", and the second just before "Leave the engine's timers as they were".
-The first is worth up to a sixth of the client's CPU. Trace the two slow-cluster failures, and then try it again.
+The first is worth up to a sixth of the client's CPU. [It has since come back](flat-path.md#what-was-built), once the scripted tests passed with it. Their rates over other seeds were not taken again.
 
 ## Wrong guesses, and what is left
 
