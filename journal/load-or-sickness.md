@@ -37,3 +37,6 @@ The verdict also went by the last window alone, and a loop's busy share swings w
 
 `LoadOrSicknessTest`: a crowded machine goes from 64 leaders to 45 and is set aside only after three steps. A starved, delayed or slow-disked machine of eight loops is aside within 3 s under load.
 A hot row's node keeps 2 buckets of 11. The thresholds come from the late machines' logs alone, since the prompt ones' shares are not logged.
+
+One run of three real nodes had 2,000 clients read one row, 37,000 times a second. After a minute `status` named the row, and its node led 2 buckets of 24. One other node was set aside during the run, as starved: it got 23% of a core.
+Nodes and clients shared three cores of a machine that other work had overloaded, so that run proves little either way. The 10 machines have not been measured again for this entry.
