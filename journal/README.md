@@ -140,7 +140,7 @@ the [manual](../README.md#manual) describes the product.
 - [Tests on real processes](tests-on-real-processes.md)
 - [The load generator and its checks](load-generator.md)
 - [What the experiments found](experiments.md)
-- [The bugs that aimed tests found in 0.3.0, a file for each](bugs/)
+- [The bugs since 0.3.0, a file for each, indexed by cause](bugs/README.md)
 - [What their fixes cost](cost-of-the-fixes.md)
 - [Found by reading the node against the promises](bugs.md)
 

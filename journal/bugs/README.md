@@ -1,0 +1,522 @@
+# Bugs, by cause
+
+The grouping is model-labelled. A model read each file's name and the first sentences of its own account of the cause, and put it in one group.
+Many bugs would fit two, and nobody has checked the labels.
+
+| cause | files |
+|---|--:|
+| [A rule missed a path or another feature](#a-rule-missed-a-path-or-another-feature) | 42 |
+| [Work starved, or waited in a circle](#work-starved-or-waited-in-a-circle) | 34 |
+| [Memory or size had no bound](#memory-or-size-had-no-bound) | 29 |
+| [Late, repeated or concurrent work](#late-repeated-or-concurrent-work) | 28 |
+| [A stale or partial view was trusted](#a-stale-or-partial-view-was-trusted) | 27 |
+| [A library or the system did something unexpected](#a-library-or-the-system-did-something-unexpected) | 27 |
+| [Two cases were taken for one](#two-cases-were-taken-for-one) | 25 |
+| [Input was misread or not checked](#input-was-misread-or-not-checked) | 25 |
+| [A record was missing or forgotten](#a-record-was-missing-or-forgotten) | 23 |
+| [Disk space was not counted or not freed](#disk-space-was-not-counted-or-not-freed) | 21 |
+| [No way round a silent node or a cut link](#no-way-round-a-silent-node-or-a-cut-link) | 18 |
+| [A deadline was missing or wrong](#a-deadline-was-missing-or-wrong) | 18 |
+| [Two releases met](#two-releases-met) | 15 |
+| [A report or advice was wrong](#a-report-or-advice-was-wrong) | 15 |
+| [Retries added to the load](#retries-added-to-the-load) | 8 |
+| [Nothing that is left can know](#nothing-that-is-left-can-know) | 8 |
+| [Damage cost more than it had to](#damage-cost-more-than-it-had-to) | 7 |
+| [A clock was trusted](#a-clock-was-trusted) | 7 |
+| [A quorum was miscounted](#a-quorum-was-miscounted) | 5 |
+| [The test was wrong](#the-test-was-wrong) | 5 |
+| [Not traced](#not-traced) | 2 |
+
+## A rule missed a path or another feature
+
+It held where it was written, and not where a second mechanism met it.
+
+- [A restore that was abandoned after a recovery left a cluster that served nothing](abandon-after-recovery-serves-nothing.md)
+- [`restore --abandon` cleared notifications from before the restore](abandon-clears-earlier-notifications.md)
+- [A backfill of a combiner deletes users' keys](backfill-of-combiner-deletes-keys.md)
+- [`changes` went on from a timestamp of nodes that were given up](changes-from-given-up-side.md)
+- [`changes` gives a reserved row](changes-shows-reserved-row.md)
+- [Refused third forwards of coordinated requests were not counted](coordinated-third-forwards-not-counted.md)
+- [A counter never folded again once its executor had been full](counter-never-folds-again.md)
+- [After a recovery, a joining node that died stopped all splits](dead-joiner-stops-splits.md)
+- [A hold of deletions kept every trigger](deletions-hold-keeps-triggers.md)
+- [A zone that was away three times was emptied as it came back](flapping-zone-is-emptied.md)
+- [A hold accepted a timestamp from before a recovery](hold-from-before-recovery.md)
+- [A hold accepted a timestamp from before a restore](hold-from-before-restore.md)
+- [A Java follower went on across a recovery](java-follower-survives-recovery.md)
+- [`transact` did not rerun after a scan that was too old](java-scan-not-rerun.md)
+- [A node that is late behind its flapping zone loses its replicas to other zones](late-node-leaves-flapping-zone.md)
+- [A move waited for ever behind a voter of the same process](leftover-voter-blocks-sibling.md)
+- [Open snapshots became too old while older ones kept closing](overlapping-snapshots-java.md)
+- [Open snapshots became too old in Python](overlapping-snapshots-python.md)
+- [A Python follower went on across a recovery](python-follower-survives-recovery.md)
+- [A put to the observers' row ends as an unknown outcome](python-internal-row.md)
+- [A rebuilt bucket kept one copy, though a second node was free](rebuilt-bucket-keeps-one-copy.md)
+- [A recovery listed a transaction that its sound primary had rolled back](recover-lists-sound-primary.md)
+- [An old disk brought back buckets of a replaced history](recover-old-disk-serves.md)
+- [`recover` could rebuild a group on a draining node](recover-picks-a-draining-host.md)
+- [A recovery from a fresh copy lost notifications, and handled others twice](recovery-from-moving-copy.md)
+- [A recovery makes commits in flight unknown, on sound buckets too](recovery-leaves-commits-unknown.md)
+- [A refill after a failed restore loaded nothing](refill-after-failed-restore-is-empty.md)
+- [A refill brought back keys that a running `delete` or a rule had taken](refill-beside-running-delete.md)
+- [After a restore in place, a refill brought back keys that were deleted before its backup](refill-forgets-deletes-before-restore.md)
+- [A refused `Combiner.add` counts in part](refused-addition-counts.md)
+- [A snapshot that was too old stopped clean-up](refused-follower-stops-clean-up.md)
+- [A restore left out the observers that did not fit](restore-skips-observers.md)
+- [A resumed backup keeps a damaged file](resume-keeps-damaged-file.md)
+- [A rewind whose history was gone changed some keys](rewind-fails-halfway.md)
+- [A rewind failed midway if a bucket was rebuilt during it](rewind-meets-rebuilt-bucket.md)
+- [Additions that a rewind or an import puts back are never folded](rewind-strands-additions.md)
+- [A recovery could leave a notification on the shelf for ever](salvage-shifts-shelf.md)
+- [A recovery listed a transaction whose primary's bucket was not lost](seed-11508-lists-sound-primary.md)
+- [A recovery stood still, since a stalled bucket's host followed another leader](stalled-bucket-follows-leader.md)
+- [An observer ran for the reserved primary of a large transaction](stand-in-notifies.md)
+- [A repeated deletion that was stopped left its keys on the disks](stopped-repeat-keeps-keys.md)
+- [A sweep that waited for a refill did not act on its keys](sweep-skips-refilled-keys.md)
+
+## Work starved, or waited in a circle
+
+A shared queue, lock or limit let some work hold up the rest.
+
+- [After a backup, reads of a `Counter` grew slower for 8 days](backup-slows-counter.md)
+- [Large transactions starved small ones](bulk-writers-starve-small-ones.md)
+- [An executor that runs tasks on its caller deadlocked a store](caller-runs-executor-deadlocks.md)
+- [One hung listener stopped all of a combiner's queues](combiner-stuck-after-one-hang.md)
+- [A full node never gets back the room of a replica that it gave up](discarded-replica-never-freed.md)
+- [Large commits to a bucket that was down held up those to sound buckets](large-commit-behind-down-bucket.md)
+- [A node that was full of locks put off the bucket that they waited for](lock-intake-deadlock.md)
+- [A long answer could starve on a busy trunk](long-answer-starved-on-a-trunk.md)
+- [A transaction of 8,000 keys of 8 KiB held up small writers](long-keys-starve-writers.md)
+- [One bucket without a quorum stopped expiry everywhere](lost-bucket-stops-expiry.md)
+- [A busy key on a near node starves an observer's work on farther nodes](near-node-starves-far-ones.md)
+- [A new sweep waited for all the deletions that a recovery repeats](new-sweep-starves-behind-repeats.md)
+- [A node that missed many splits never catches up](offer-outlives-its-answers.md)
+- [One function that never stopped computing stopped its worker](one-busy-run-stops-the-worker.md)
+- [A listener that always hung on one key stopped all of a combiner's queues](one-hung-key-stops-all-queues.md)
+- [One bad key stalled all of a combiner's queues](one-key-shrinks-all-folds.md)
+- [Paused readers held up all of a node's answers over 4 KiB](paused-readers-hold-up-answers.md)
+- [`close()` in a signal handler hung](python-close-in-signal-handler.md)
+- [Python's collector deadlocked a store](python-collector-deadlocks-store.md)
+- [A Python commit of over 24 MiB never got through](python-commit-over-24-mib.md)
+- [A Python commit of 28 MiB never got through](python-large-commit.md)
+- [A slow copy's read-ahead took the room of its own log](read-ahead-starves-tail.md)
+- [`recover` gave up while the table kept changing](recover-chases-a-changing-table.md)
+- [A crowd that gives the same order times out](same-order-times-out.md)
+- [After a second loss, `recover` waited for ever](second-loss-waits-in-a-circle.md)
+- [A slow function on many hot keys timed out](slow-function-on-many-hot-keys.md)
+- [Of several slow functions on one key, the oldest starved](slow-functions-starve-the-oldest.md)
+- [Ten items that stayed in a queue undid the jump over old deletions](stuck-items-slow-listing.md)
+- [A sweep starves behind a key whose writers keep dying](sweep-starves-behind-dying-writers.md)
+- [A sweep's step held up a node's other buckets](sweep-waits-for-a-bucket-without-quorum.md)
+- [One node got few of the table's pages, and fell ever further behind](table-pages-starve-a-node.md)
+- [Many turns were taken one by one, and held while their holder queued](turns-held-while-queueing.md)
+- [A log that nobody reads stops the cluster](unread-log-stops-cluster.md)
+- [A write stays stalled after a full disk has room again](write-stays-stalled-after-full-disk.md)
+
+## Memory or size had no bound
+
+It was not counted, was counted in the wrong unit, or was copied.
+
+- [A node that missed large transactions ended while it caught up](catching-up-ends-node.md)
+- [The restore of a long chain exhausts the heap](chain-restore-exhausts-heap.md)
+- [A node could not load its own checkpoint](checkpoint-never-starts.md)
+- [The example indexer stuck on many identical pages](example-stuck-on-many-copies.md)
+- [The example never indexed a page with very many links](example-stuck-on-many-links.md)
+- [A fold that was too large failed for ever](fold-too-large-for-ever.md)
+- [The gaps of a scan or a backup had no bound](gaps-outgrow-a-page.md)
+- [Connections with no certificate exhaust a TLS node's heap](half-handshakes-end-node.md)
+- [A client that did not read its answers ended a small node](held-requests-exhaust-heap.md)
+- [An incremental backup exhausts the heap](incremental-exhausts-heap.md)
+- [Six Java commits of small keys ended nodes](java-commits-kill-nodes.md)
+- [Large transactions took a node beyond its memory](large-commits-exceed-memory.md)
+- [The link agent never counted its memory](link-memory-never-counted.md)
+- [Legal long keys exhausted the heap](long-keys-kill-nodes.md)
+- [Waiting reads were counted, but not their keys](long-reads-uncounted.md)
+- [Loads, and commits and rollbacks of long keys, were counted only by their number](long-requests-uncounted.md)
+- [An import with 32 observers exhausted every heap](many-observers-kill-all-nodes.md)
+- [Many small locks ended nodes](many-small-locks.md)
+- [A node with more than its share of buckets held too many notifications](notifications-overfill-a-follower.md)
+- [One transaction with many observers exhausted every heap](observer-fan-out.md)
+- [Python commits ended their coordinators](python-commits-kill-nodes.md)
+- [A long list of stranded transactions stopped a recovery](recover-many-stranded.md)
+- [Each redeployment left the client's threads and classes behind](redeploy-keeps-client.md)
+- [A huge bucket's pieces for S3 were kept on the heap](s3-piece-exhausts-heap.md)
+- [A backup with `--skip-unavailable` ended a small node](skipping-backup-exhausts-heap.md)
+- [A small lock kept its whole log entry alive](small-lock-keeps-its-entry.md)
+- [A node with less memory crashes at every start](smaller-restart-never-starts.md)
+- [A backlog on disk still filled the heap](spilled-backlog-fills-heap.md)
+- [Sending, installing or rebuilding a bucket copied all its locks](whole-state-copied.md)
+
+## Late, repeated or concurrent work
+
+A delayed message, a paused process or a rival acted between two steps.
+
+- [A backup had half of a backfill that began while it waited](backup-misses-late-backfill.md)
+- [A change during an observer's run got no other run](change-before-first-read-gets-no-run.md)
+- [Two backups claim one place where there are no hard links](claim-without-hard-links.md)
+- [Changes after `define` got no run, if a `drop` came just before](define-beside-drop-loses-changes.md)
+- [A deletion that ended while a recovery was recorded was forgotten](deletion-ends-beside-recovery.md)
+- [The start of a given-up node stopped a sound one](given-up-start-stops-node.md)
+- [Importing an export in parts loses a running combiner's additions](import-of-parts-loses-additions.md)
+- [A killed `expire set` left no rule](killed-expire-set-drops-rule.md)
+- [A late copy shortened the retention time](late-configure-ends-history.md)
+- [A late creation brought a hold back](late-create-revives-hold.md)
+- [A late drain undid its cancellation](late-drain-undoes-undrain.md)
+- [A late drop removed a new observer of that name](late-drop-removes-new-observer.md)
+- [A late copy turned maintenance on again](late-maintenance-stops-repair.md)
+- [A paused node begins an abandoned restore again](late-node-restarts-abandoned-restore.md)
+- [A late renewal shortened a hold](late-order-shortens-hold.md)
+- [A late release ended a new hold of that name](late-release-ends-new-hold.md)
+- [A listing of the shelf missed a notification between two pages](listing-parts-a-notice.md)
+- [`pending()` repeated keys of a wide row](listing-repeats-wide-row.md)
+- [A returning replica spoiled a hand-over, and its group had no leader for 0.7 s](marker-spoils-hand-over.md)
+- [A paused director spoils a finished backup](paused-director-spoils-backup.md)
+- [A `delete` that was stopped still took its keys from a refill](refill-obeys-stopped-delete.md)
+- [`hold release` said that there was no hold, and ended one](release-says-none.md)
+- [A restored cluster ran a notification twice](restore-runs-twice.md)
+- [Two `init`s both founded a cluster](rival-inits-found-two-clusters.md)
+- [Two backups can claim one place on a server that ignores `If-None-Match`](s3-ignored-condition.md)
+- [One backup ends another's hold](second-backup-ends-first-hold.md)
+- [An order that timed out took effect after a later one about another thing](timed-out-order-follows-later-one.md)
+- [Two releases of one hold both said that they ended it](two-releases-claim-hold.md)
+
+## A stale or partial view was trusted
+
+One node's table, one bucket or a deposed leader spoke for the whole cluster.
+
+- [A backfill's count can lack a former leader's step](backfill-count-lacks-late-step.md)
+- [A backup misses a backfill that has just begun](backup-misses-new-backfill.md)
+- [A backup had a new observer with a dropped one's notifications](backup-trusts-first-bucket.md)
+- [A node that is cut off hides an observer from a backup](cut-off-node-hides-observers.md)
+- [A node that received no large packets counted as up](deaf-node-stalls-drain.md)
+- [A hand-over right after a hand-back costs a third forward](hand-over-after-hand-back.md)
+- [An import overlooks a combiner's workers after a restart of the control group](import-overlooks-workers-after-failover.md)
+- [`node ok-to-stop` overlooked a move](ok-to-stop-ignores-move.md)
+- [`pending` still gave part of a dropped observer's backlog](pending-misses-torn-snapshot.md)
+- [`recover` kept joining a plan that could not end](recover-rejoins-a-dead-plan.md)
+- [`recover` waits for a table that never comes](recover-waits-for-a-table-that-never-comes.md)
+- [A recovery undid observers, holds and settings without a word](recovery-drops-observer.md)
+- [A recovery from a table with half a split never ended](recovery-from-a-torn-table.md)
+- [A recovery brought back a dropped expiry rule](recovery-revives-dropped-rule.md)
+- [A recovery undid a finished restore, and the cluster served as empty](recovery-undoes-finished-restore.md)
+- [The notice for a removed node spoiled its successor's table](removal-notice-spoils-table.md)
+- [A combiner that is defined during a rewind misses additions that it puts back](rewind-misses-new-combiner.md)
+- [A snapshot died with the hold under which it was opened](snapshot-after-hold.md)
+- [A snapshot during a drop had the observer with part of its backlog](snapshot-during-drop.md)
+- [A deposed leader showed half of a committed transaction](stale-leader-tears-commit.md)
+- [A long round trip was never forgotten](stale-round-trip.md)
+- [A starved node was named late if its few timed answers were prompt](starved-node-between-probes.md)
+- [A sweep was refused just as the upgrade ended](sweep-refused-as-level-rises.md)
+- [Two recoveries gave their generations one number](two-generations-get-one-number.md)
+- [After a recovery, two nodes got one id](two-nodes-get-one-id.md)
+- [`node undrain` succeeded and did nothing](undrain-skipped.md)
+- [After an upgrade, a drop and a redefinition could still be missed](upgrade-records-no-births.md)
+
+## A library or the system did something unexpected
+
+RocksDB, the S3 SDK, Netty, TLS, name servers, the JVM or Python.
+
+- [One abandoned compaction ends erasure](abandoned-compaction-ends-erasure.md)
+- [A manifest that is cut short forbids a restart](cut-manifest-forbids-restart.md)
+- [An expired certificate is served, by a ticket or on an open connection](expired-certificate-resumes.md)
+- [A full disk ends a node that has long keys](full-disk-ends-node.md)
+- [A half-copied `ca.crt` with two authorities is accepted](half-copied-authorities.md)
+- [A warning of the JVM's keeps a node from starting, or lands among the data](jvm-warnings-on-standard-output.md)
+- [A failure to launch looks like "not found", or ends systemd's tries](launch-failure-looks-like-not-found.md)
+- [Python listings lost `close` and `aclose`](listing-has-no-close.md)
+- [A flipped bit in RocksDB's manifest hangs the start](manifest-bit-hangs-start.md)
+- [Commands warn on a machine with no network card](netty-warns-without-network-card.md)
+- [Dead name servers hold up a node's loop, and keep peers apart](node-waits-for-name-server.md)
+- [With a noexec or full temporary folder, systemd never hears of the node](noexec-tmp-never-ready.md)
+- [A node whose name leads to loopback can't be reached](own-name-is-loopback.md)
+- [On a nearly full disk, the space of deleted rows never came back](piece-refused-for-ever.md)
+- [Python 3.12.2 opened no connection after the main thread had returned](python-3122-no-failover-after-main.md)
+- [A Python program hung as the interpreter ended](python-hangs-at-exit.md)
+- [Python opened no connection after the main thread had returned](python-no-failover-after-main.md)
+- [A Python store kept a connection after the node's certificate had expired](python-outlives-node-certificate.md)
+- [A Python listing ends short after an error](python-scan-ends-short.md)
+- [Python could not use TLS with some host names](python-tls-host-name.md)
+- [Under gevent, an open store passed for the program's event loop](python-under-gevent.md)
+- [One S3 answer that ended after its headers failed a backup](s3-cut-after-headers.md)
+- [A listing that broke off failed a backup](s3-cut-listing-fails-backup.md)
+- [An older file of S3 keys was not read](s3-key-file-not-reloaded.md)
+- [Backups to S3 misread proxies, and know no private authority](s3-proxy-and-private-authority.md)
+- [An S3 session token reached the node's log](s3-token-in-log.md)
+- [A slow name server kept clients from nodes that were up](slow-name-servers.md)
+
+## Two cases were taken for one
+
+The evidence that the code went by fitted both.
+
+- [`status` advised `init` over the members of a living cluster](advice-init-over-cluster.md)
+- [Through a link agent, a healthy node seems down](agent-calls-a-rebooted-node-down.md)
+- [A conflict with a transaction that had long committed](conflict-with-a-finished-transaction.md)
+- [A dead, drained node is given a restore](dead-drained-node-carries-restore.md)
+- [A sound node took its own dead start for a twin](dead-start-taken-for-twin.md)
+- [A deleted table hid a flush, so a nearly full disk kept its spare file](deleted-table-hides-flush.md)
+- [A flipped bit in the log's last batch loses a commit](flipped-bit-loses-commit.md)
+- [A handle from after a recovery was called another cluster's](handle-from-after-a-recovery.md)
+- [A full queue of answers could hide a commit's doubt](held-answer-hides-doubt.md)
+- [A new node waited for ever if nobody was at its `--join`](join-to-given-up-nodes.md)
+- [A large commit from Python can get a reset instead of a refusal (open)](large-frames-get-resets.md)
+- [A log without its newest file passes for whole](log-file-missing.md)
+- [A passing fault leaves a node down for good](passing-fault-stops-restarts.md)
+- [Python's `transact` reruns a `changes` whose history is gone](python-reruns-too-old-changes.md)
+- [Tasks that await one store are told of a recovery](python-shared-await-false-recovery.md)
+- [A bucket that missed a recovery kept a dropped observer's notifications](recovery-hides-drop.md)
+- [A bucket missed the drop of an observer that was defined again](redefinition-hides-drop.md)
+- [A restore that started over kept its first round's notifications](restarted-restore-keeps-notifications.md)
+- [A commit that a reader had seen was called uncommitted after a recovery](seen-commit-called-uncommitted.md)
+- [A node takes its own loops for another cluster](sibling-taken-for-foreigner.md)
+- [A split cleared its child's rows over the tombstone of another history](split-over-replaced-tombstone.md)
+- [Upgraded folders that were swapped deleted their replicas](swapped-upgraded-folders-lose-data.md)
+- [`node trust` trusted another node at the same address](trust-reaches-other-node.md)
+- [Two shortened logs of five lose commits](two-damaged-logs.md)
+- [Exit codes that tell the wrong thing](txn-exit-2-after-commit.md)
+
+## Input was misread or not checked
+
+Text, paths, options, and numbers that overflow.
+
+- [An option before a subcommand is ignored](backfill-ignores-cluster-option.md)
+- [`backup link/../x` took another folder than other programs do](backup-two-dots-after-link.md)
+- [`changes --to` refused a cursor](changes-to-cursor.md)
+- [A long frame of nested messages overflowed the decoder's stack](deep-frame-overflows-stack.md)
+- [An empty row prefix took all rows](empty-prefix-takes-all-rows.md)
+- [The example's `check` crashed on half of a surrogate pair](example-check-half-surrogate.md)
+- [`export /dev/stdout` replaces the file that it should add to](export-to-dev-stdout-replaces-file.md)
+- [One request for the table ends a node](fetch-table-ends-node.md)
+- [`import` took a bad line that ended in a number, and blamed the next](import-bad-line-ends-in-number.md)
+- [`import` refused joined files and other tools' base64](import-of-joined-files.md)
+- [`import` turns bytes that are not UTF-8 into other keys](import-rewrites-invalid-utf8.md)
+- [`import` writes the line that it calls bad](import-writes-bad-line.md)
+- [Half a character in a Java key names another key](java-half-surrogate-overwrites.md)
+- [`put greeting -hello` exits 0 and stores nothing](put-dash-h-exits-0.md)
+- [The commands refuse valid UTF-8 that holds U+FFFD](replacement-character-refused.md)
+- [A command in a recovery's report deleted other keys](report-command-deletes-more.md)
+- [A printed command means another prefix to a shell](report-command-widens-prefix.md)
+- [A huge retention time ends the cluster](retention-overflow.md)
+- [An accepted setting ends the nodes](setting-ends-nodes.md)
+- [A combiner's number and a `Counter` wrap round](sums-wrap-round.md)
+- [A bucket size of 256 bytes was accepted](tiny-bucket-size-splits.md)
+- [`txn` drops the transactions before a byte that is not UTF-8](txn-drops-lines-before-bad-byte.md)
+- [`txn` wrote other keys for text that was pasted from a document](txn-misreads-pasted-text.md)
+- [`txn` cuts a wide space off the last word](txn-strips-unicode-space.md)
+- [A worker with the largest concurrency took no work](unbounded-worker-does-nothing.md)
+
+## A record was missing or forgotten
+
+What a later step needed was never stored, or did not outlast a crash, a split, a backup or a recovery.
+
+- [`backup --at` a snapshot inside a backfill that had ended lacked the rest of it](backup-at-ended-backfill.md)
+- [A backup of an earlier snapshot lacked an observer that was dropped since](backup-at-forgets-observer.md)
+- [A backup had notifications from after its snapshot](backup-invents-notifications.md)
+- [Keys that a `delete` took from a refill came back at the next recovery](delete-across-refill-comes-back.md)
+- [A `delete` was done before any other node had heard of it](deletion-done-before-nodes-hear.md)
+- [A `delete` was done though no node could hear of it](deletion-end-reaches-no-node.md)
+- [A drop took an old ledger out of earlier snapshots](drop-takes-ledger-from-snapshots.md)
+- [Expired keys came back once their rule was dropped](dropped-rule-keys-come-back.md)
+- [The example's index is wrong after a site is erased](example-wrong-after-site-erased.md)
+- [A large backlog whose runs all failed looked young](failing-backlog-looks-healthy.md)
+- [A sweep that had finished was reported as unknown](finished-sweep-refused.md)
+- [A hold outlasted its time while the control group kept changing its leader](hold-outlives-leader-changes.md)
+- [A rebuilt control group knew no `delete` before the last five sweeps](rebuilt-control-forgets-deletes.md)
+- [A recovery lost the notifications of healthy buckets](recovery-loses-healthy-notifications.md)
+- [After five failed refills, the backup that a cluster came from was refused](refill-forgets-origin.md)
+- [A refill brought back the keys that were being deleted during its backup](refill-from-backup-during-delete.md)
+- [A restart forgets that much was deleted](restart-forgets-deletions.md)
+- [A restore lost the rest of a backfill](restore-loses-backfill.md)
+- [A restore lost the notifications that were spilled before a split](restore-loses-notifications.md)
+- [After a revived restore has failed, its backup can't refill the cluster](revived-restore-refuses-backup.md)
+- [A stopped sweep's count was short after a crash](stopped-sweep-counts-short.md)
+- [A sweep's count was short after a crash, and a backfill notified twice](sweep-count-after-crash.md)
+- [Keys that a finished sweep deleted came back after a recovery](swept-keys-come-back.md)
+
+## Disk space was not counted or not freed
+
+Most often, freeing space needed space.
+
+- [A checkpoint that doesn't fit wedges a full disk](checkpoint-wedges-full-disk.md)
+- [A replica that is copied during a hold keeps deleted values](copy-under-hold-keeps-values.md)
+- [The damaged data keeps the room that the refill needs](damaged-blocks-refill.md)
+- [Deletions took the room that their compaction needed](deletions-take-the-spare-room.md)
+- [Deletions use up the reserve](deletions-wedge-full-disk.md)
+- [A full node gave up nearly current replicas, and one death then stopped their buckets](discard-stops-bucket.md)
+- [Erasure stops on a full disk](erasure-stops-on-full-disk.md)
+- [After a far commit, a large node kept deleted names too long, unseen](far-commit-pass-too-slow.md)
+- [One far commit timestamp stops clean-up](far-commit-stops-clean-up.md)
+- [A full follower is sent all that it missed (partly open)](full-follower-overrun.md)
+- [A full follower never gets the deletions](full-follower-stays-full.md)
+- [On a full disk, the history of one very busy key keeps its space](hot-key-keeps-its-space.md)
+- [A node with no byte left may not delete `damaged/`](last-byte-keeps-damaged.md)
+- [Tiny tables stop all writes while no compaction fits](level-0-stops-writes-without-room.md)
+- [Markers take room on a full disk unchecked](markers-fill-full-disk.md)
+- [With less room than one table, deletions free nothing](no-room-for-one-table.md)
+- [A quota or a lack of inodes is not taken for a full disk](quota-or-inodes-end-node.md)
+- [A refill beside `damaged/` can fill the disk for good](refill-fills-the-disk.md)
+- [No space returns on a node while it sends a bucket slowly](slow-copy-stops-clean-up.md)
+- [Small commits grow the log beyond its bound](small-commits-fill-log.md)
+- [Deleting a tenth frees nothing on a full disk](tenth-deleted-frees-nothing.md)
+
+## No way round a silent node or a cut link
+
+Each try began at the same place.
+
+- [Live owners were rolled back when their leader was cut off](cut-off-leader-rolls-back-owners.md)
+- [A cut-off node stopped stores with short timeouts](cut-off-leader-stops-short-timeouts.md)
+- [A relay that was cut off stopped a store](cut-off-relay-stops-clients.md)
+- [A node that workers could not reach got no runs](hidden-node-stops-observers.md)
+- [A paused node behind a host name stopped new stores](java-name-with-paused-node.md)
+- [One cut link kept dead locks](one-link-keeps-locks.md)
+- [One cut link rolled back live writers](one-link-rolls-back.md)
+- [One cut link stalled sweeps](one-link-stalls-sweeps.md)
+- [One cut link stopped the writes of a node's buckets](one-link-stops-writes.md)
+- [Python kept to a name's dead address](python-name-with-dead-address.md)
+- [Python kept to a silent node](python-stays-on-silent-node.md)
+- [Renewals kept going to a node that was no help](renewals-do-not-fail-over.md)
+- [Replicas without data passed requests among themselves](replicas-without-data-forward-in-circles.md)
+- [One cut link stopped splits](reports-not-passed-on.md)
+- [Clients kept using the only relay after it was set aside](slow-relay-stays-in-use.md)
+- [A client asked dead nodes for a newer table, and not the live one that told of it](table-is-asked-of-dead-nodes.md)
+- [Two cut-off members of the oracle ended an open snapshot](two-cut-off-end-snapshot.md)
+- [A cut between two zones stopped an observer's workers](zone-cut-stops-observers.md)
+
+## A deadline was missing or wrong
+
+A wait had no end, began anew, or was too short for a slow disk or link.
+
+- [`awaitIdle` overran its timeout](await-idle-overruns-timeout.md)
+- [A coordinator rolled back a commit after 30 s, whatever the client's timeout](coordinator-caps-commits.md)
+- [A dead worker blocked a hot key for as long as it had once been paused](dead-worker-keeps-long-turn.md)
+- [A second of a full heap hung a client's calls for good](full-heap-hangs-calls.md)
+- [After a full heap, a fold or a survey could wait for good](full-heap-hangs-folds.md)
+- [`verify` and other administration could still hang after a full heap](full-heap-hangs-verify.md)
+- [A disk on which only scans hung was never called stuck](hung-bulk-read.md)
+- [A listing overran a short timeout](list-overruns-timeout.md)
+- [Nodes go on after a backup's command has died](nodes-go-on-after-command.md)
+- [A snapshot at an old hold ended with the hold](old-held-snapshot-ends-early.md)
+- [A sweep that is always overtaken ignores its timeout](overtaken-sweep-has-no-deadline.md)
+- [Python calls outlasted their timeout](python-timeout-not-kept.md)
+- [Scans and `export` give up on a slow downlink](scan-on-slow-downlink.md)
+- [With syncs of 280 ms, no leader was ever elected](slow-disks-never-elect.md)
+- [A slow function starved on a contended key](slow-function-starves.md)
+- [A slow voter that has missed a move is never waited for](slow-voter-tells-nobody.md)
+- [One node's stuck mount hangs a backup or restore](stuck-mount-hangs-restore.md)
+- [A chain's restore hung on one node's mount of an earlier link](stuck-parent-mount-hangs-restore.md)
+
+## Two releases met
+
+An older node, client or folder did not know what the newer one assumed.
+
+- [`backup --at` lacked a backfill that began before an upgrade had ended](backup-at-lacks-backfill-of-upgrade.md)
+- [A cluster that was restored whole stopped serving at its upgrade](mark-travels-in-backup.md)
+- [A backup during an upgrade loses a running backfill](mixed-backup-loses-backfill.md)
+- [An old node confirms a Python commit](old-node-confirms-python-commit.md)
+- [An old node passes on a newer order](old-node-passes-on-newer-order.md)
+- [An incremental backup of old nodes is empty](old-nodes-empty-incremental.md)
+- [A former member on 0.3.0 revived its group](old-release-revives-former-group.md)
+- [An old restore blocks a new cluster](old-restore-blocks-cluster.md)
+- [A recovery during the upgrade brought back a dropped expiry rule](recovery-during-upgrade-revives-rule.md)
+- [A restore during an upgrade stops halfway](restore-during-upgrade.md)
+- [An old node resumes a newer backup](resume-during-upgrade.md)
+- [During an upgrade, a sweep's caller can lose its record](sweep-record-lost-during-upgrade.md)
+- [The shelf's serials differ between replicas after an upgrade](upgrade-after-restore-loses-notifications.md)
+- [An upgrade forgets an unfinished recovery](upgrade-forgets-unfinished-recovery.md)
+- [An upgrade forgets an unfinished restore](upgrade-forgets-unfinished-restore.md)
+
+## A report or advice was wrong
+
+`status`, health or a command left out a state when it said what had happened, or what to do.
+
+- [`status` and `recover` named only each other, with five replicas](advice-dead-end-five.md)
+- [`status` and `recover` named only each other, beside a snapshot](advice-dead-end-snapshot.md)
+- [`changes --skip-unavailable` called a list with gaps complete](changes-with-gaps-says-complete.md)
+- [A worker that stayed connected got no warning of its certificate's end](connected-worker-gets-no-expiry-warning.md)
+- [`status` said that a cut link needed no action](cut-link-needs-no-action.md)
+- [`/health` passed on a node that had no copy of its bucket](health-ok-without-data.md)
+- [`status` advised `node trust` while the control group was only electing](needless-advice-to-trust.md)
+- [During an upgrade, `status` missed a leader of 0.3.0 that could not commit](old-leader-stays-without-quorum.md)
+- [A crash just after the control group was rebuilt left no advice](rebuilder-not-named.md)
+- [A refill counted the keys that it left out](refill-counts-left-out-keys.md)
+- [A recovery's report advises a rule that was dropped](report-advises-dropped-rule.md)
+- [A recovery's report advised a rewind that is always refused](report-rewind-is-refused.md)
+- [`status` blamed a snapshot at timestamp 0](snapshot-at-timestamp-0.md)
+- [`status` advised orders that are refused](status-advises-refused-orders.md)
+- [`status` said "electing a leader" of a bucket that waited for an operator](status-misses-wait-during-move.md)
+
+## Retries added to the load
+
+What was sent again filled the link or the node that was already late.
+
+- [Many large writers committed almost nothing](large-commits-collapse.md)
+- [Of many stores that write large values, some timed out](large-values-time-out.md)
+- [The clients of a late relay swamped the oracle, and kept it so](late-relay-swamps-oracle.md)
+- [A store's large commits kept each other from committing](many-large-commits-time-out.md)
+- [Clients swamped a slow link with copies](resends-swamp-link.md)
+- [A slow link rolled back a live writer](slow-link-rolls-back.md)
+- [Stand-ins swamped the oracle](stand-ins-swamp-the-oracle.md)
+- [Turns on many long keys swamped the client's link](turns-on-long-keys-swamp-link.md)
+
+## Nothing that is left can know
+
+The fact is on no disk or node that can be asked.
+
+- [The period in doubt starts late if all clocks run ahead](doubt-with-all-clocks-ahead.md)
+- [An idle client knew only a node that was removed (no bug)](idle-client-outlives-its-nodes.md)
+- [What may be the last copy outlives erasure's deadline (open)](last-copy-outlives-erasure.md)
+- [An order showed long after its command had timed out](order-shows-after-its-timeout.md)
+- [`recover` may list a transaction that was rolled back long before](recover-lists-old-lock.md)
+- [What the survivors can't tell a recovery](recovery-rolls-back-last-commit.md)
+- [Swapped folders of 0.1.0 started where every node holds every group](swapped-old-folders-start.md)
+- [Two old disks lose commits, and a second restart stops a bucket (no fix)](two-old-disks-or-a-second-restart.md)
+
+## Damage cost more than it had to
+
+A small fault lost a whole disk, or the last sound copy was given up.
+
+- [`damaged/` is deleted although it is the last copy](damaged-data-deleted-too-soon.md)
+- [A leader that can't be mended keeps leading (open)](damaged-leader-keeps-leading.md)
+- [One bit in a log or a manifest empties a node](log-bit-costs-majority.md)
+- [Accepting a snapshot clears the last sound copy of a key](offer-clears-last-sound-copy.md)
+- [A parent's snapshot drops the last sound copy of a child's key](snapshot-drops-childs-last-copy.md)
+- [A snapshot replaces the last sound copy of a key](snapshot-replaces-last-sound-copy.md)
+- [Two flipped bits cost buckets their majority](two-bits-lose-majority.md)
+
+## A clock was trusted
+
+One wrong clock, or the wrong set of clocks, decided.
+
+- [Expiry stands still while half of the members are down](expiry-stops-with-half-down.md)
+- [A clock beyond 2100 makes keys expire early](far-clock-expires-early.md)
+- [A fast clock ends a hold early](fast-clock-ends-hold.md)
+- [A fast clock on the oracle's leader shortened the retention time](fast-clock-shortens-retention.md)
+- [With one node of three down, a fast clock shortened the retention time](fast-clock-with-node-down.md)
+- [One machine's wrong clock expired every key](one-machine-clock-expires.md)
+- [One request, hold or clock can use up the timestamps](timestamps-used-up.md)
+
+## A quorum was miscounted
+
+Votes counted that the promise about disks did not cover, or a change of voters left too few.
+
+- [One old disk revived a group's former voters](former-voters-revive-group.md)
+- [An old disk of a recovery's only voter revived its groups](old-disk-of-sole-voter.md)
+- [Removing a dead node took the quorum from the control group and the oracle](shrinking-group-drops-live-voter.md)
+- [A stale leader or candidate added up the answers of two successive old disks](successive-old-disks-added-up.md)
+- [One process had two of a bucket's four votes](two-votes-in-one-process.md)
+
+## The test was wrong
+
+The fault was in the test or its tools.
+
+- [`chaos --loops` waited in vain for a node that it had added](chaos-loses-added-node-of-loops.md)
+- [A test's full disk did not stay full](full-disk-test-gets-room-back.md)
+- [The oracle stayed placed on a node with no replica (no bug)](oracle-stays-on-a-dead-node.md)
+- [Scans timed out with no fault (no bug found)](scans-wait-on-saturated-disk.md)
+- [The fault tests accepted "too old" anywhere](too-old-always-passed.md)
+
+## Not traced
+
+The file gives only a likely cause.
+
+- [Clean-up was slow beside lost buckets (no bug found)](clean-up-beside-lost-buckets.md)
+- [Under large values, followers kept needing snapshots, and nodes outgrew their memory](large-values-need-snapshots.md)
