@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ public final class Bookmark {
         static final Place START = new Place(0, 0, 0);
     }
 
-    private final Path stem;
+    private final Supplier<Path> stem;
     private final boolean resumes;
     private final Consumer<String> say;
     private final CRC32C checksum = new CRC32C();
@@ -37,7 +38,7 @@ public final class Bookmark {
     private long savedAt = System.nanoTime();
 
     /** @param stem how the file's name begins. It tells clusters and parts apart */
-    public Bookmark(Path stem, boolean resumes, Consumer<String> say) {
+    public Bookmark(Supplier<Path> stem, boolean resumes, Consumer<String> say) {
         this.stem = stem;
         this.resumes = resumes;
         this.say = say;
@@ -57,7 +58,7 @@ public final class Bookmark {
         }
         read = new Place(line, read.cells + 1, checksum.getValue());
         if (read.cells == 1) {
-            open(stem.resolveSibling("%s-%08x".formatted(stem.getFileName(), read.checksum)));
+            open(Path.of("%s-%08x".formatted(stem.get(), read.checksum)));
         }
         if (read.cells == earlier.cells) {
             if (read.checksum != earlier.checksum) {

@@ -150,11 +150,14 @@ public final class BulkCommands {
             }
         }
 
+        private Path bookmarks(Store store) {
+            long id = store.admin().table().getParameters().getCluster();
+            return state.resolve("lhstore", "imports", "%x-%s".formatted(id, part.replace("/", "-of-")));
+        }
+
         private void load(InputStream in, Scan rows, Store store) throws IOException {
             Progress progress = new Progress(System.err, "imported");
-            String name =
-                    "%x-%s".formatted(store.admin().table().getParameters().getCluster(), part.replace("/", "-of-"));
-            var bookmark = new Bookmark(state.resolve("lhstore", "imports", name), resume, System.err::println);
+            var bookmark = new Bookmark(() -> bookmarks(store), resume, System.err::println);
             boolean hasAdditions = JsonLines.load(in, rows, bookmark, store, progress);
             System.err.println(progress);
             if (hasAdditions && !finish) {
