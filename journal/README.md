@@ -13,6 +13,7 @@ the [manual](../README.md#manual) describes the product.
 - [Clean-up beside a bucket that has no quorum](clean-up-beside-a-lost-bucket.md)
 - [Changes between two snapshots: an index of rows, and holds that keep only deletions](changes.md)
 - [Feeds: a position that the cluster keeps](feeds.md)
+- [A standby is a restore that goes on loading](standby.md)
 - [Observers: where notifications live, and how work finds a worker](observers.md)
 - [The shelf: notifications beyond memory, as rows](shelf.md)
 - [Imported additions wait for `import --finish`](parked-additions.md)

@@ -73,6 +73,11 @@ groups:
         expr: max by (job, feed) (lhstore_feed_lag_seconds >= lhstore_feed_left_seconds)
         labels: {severity: warning}
         annotations: {summary: "feed {{ $labels.feed }} will soon be too old, or is: see lhstore feed list"}
+      - alert: LhstoreStandbyBehind
+        expr: min by (job) (lhstore_standby_lag_seconds) > 60
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "the standby is behind its source: see lhstore standby status"}
       - alert: LhstoreCertificateExpiring
         expr: lhstore_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

@@ -13,6 +13,7 @@ import io.lhstore.cli.admin.FeedCommands;
 import io.lhstore.cli.admin.HoldCommands;
 import io.lhstore.cli.admin.LinkCommand;
 import io.lhstore.cli.admin.ObserversCommand;
+import io.lhstore.cli.admin.StandbyCommands;
 import io.lhstore.cli.admin.StatusCommand;
 import io.lhstore.cli.admin.SweepCommands;
 import io.lhstore.cli.admin.TopCommand;
@@ -168,6 +169,7 @@ public final class Main {
                 BulkCommands.Import.class,
                 HoldCommands.class,
                 FeedCommands.class,
+                StandbyCommands.class,
                 SweepCommands.Rewind.class,
                 ExpireCommands.class,
                 SweepCommands.Show.class,

@@ -14,6 +14,7 @@ import io.lhstore.server.monitor.LiveProcess;
 import io.lhstore.server.monitor.Metrics;
 import io.lhstore.server.monitor.Readings;
 import io.lhstore.server.net.LoopNetwork;
+import io.lhstore.server.standby.SourceLink;
 import io.lhstore.storage.DataFolder;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.spill.SpillFiles;
@@ -97,8 +98,12 @@ final class LoopServer implements AutoCloseable {
         NodeErrands errands =
                 new NodeErrands(self.getAddress(), config::client, ThreadPriority.BACKGROUND.threads("lhstore-errand"));
         loop.scheduleWithFixedDelay(errands::sweep, 1, 1, TimeUnit.SECONDS);
+        SourceLink source = new SourceLink(
+                task -> loop.later(() -> loop.guard(task)),
+                Thread.ofPlatform().name("lhstore-source").daemon().factory());
+        loop.scheduleWithFixedDelay(source::sweep, 1, 1, TimeUnit.MINUTES);
         node.surroundWith(new ProcessSurroundings(
-                process, errands, damagedData, config.network().tls()));
+                process, errands, source, damagedData, config.network().tls()));
         node.coordinateWith(EngineCoordinator::new);
         network.receiveWith((frame, connection) -> node.receive(connection, frame), node::lost);
     }

@@ -5,9 +5,12 @@ import io.lhstore.core.io.Surroundings;
 import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.StandbyPlan;
 import io.lhstore.server.monitor.LiveProcess;
 import io.lhstore.server.output.NodeOutput;
+import io.lhstore.server.standby.SourceLink;
 import io.lhstore.transport.Tls;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -16,12 +19,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a real node's process adds to the node: its figures, errands, and a watch on the certificates and on damaged data. */
 record ProcessSurroundings(
         LiveProcess process,
         NodeErrands errands,
+        SourceLink source,
         DamagedDataWatch damagedData,
         @Nullable Tls tls) implements Surroundings {
     private static final Duration NOTICE = Duration.ofDays(30);
@@ -34,6 +39,11 @@ record ProcessSurroundings(
     @Override
     public void carry(ClusterJob job) {
         errands.carry(job);
+    }
+
+    @Override
+    public void askSource(StandbyPlan.Source wanted, Request request, Consumer<Response> answer) {
+        source.ask(wanted, request, answer);
     }
 
     @Override

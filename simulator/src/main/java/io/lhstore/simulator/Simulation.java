@@ -9,7 +9,6 @@ import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
-import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.cluster.Agents;
@@ -89,7 +88,11 @@ public final class Simulation {
         World world = new World(seed, trace);
         Throwable failure = null;
         try {
-            new Simulation(world, scenarios).play(seed % LINKED_EVERY == 0);
+            if (seed >= TwoSites.FIRST_SEED) {
+                new TwoSites(world).play();
+            } else {
+                new Simulation(world, scenarios).play(seed % LINKED_EVERY == 0);
+            }
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             world.trace("run", () -> "** failed: " + e);
             failure = e;
@@ -115,11 +118,7 @@ public final class Simulation {
                     .forEach(host ->
                             host.runOn(new Processor(world.newDice(), dice.scaled(20, 100) / 100.0, 20 * MILLI)));
         }
-        cluster.init(Parameters.newBuilder()
-                .setReplicas(scenario.replicas())
-                .setInitialBuckets(scenario.initialBuckets())
-                .setBucketBytes(scenario.bucketBytes())
-                .setRetentionMillis(scenario.retentionMillis()));
+        cluster.init(scenario.parameters());
         if (dice.chance(0.9)) {
             world.await(Cluster.PATIENCE, () -> new Health(cluster).groups());
         }

@@ -56,6 +56,9 @@ public final class StatusCommand extends AdminCommand {
                     new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(status));
         } else {
             printSummary(status);
+            if (status.standby() != null) {
+                System.out.printf("standby   %s%n%n", status.standby());
+            }
             printNodes(status.nodes());
             printObservers(status.observers());
             if (!status.sweeps().isEmpty()) {

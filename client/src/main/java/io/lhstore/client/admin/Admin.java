@@ -11,6 +11,7 @@ import io.lhstore.client.admin.survey.Voters;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.feed.Feeds;
+import io.lhstore.client.standby.Standby;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Layout;
@@ -164,6 +165,10 @@ public final class Admin {
 
     public Feeds feeds() {
         return new Feeds(driver);
+    }
+
+    public Standby standby() {
+        return new Standby(cluster, restores()::submit);
     }
 
     public Backups backups() {

@@ -5,12 +5,14 @@ import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
 import io.lhstore.client.feed.FeedHealth;
+import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.LostGroup;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -156,6 +159,9 @@ final class Diagnosis {
                         .map(Sweep::of)
                         .toList(),
                 feeds,
+                Optional.ofNullable(StandbyPlans.running(layout.jobs()))
+                        .map(StandbyStatus::of)
+                        .orElse(null),
                 problems,
                 holdups(),
                 Stream.concat(warnings().stream(), feeds.stream().flatMap(feed -> feed.warning().stream()))

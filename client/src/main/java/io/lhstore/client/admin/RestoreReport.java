@@ -1,6 +1,7 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.admin.survey.Survey;
+import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -21,7 +22,9 @@ final class RestoreReport {
         List<String> problems = new ArrayList<>();
         ClusterJob job = Restorations.running(survey.layout().jobs());
         List<Range> awaiting = Restores.awaiting(survey);
-        if (job != null) {
+        if (job != null && job.getRestore().hasStandby()) {
+            StandbyStatus.of(job).problem().ifPresent(problems::add);
+        } else if (job != null) {
             problems.add(describe(job));
         } else if (!awaiting.isEmpty()) {
             problems.add(name(awaiting) + " lost the data, and no key there is served. Fill it with `lhstore recover"

@@ -103,6 +103,9 @@ public final class Restores {
         ClusterJob job = Restorations.running(order(JobOrder.newBuilder()));
         if (job == null) {
             return false;
+        } else if (job.getRestore().hasStandby()) {
+            throw new RefusedException(
+                    "this cluster is a standby: `lhstore standby abandon` drops all that it has copied");
         }
         ClusterJob end = await(job, running -> {
             if (running.getRestore().getPhase() != RestorePlan.Phase.UNDOING) {

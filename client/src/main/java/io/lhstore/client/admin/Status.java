@@ -3,11 +3,13 @@ package io.lhstore.client.admin;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.feed.FeedHealth;
+import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.NodeInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a cluster, as its nodes report it.
@@ -25,6 +27,7 @@ import java.util.Map;
  * @param oracleLeader a node id, or 0
  * @param controlLeader a node id, or 0
  * @param sweeps those that run, expiry rules included
+ * @param standby null unless the cluster is one
  * @param problems what is wrong and what to do, in plain words
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
  * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days, hot rows, and feeds that are far behind
@@ -54,6 +57,7 @@ public record Status(
         List<ObserverHealth> observers,
         List<Sweep> sweeps,
         List<FeedHealth> feeds,
+        @Nullable StandbyStatus standby,
         List<String> problems,
         List<String> holdups,
         List<String> warnings,

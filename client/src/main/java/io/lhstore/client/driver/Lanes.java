@@ -88,6 +88,11 @@ public final class Lanes {
         inUse = lanes;
     }
 
+    /** The cluster's id, or that of its last recovery. 0 until a node has answered. */
+    public long generation() {
+        return cluster.id();
+    }
+
     public Statistics statistics() {
         return all.stream().map(Lane::statistics).reduce(Statistics::plus).orElseThrow();
     }

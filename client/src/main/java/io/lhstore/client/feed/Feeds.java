@@ -6,6 +6,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.Request;
@@ -17,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 /** Creates and drops {@linkplain Feed feeds}. Under TLS, all but {@link #list} need the admin certificate. */
 public final class Feeds {
     /** A feed that is further behind ends. */
-    public static final Duration DEFAULT_LIMIT = Duration.ofDays(7);
+    public static final Duration DEFAULT_LIMIT = FeedStates.DEFAULT_LIMIT;
 
     private final Driver driver;
     private final Cluster cluster;

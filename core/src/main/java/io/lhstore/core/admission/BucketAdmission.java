@@ -53,6 +53,11 @@ public final class BucketAdmission {
         return refuses(call, judgeLoad());
     }
 
+    /** For a standby's page. */
+    public boolean admitsLoad() {
+        return judgeLoad() == null;
+    }
+
     /** Of a check that would decide a transaction which has no lock here. If true, the call has been answered. */
     public boolean refusesMarker(Call call) {
         return needsFullNode() && refuses(call, markers.take(call.request()));

@@ -1,7 +1,9 @@
 package io.lhstore.core.bucket;
 
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.BucketState;
+import io.lhstore.protocol.wire.CopyProgress;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.RestoreStep.Kind;
 import io.lhstore.protocol.wire.Unloading;
@@ -73,6 +75,10 @@ public final class Availability {
         }
     }
 
+    void noteCopy(CopyProgress progress) {
+        step = step.toBuilder().setCopy(progress).build();
+    }
+
     /** The timestamp of this step's loads, or 0. */
     long loadedAt() {
         return loadedAt;
@@ -87,6 +93,10 @@ public final class Availability {
     void take(RestoreStep next, long newest) {
         if (isUndoneBy(next)) {
             horizon = Math.max(horizon, newest + 1);
+        }
+        if (step.hasCopy()) {
+            // A node with an old table may still give readers the standby's snapshot.
+            raiseHorizon(StandbyPlans.endOf(step.getCopy().getNext()));
         }
         if (next.getKind() == Kind.OPENED) {
             awaiting = false;

@@ -8,6 +8,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
 import io.lhstore.protocol.wire.CommandOrBuilder;
+import io.lhstore.protocol.wire.CopyPage;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.RestoreStep;
@@ -35,6 +36,9 @@ public sealed interface BucketCommand {
 
     /** A page of a backup. Its keys had no locks and notify no observer, and its notices become pending. */
     record Fill(long commit, ByteString page, long noticesId) implements BucketCommand {}
+
+    /** A page of a standby. Its keys had no locks and notify no observer. */
+    record Copy(CopyPage page) implements BucketCommand {}
 
     record Step(RestoreStep step) implements BucketCommand {}
 
@@ -80,6 +84,7 @@ public sealed interface BucketCommand {
                 new Load(new RowChange.Version(
                         command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
             case FILL -> new Fill(command.getCommit(), command.getValue(), command.getLock());
+            case COPY -> new Copy(Messages.parseCopy(CopyPage.parser(), command.getValue()));
             case STEP -> new Step(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
             case SPARING_STEP -> new SparingStep(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
             case UNLOAD -> {
@@ -141,6 +146,8 @@ public sealed interface BucketCommand {
                         .setValue(page)
                         .setLock(noticesId)
                         .build();
+            case Copy(CopyPage page) ->
+                of(Kind.COPY).setValue(page.toByteString()).build();
             case Step(RestoreStep step) ->
                 of(Kind.STEP).setValue(step.toByteString()).build();
             case SparingStep(RestoreStep step) ->

@@ -156,6 +156,7 @@ public final class ControlService implements Service {
         controller.holds.expire(controller.clock.steadyMillis(), context.clock.wall());
         if (!recordingRecovery) {
             controller.jobs.review(tenure.context().questions::add);
+            controller.jobs.followSource(tenure.context());
         }
         lostDeletions.review();
         desk.takeAcknowledgements(context.now());

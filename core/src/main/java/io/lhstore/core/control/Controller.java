@@ -29,6 +29,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.GroupFact;
@@ -168,6 +169,9 @@ public final class Controller {
             reconfiguration.change(request.getConfigure(), now);
             return Response.newBuilder();
         }
+        if (request.hasDefineObserver() && jobs.isStandby()) {
+            return Receipts.answer("this cluster is a standby, and gets its observers with `lhstore standby promote`");
+        }
         if (request.hasDropObserver()) {
             catalog.drop(request.getDropObserver());
             return Response.newBuilder();
@@ -241,7 +245,9 @@ public final class Controller {
             // In the middle of a restore, sizes show only which files came first.
             ClusterJob restore = Restorations.running(layout.jobs());
             if (!bulkLoad.isUnderWay(plan.totalBytes(), now)
-                    && (restore == null || !Restorations.isWhole(restore.getRestore()))) {
+                    && (restore == null
+                            || StandbyPlans.whole(restore) != 0
+                            || !Restorations.isWhole(restore.getRestore()))) {
                 balancer.order(live);
             }
             leaderBalancer.order(live);

@@ -88,6 +88,8 @@ final class OrderDesk {
     private Response.Builder carryOut(AdminRequest order) {
         if (order.hasJob()) {
             return Receipts.answer(controller.jobs.grant(order.getJob()));
+        } else if (order.getFeed().hasCreate() && controller.jobs.isStandby()) {
+            return Receipts.answer("this cluster is a standby: create the feed at its source");
         } else if (order.hasFeed()) {
             return controller.feeds.grant(order.getFeed());
         } else if (order.hasHold()) {

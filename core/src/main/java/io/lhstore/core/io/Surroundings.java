@@ -3,8 +3,11 @@ package io.lhstore.core.io;
 import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * What only the process around a node knows, or can do for it. It is asked on the node's thread, and must not block.
@@ -23,6 +26,12 @@ public interface Surroundings {
 
     /** This node is to carry the job on. It is told so several times a second, for as long as that holds. */
     default void carry(ClusterJob job) {}
+
+    /**
+     * Sends a standby's request to its source, as a client would. One answer comes later, on the node's thread: RETRY if
+     * the source gave none in time, and otherwise with its {@code generation}.
+     */
+    default void askSource(StandbyPlan.Source source, Request request, Consumer<Response> answer) {}
 
     /** What will stop the node or its clients unless somebody acts. */
     default List<String> warnings() {

@@ -29,9 +29,11 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -188,6 +190,7 @@ public final class Node {
             coordination.tick();
             dispatcher.tick();
             sweeper.tick();
+            bucketServices.copySlots.tick();
             reporter.tick();
             succession.tick();
             highWater.tick();
@@ -239,12 +242,17 @@ public final class Node {
                 .setAgainstInit(membership.objection())
                 .addAllObservers(dispatcher.loads())
                 .addAllWarnings(context.surroundings.warnings())
+                .addAllWarnings(bucketServices.copySlots.warnings(context.now()))
                 .addAllWarnings(succession.warnings());
         context.hotRows
                 .majority()
                 .row()
                 .ifPresent(row -> info.getConditionBuilder()
                         .addWarnings("most of its requests are for the hot row " + KeyText.quoted(row)));
+        ClusterJob standby = StandbyPlans.running(context.layout.jobs());
+        if (standby != null) {
+            info.getConditionBuilder().setStandbyLagMillis(StandbyPlans.lagMillis(standby, context.clock.wall()));
+        }
         mender.describe(info.getConditionBuilder());
         Inspection.describe(replicas, what, info);
         if (what.getActivity() != 0) {

@@ -1,5 +1,6 @@
 package io.lhstore.core.oracle;
 
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NamedHold;
@@ -7,7 +8,7 @@ import io.lhstore.protocol.wire.SweepTask;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** The snapshots that the table keeps readable: those of holds, and those that rewinds read. */
+/** The snapshots that the table keeps readable: those of holds, those that rewinds read, and a standby's. */
 public final class Pins {
     private Pins() {}
 
@@ -20,6 +21,8 @@ public final class Pins {
                 .map(job -> job.getSweep().getTask())
                 .filter(task -> task.getAction() == SweepTask.Action.REWIND)
                 .mapToLong(SweepTask::getTo);
-        return LongStream.concat(held, rewound).reduce(Long.MAX_VALUE, Math::min);
+        ClusterJob standby = StandbyPlans.running(jobs);
+        return LongStream.concat(held, rewound)
+                .reduce(standby == null ? Long.MAX_VALUE : StandbyPlans.pin(standby), Math::min);
     }
 }

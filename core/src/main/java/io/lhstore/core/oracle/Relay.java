@@ -7,6 +7,7 @@ import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -20,7 +21,8 @@ public final class Relay {
     /** A preview costs a frame. That is worth a round trip until so many clients ask that frames are what they wait for. */
     private static final int PREVIEWS_PER_TICK = 20;
 
-    private record Asker(Call call, boolean preview) {}
+    /** @param shown if not 0, it gets this standby's snapshot. The oracle must still hear of those that it has open */
+    private record Asker(Call call, boolean preview, long shown) {}
 
     private final PeerContext context;
     private final Period tick;
@@ -42,23 +44,23 @@ public final class Relay {
 
     public void serve(Call call) {
         context.count(Counter.TIMESTAMP_REQUESTS);
-        add(call);
+        add(call, StandbyPlans.shown(context.layout.jobs()));
     }
 
     /** For a node that this one relays for. Unlike a client, it may ask the oracle to step. */
     public void serveNode(Call call) {
-        add(call);
+        add(call, 0);
         above = Math.max(above, call.request().getTimestamps().getAbove());
     }
 
-    private void add(Call call) {
+    private void add(Call call, long shown) {
         if (count + count(call) > Limits.TIMESTAMP_BATCH) {
             send();
         }
         if (tick.isDue()) {
             previewsLeft = PREVIEWS_PER_TICK;
         }
-        Asker asker = new Asker(call, call.request().getTimestamps().getPreview() && previewsLeft-- > 0);
+        Asker asker = new Asker(call, call.request().getTimestamps().getPreview() && previewsLeft-- > 0, shown);
         calls.add(asker);
         count += count(call);
         preview |= asker.preview;
@@ -117,7 +119,8 @@ public final class Relay {
             Call call = asker.call;
             if (answer.getCode() != Response.Code.PREVIEW || asker.preview) {
                 Response.Builder part = answer.toBuilder().clearForwards();
-                call.reply(answer.getTimestamp() == 0 ? part : part.setTimestamp(next));
+                call.reply(
+                        answer.getTimestamp() == 0 ? part : part.setTimestamp(asker.shown != 0 ? asker.shown : next));
             }
             next += count(call);
         }

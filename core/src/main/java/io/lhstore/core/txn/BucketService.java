@@ -11,6 +11,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.standby.Copier;
 import io.lhstore.core.txn.restore.Loads;
 import io.lhstore.core.txn.restore.Restoring;
 import io.lhstore.core.txn.view.Batch;
@@ -47,6 +48,7 @@ public final class BucketService implements Service {
     private final CommitCheck commits;
     private final Restoring restoring;
     private final Loads loads;
+    private final Copier copier;
     private final Resolver resolver;
     private final Period sweep;
     private final Tenure tenure;
@@ -71,6 +73,7 @@ public final class BucketService implements Service {
         scans = new Scans(tenure, cells, lease, marks, shared.admission.bulk, bucket);
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
         loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs, admission);
+        copier = new Copier(bucket, tenure, shared.copySlots, admission::admitsLoad);
         resolver = new Resolver(tenure, cells);
         prewrites = new Prewrites(
                 tenure, cells, lease, marks, new InternalLocks(context, cells, jobs), resolver, gate, admission);
@@ -82,7 +85,7 @@ public final class BucketService implements Service {
     @Override
     public void serve(Call call) {
         Request request = call.request();
-        if (gate.refuses(call)) {
+        if (!copier.shows(request) && (copier.refuses(call) || gate.refuses(call))) {
             return;
         }
         if ((request.hasGet() || request.hasScan() || request.hasChanges())
@@ -153,6 +156,7 @@ public final class BucketService implements Service {
     @Override
     public void tick() {
         cells.turns.tick();
+        copier.tick();
         if (sweep.isDue()) {
             resolver.sweep();
             jobs.tick();
@@ -178,12 +182,13 @@ public final class BucketService implements Service {
                 && !lease.isKept()
                 && jobs.isIdle()
                 && restoring.isIdle()
+                && copier.isIdle()
                 && cells.proposals.unappliedBytes() == 0;
     }
 
     @Override
     public boolean conclude() {
-        return restoring.step();
+        return restoring.step() || copier.isOutdated();
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.standby.CopySlots;
 import io.lhstore.core.txn.view.KeyBounds;
 import java.util.function.LongPredicate;
 
@@ -18,6 +19,8 @@ public final class BucketServices {
 
     /** The highest snapshot at which each key was read, and each row listed. */
     final KeyBounds reads;
+
+    public final CopySlots copySlots = new CopySlots();
 
     final OracleWatch oracle;
     final Dispatcher dispatcher;

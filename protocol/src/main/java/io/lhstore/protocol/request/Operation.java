@@ -2,6 +2,7 @@ package io.lhstore.protocol.request;
 
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.util.function.Function;
@@ -42,6 +43,7 @@ public enum Operation {
     REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
 
     JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::job),
+    STANDBY(Target.CONTROL, Stage.OTHER, Access.ADMIN, StandbyPlans.FEATURE_LEVEL, Validation::job),
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
     CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
     /** Its answer confirms all that went before it on the connection. */
@@ -161,7 +163,7 @@ public enum Operation {
                         ? LIST_HOLDS
                         : admin.getHold().getDeletionsOnly() ? HOLD_DELETIONS : HOLD;
             case ERRAND -> ERRAND;
-            case JOB -> JOB;
+            case JOB -> admin.getJob().getSubmit().getRestore().hasStandby() ? STANDBY : JOB;
             case FEED -> FeedStates.defines(admin.getFeed()) ? DEFINE_FEED : USE_FEED;
             case ACTION_NOT_SET -> UNKNOWN;
         };

@@ -5,6 +5,7 @@ import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
 import io.lhstore.protocol.wire.FeedState;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** What the table's feeds mean, for nodes and clients alike. Times are Unix times. */
 public final class FeedStates {
     public static final int FEATURE_LEVEL = 5;
+    public static final Duration DEFAULT_LIMIT = Duration.ofDays(7);
 
     private static final long LONGEST_LIMIT_MILLIS = TimeUnit.DAYS.toMillis(365);
     /** The limit while many disks are nearly full. */

@@ -60,7 +60,9 @@ public final class Restorations {
     }
 
     public static String describe(RestorePlanOrBuilder plan) {
-        if (plan.getUrl().isEmpty()) {
+        if (plan.hasStandby()) {
+            return "its time as a standby of " + plan.getUrl();
+        } else if (plan.getUrl().isEmpty()) {
             return "opening lost buckets without their data";
         }
         return (isWhole(plan) ? "a restore" : "a refill of lost buckets") + " from " + plan.getUrl();
@@ -69,7 +71,7 @@ public final class Restorations {
     /** Why it is refused if one of its buckets is in use. */
     public static String occupied(RestorePlanOrBuilder plan) {
         return isWhole(plan)
-                ? "nothing was restored, since the cluster is not empty"
+                ? "nothing was " + (plan.hasStandby() ? "copied" : "restored") + ", since the cluster is not empty"
                 : "nothing was changed, since one of the buckets has been opened meanwhile";
     }
 }

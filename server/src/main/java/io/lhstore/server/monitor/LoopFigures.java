@@ -66,6 +66,11 @@ final class LoopFigures {
         figures.put("start_delay_seconds", Unit.millisToSeconds(node.getStartDelayMillis()));
         figures.put("permits", node.getPermits());
         figures.put("permit_wait_seconds", Unit.millisToSeconds(node.getPermitWaitMillis()));
+        if (node.getCondition().hasStandbyLagMillis()) {
+            figures.put(
+                    "standby_lag_seconds",
+                    Unit.millisToSeconds(node.getCondition().getStandbyLagMillis()));
+        }
         figures.put("table_version", node.getTableVersion());
         return figures;
     }

@@ -29,6 +29,7 @@ import java.util.function.Function;
 /** A process that runs the production client {@link Engine}. */
 public final class Client implements Wires.Endpoint, Transport {
     public final Engine engine;
+    public final KnownCluster known;
     public final History history;
     public final World world;
     public final Loop loop;
@@ -55,13 +56,10 @@ public final class Client implements Wires.Endpoint, Transport {
         this.world = cluster.world;
         this.promise = new SnapshotPromise(world);
         Dice dice = world.newDice();
-        this.engine = new Engine(
-                new KnownCluster(cluster.processes().stream()
-                        .map(host -> host.self().getAddress())
-                        .toList()),
-                options,
-                dice.nextLong(),
-                this);
+        this.known = new KnownCluster(cluster.processes().stream()
+                .map(host -> host.self().getAddress())
+                .toList());
+        this.engine = new Engine(known, options, dice.nextLong(), this);
         this.loop = new Loop(world, dice, Latency.steady(20), this::flush);
         this.port = cluster.wires.attach(name, this);
         this.sockets = new Sockets(loop, cluster.wires, port);

@@ -20,6 +20,7 @@ import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.StandbyPlan;
 import io.lhstore.protocol.wire.Table;
 import io.lhstore.simulator.world.Agent;
 import io.lhstore.simulator.world.Dice;
@@ -65,6 +66,9 @@ public final class Cluster {
     private final List<Host> spared = new ArrayList<>();
     private Consumer<RowChange> rowWitness = change -> {};
     private BiConsumer<Host, ClusterJob> carrier = (host, job) -> {};
+
+    /** What answers the questions of a standby. */
+    public BiConsumer<Request, Consumer<Response>> source = (request, answer) -> {};
 
     /** How many clients each node is told that it has. */
     public int crowd;
@@ -142,6 +146,12 @@ public final class Cluster {
             @Override
             public long socketQueueMillis() {
                 return socketQueueMillis;
+            }
+
+            @Override
+            public void askSource(StandbyPlan.Source wanted, Request request, Consumer<Response> answer) {
+                Consumer<Runnable> thread = host.thread();
+                source.accept(request, response -> thread.accept(() -> answer.accept(response)));
             }
 
             @Override

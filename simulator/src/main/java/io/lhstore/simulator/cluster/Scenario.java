@@ -6,6 +6,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.simulator.world.Dice;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -95,6 +96,14 @@ public record Scenario(
                 observed,
                 false);
         return dice.chance(DISASTER_SHARE) ? drawn.withDisaster(dice) : drawn;
+    }
+
+    public Parameters.Builder parameters() {
+        return Parameters.newBuilder()
+                .setReplicas(replicas)
+                .setInitialBuckets(initialBuckets)
+                .setBucketBytes(bucketBytes)
+                .setRetentionMillis(retentionMillis);
     }
 
     /** As a rule nothing is cleaned up, so that {@link io.lhstore.simulator.load.LossCheck} has every version to go by. */

@@ -121,6 +121,11 @@ public final class Host implements Wires.Endpoint {
         return () -> hardware = sound;
     }
 
+    /** Runs input on the running node's thread, unless that has ended by then. */
+    public Consumer<Runnable> thread() {
+        return Objects.requireNonNull(boot).loop::submit;
+    }
+
     /** For how long the running node's loop has been at work. */
     public long busyMicros() {
         return boot == null ? 0 : boot.loop.busyMicros();

@@ -32,6 +32,11 @@ interface JobKind {
     @Nullable
     String stop(ClusterJob.Builder job, String failure);
 
+    /** Returns why it can't, or null. */
+    default @Nullable String promote(ClusterJob.Builder job) {
+        return "that job is no standby";
+    }
+
     /** It has a new round. */
     void startOver(ClusterJob.Builder job);
 

@@ -3,6 +3,7 @@ package io.lhstore.core.control.jobs;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.control.members.Roster;
 import io.lhstore.core.control.retention.Horizons;
+import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
@@ -115,6 +116,11 @@ public final class Jobs {
         if (wanted.getPlanCase() == ClusterJob.PlanCase.PLAN_NOT_SET) {
             return "this node does not know that kind of job";
         }
+        if (wanted.hasSweep() && isStandby()) {
+            return "this cluster is a standby, and runs no sweeps";
+        } else if (wanted.getRestore().hasStandby() && running().stream().anyMatch(ClusterJob.Builder::hasSweep)) {
+            return "a standby runs no sweeps: stop this cluster's sweeps and expiry rules first";
+        }
         JobKind kind = kind(wanted);
         List<ClusterJob.Builder> running = running().stream()
                 .filter(job -> job.getPlanCase() == wanted.getPlanCase())
@@ -152,6 +158,8 @@ public final class Jobs {
         JobKind kind = kind(job);
         if (order.hasAbandon()) {
             return kind.stop(job, "");
+        } else if (order.hasPromote()) {
+            return kind.promote(job);
         } else if (order.hasJoin()) {
             String objection = kind.join(job, order.getJoin());
             if (objection == null) {
@@ -175,7 +183,7 @@ public final class Jobs {
                 }
                 noteTrouble(job, order.getFail());
             }
-            case SUBMIT, JOIN, ABANDON, REPORTED, DROP_RULE, ACTION_NOT_SET -> {}
+            case SUBMIT, JOIN, ABANDON, PROMOTE, REPORTED, DROP_RULE, ACTION_NOT_SET -> {}
         }
         return null;
     }
@@ -219,6 +227,23 @@ public final class Jobs {
                 job.setCarrier(carrierAfter(job.getCarrier()));
             }
         }
+    }
+
+    /** To be called after each {@link #review}. */
+    public void followSource(Context context) {
+        for (ClusterJob.Builder job : running()) {
+            String spoiled = restore.follow(job, context);
+            if (spoiled != null) {
+                startOver(job, spoiled);
+            }
+        }
+    }
+
+    /** Until its promotion begins. */
+    public boolean isStandby() {
+        return running().stream()
+                .anyMatch(job -> job.getRestore().hasStandby()
+                        && !job.getRestore().getStandby().getPromoting());
     }
 
     private int carrierAfter(int node) {

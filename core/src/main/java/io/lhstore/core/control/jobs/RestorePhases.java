@@ -1,5 +1,6 @@
 package io.lhstore.core.control.jobs;
 
+import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Limits;
@@ -7,8 +8,10 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.RefillCommits;
 import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -20,6 +23,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestorePlan.Phase;
 import io.lhstore.protocol.wire.RestoreStep.Kind;
+import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -33,6 +37,7 @@ final class RestorePhases implements JobKind {
 
     private final Layout layout;
     private final ObserverCatalog catalog;
+    private StandbyLoading standby;
     private Hearing hearing = new Hearing(0, Phase.CLOSING);
 
     /** What has been heard in one phase of one round. */
@@ -53,12 +58,14 @@ final class RestorePhases implements JobKind {
     RestorePhases(Layout layout, ObserverCatalog catalog) {
         this.layout = layout;
         this.catalog = catalog;
+        standby = new StandbyLoading(layout);
     }
 
     void hear(GroupFact fact) {
         if (fact.hasRestore() && fact.getRestore().getRound() == hearing.round && Groups.isBucket(fact.getGroup())) {
             Kind kind = fact.getRestore().getKind();
             hearing.kinds.add(kind);
+            standby.hear(fact.getRestore(), Range.of(fact.getGroup(), fact.getLevel()));
             if ((kind == Kind.CLOSED) == (hearing.phase == Phase.CLOSING)) {
                 hearing.stepped.add(Range.of(fact.getGroup(), fact.getLevel()));
             }
@@ -73,6 +80,14 @@ final class RestorePhases implements JobKind {
     @Override
     public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
         RestorePlan.Builder plan = job.getRestoreBuilder().clearPhase().clearTimestamp();
+        if (plan.hasStandby() && catalog.observers().getObserversCount() > 0) {
+            return "a standby gets its observers from the source: drop this cluster's own first";
+        } else if (plan.hasStandby()) {
+            plan = job.setRestore(StandbyPlans.of(
+                            plan.getStandby().getSource().getAddresses(),
+                            plan.getStandby().getSource().getTls()))
+                    .getRestoreBuilder();
+        }
         List<ObserverDefinition> wanted = List.copyOf(plan.getObserversList());
         plan.clearObservers();
         for (ObserverDefinition observer : wanted) {
@@ -90,7 +105,18 @@ final class RestorePhases implements JobKind {
 
     @Override
     public @Nullable String join(ClusterJob.Builder running, ClusterJob wanted) {
-        if (!Restorations.isSame(running.getRestore(), wanted.getRestore())) {
+        if (running.getRestore().hasStandby() && wanted.getRestore().hasStandby()) {
+            // The generation shows whether it is the same source.
+            long generation = running.getRestore().getStandby().getGeneration();
+            if (generation != 0
+                    && generation != wanted.getRestore().getStandby().getGeneration()) {
+                return "this is a standby of another cluster, or the source has been recovered since: run `lhstore standby abandon` first";
+            }
+            running.getRestoreBuilder()
+                    .setBackup(wanted.getRestore().getBackup())
+                    .getStandbyBuilder()
+                    .setSource(wanted.getRestore().getStandby().getSource());
+        } else if (!Restorations.isSame(running.getRestore(), wanted.getRestore())) {
             return "the cluster is in the middle of " + Restorations.describe(running.getRestore())
                     + ": wait for its end, or end it with `lhstore restore --abandon`";
         }
@@ -100,12 +126,38 @@ final class RestorePhases implements JobKind {
 
     @Override
     public boolean hasWork(ClusterJob.Builder job) {
-        return job.getRestore().getPhase() == Phase.LOADING;
+        return job.getRestore().getPhase() == Phase.LOADING && !job.getRestore().hasStandby();
     }
 
     @Override
     public void finish(ClusterJob.Builder job) {
+        if (job.getRestore().hasStandby()) {
+            var _ = promote(job);
+            job.getRestoreBuilder()
+                    .setTimestamp(
+                            StandbyPlans.endOf(job.getRestore().getStandby().getNewest()));
+        }
         job.getRestoreBuilder().setPhase(Phase.OPENING);
+    }
+
+    @Override
+    public @Nullable String promote(ClusterJob.Builder job) {
+        if (StandbyPlans.whole(job) == 0 || job.getRestore().getPhase() == Phase.UNDOING) {
+            return "nothing was promoted, since this cluster has no whole snapshot of a source";
+        }
+        StandbyPlan.Builder plan = job.getRestoreBuilder().getStandbyBuilder();
+        if (!plan.getPromoting()) {
+            plan.setPromoting(true).clearNext().getWhole().getObserversList().forEach(catalog::define);
+            standby.leave();
+        }
+        return null;
+    }
+
+    /** After {@link #review}. Returns why the job must start over, or null. */
+    @Nullable
+    String follow(ClusterJob.Builder job, Context context) {
+        boolean loads = job.getRestore().getPhase() == Phase.LOADING && hearing.phase == Phase.LOADING;
+        return loads && job.getRestore().hasStandby() ? standby.review(job, context) : null;
     }
 
     @Override
@@ -113,6 +165,8 @@ final class RestorePhases implements JobKind {
         RestorePlan.Builder plan = job.getRestoreBuilder();
         if (plan.getPhase() == Phase.OPENING) {
             return "the restore is whole already, and buckets may be serving it";
+        } else if (plan.getStandby().getPromoting()) {
+            return "the standby is being promoted";
         } else if (plan.getPhase() != Phase.UNDOING) {
             if (plan.getTimestamp() != 0 || job.getRound() != job.getId()) {
                 // An operator may have given the name to another observer since.
@@ -120,6 +174,7 @@ final class RestorePhases implements JobKind {
                         .filter(catalog.observers().getObserversList()::contains)
                         .forEach(observer -> catalog.drop(observer.getName()));
             }
+            standby.leave();
             plan.setPhase(Phase.UNDOING);
             job.setFailure(failure);
         }
@@ -128,6 +183,9 @@ final class RestorePhases implements JobKind {
 
     @Override
     public void startOver(ClusterJob.Builder job) {
+        if (job.getRestore().hasStandby()) {
+            job.getRestoreBuilder().getStandbyBuilder().clearNext();
+        }
         job.getRestoreBuilder().clearPhase().clearTimestamp();
     }
 
@@ -136,6 +194,7 @@ final class RestorePhases implements JobKind {
         RestorePlan.Builder plan = job.getRestoreBuilder();
         if (hearing.round != job.getRound() || hearing.phase != plan.getPhase()) {
             hearing = new Hearing(job.getRound(), plan.getPhase());
+            standby = new StandbyLoading(layout);
         }
         boolean allStepped = Restorations.ranges(plan).stream().allMatch(hearing.stepped::covers);
         boolean spoiled = hearing.kinds.contains(Kind.SPOILED);
@@ -148,6 +207,10 @@ final class RestorePhases implements JobKind {
                     finish(job);
                 } else if (hearing.kinds.contains(Kind.RELEASED)) {
                     stop(job, "");
+                } else if (StandbyPlans.whole(job) != 0) {
+                    if (plan.getStandby().getPromoting() && standby.isSettled()) {
+                        finish(job);
+                    }
                 } else if (spoiled || hearing.kinds.contains(Kind.OPENED)) {
                     return REBUILT;
                 } else if (plan.getPhase() == Phase.CLOSING && allStepped) {
@@ -191,6 +254,9 @@ final class RestorePhases implements JobKind {
             return;
         }
         plan.setTimestamp(hearing.timestamp).setPhase(plan.getUrl().isEmpty() ? Phase.OPENING : Phase.LOADING);
+        if (plan.hasStandby()) {
+            plan.getStandbyBuilder().setRecovery(RecoveryPlans.id(layout.recovery()));
+        }
         plan.getObserversList().forEach(catalog::define);
     }
 

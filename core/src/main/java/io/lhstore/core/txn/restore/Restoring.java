@@ -17,6 +17,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.CopyProgress;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.RestoreStep.Kind;
@@ -129,7 +130,11 @@ public final class Restoring {
         return availability.unloading() == null
                 && availability.step().getRound() == job.getRound()
                 && availability.step().getKind() == Kind.CLOSED
-                && bucket.doubt() < job.getRestore().getTimestamp();
+                // A standby's bucket has its progress in its own log.
+                && (job.getRestore().hasStandby()
+                        ? !job.getRestore().getStandby().getPromoting()
+                                || availability.step().getCopy().getWhole() != 0
+                        : bucket.doubt() < job.getRestore().getTimestamp());
     }
 
     /** The running one, unless a recovery has set the bucket back to before a whole restore that has ended. */
@@ -158,7 +163,7 @@ public final class Restoring {
                 yield waiting ? Kind.NONE : mayClose ? Kind.CLOSED : Kind.OCCUPIED;
             }
             case LOADING -> isIntactFor(job) ? Kind.NONE : Kind.SPOILED;
-            case OPENING -> isIntactFor(job) ? Kind.OPENED : Kind.SPOILED;
+            case OPENING -> isIntactFor(job) ? opening(plan, last.getCopy()) : Kind.SPOILED;
             case UNDOING, UNRECOGNIZED -> mayHaveOpened(job) ? Kind.SPOILED : Kind.RELEASED;
         };
     }
@@ -173,6 +178,10 @@ public final class Restoring {
                 && job.getRestore().getTimestamp() != 0
                 && bucket.doubt() != 0
                 && Generations.isReplaced(job.getId(), context.layout.version());
+    }
+
+    private static Kind opening(RestorePlan plan, CopyProgress copy) {
+        return !plan.hasStandby() || copy.getStage() == CopyProgress.Stage.SETTLED ? Kind.OPENED : Kind.NONE;
     }
 
     private boolean isWithin(RestorePlan plan) {

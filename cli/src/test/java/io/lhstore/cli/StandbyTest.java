@@ -1,0 +1,102 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.server.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StandbyTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void itTakesOverFromASourceWithOtherCertificates() {
+        try (LocalCluster east = up("east", 3);
+                LocalCluster west = up("west", 2);
+                Store source = connect(east);
+                Store standby = connect(west)) {
+            Cli cli = new Cli(folder, west.addresses());
+            source.observers().define("watch", "page");
+            put(source, "kept");
+            put(source, "gone");
+            assertThatThrownBy(() -> source.admin().standby().start(west.addresses(), admin(west)))
+                    .hasMessageContaining("observers");
+            assertThatThrownBy(() -> standby.admin().standby().start(west.addresses(), admin(west)))
+                    .hasMessageContaining("its own");
+            cli.run("standby", "start", "--of", east.addresses(), "--source-tls=" + admin(east), "--tls=" + admin(west))
+                    .ok();
+
+            put(source, "new");
+            source.transact(tx -> {
+                tx.delete(Key.of("gone", "page"));
+                return null;
+            });
+            long now = source.timestamp();
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() ->
+                            standby.admin().standby().status().orElseThrow().timestamp() > now);
+            await().atMost(Duration.ofMinutes(2))
+                    .untilAsserted(() -> assertThat(rows(standby)).containsExactlyInAnyOrder("kept", "new"));
+            assertThatThrownBy(() -> put(standby, "mine"))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("standby");
+            assertThat(standby.admin().status().standby()).hasFieldOrPropertyWithValue("state", "following");
+
+            east.kill(1);
+            west.kill(1);
+            west.start(1);
+            assertThat(cli.run("standby", "promote", "--tls=" + admin(west)).ok())
+                    .startsWith("promoted, with snapshot ");
+
+            try (Snapshot snapshot = standby.snapshot()) {
+                assertThat(standby.observers().pending(snapshot)).hasSize(3);
+            }
+            put(standby, "mine");
+            assertThat(rows(standby)).containsExactlyInAnyOrder("kept", "new", "mine");
+            assertThatThrownBy(() -> standby.admin().standby().abandon()).hasMessageContaining("nothing was dropped");
+        }
+    }
+
+    private LocalCluster up(String name, int buckets) {
+        return LocalCluster.at(folder.resolve(name))
+                .up(LocalCluster.Options.forTests()
+                        .nodes(1)
+                        .replicas(1)
+                        .buckets(buckets)
+                        .tls());
+    }
+
+    private static Path admin(LocalCluster cluster) {
+        return cluster.tlsFolder("admin").orElseThrow();
+    }
+
+    private static Store connect(LocalCluster cluster) {
+        return cluster.builder().tls(admin(cluster)).connect();
+    }
+
+    private static void put(Store store, String row) {
+        store.transact(tx -> {
+            tx.put(Key.of(row, "page"), row.getBytes(UTF_8));
+            return null;
+        });
+    }
+
+    private static List<String> rows(Store store) {
+        try (Snapshot snapshot = store.snapshot()) {
+            return snapshot.scan()
+                    .map(entry -> new String(entry.value(), UTF_8))
+                    .toList();
+        }
+    }
+}

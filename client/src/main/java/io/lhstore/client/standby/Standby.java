@@ -1,0 +1,132 @@
+package io.lhstore.client.standby;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.Jobs;
+import io.lhstore.client.driver.Driver;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.StandbyPlan;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Makes this cluster follow another, and ends that. Under TLS, all but {@link #status} need the admin certificate. */
+public final class Standby {
+    private final Cluster cluster;
+    private final Jobs jobs;
+    private final UnaryOperator<ClusterJob> submit;
+
+    /** Applications call {@code Admin.standby}. */
+    public Standby(Cluster cluster, UnaryOperator<ClusterJob> submit) {
+        this.cluster = cluster;
+        this.submit = submit;
+        jobs = new Jobs(cluster);
+    }
+
+    /**
+     * Returns once the copying has begun. A standby of that source only takes the new addresses and certificate.
+     *
+     * @param sourceTls the source's admin folder, which must be at that path here and on every node
+     * @throws RefusedException if this cluster has keys, observers or sweeps, or the source can't be followed
+     */
+    public StandbyStatus start(String sourceAddresses, @Nullable Path sourceTls) {
+        RestorePlan.Builder plan =
+                StandbyPlans.of(
+                        sourceAddresses,
+                        sourceTls == null ? "" : sourceTls.toAbsolutePath().toString())
+                        .toBuilder();
+        plan.getStandbyBuilder().setGeneration(examine(plan.getStandby().getSource()));
+        ClusterJob job = submit.apply(ClusterJob.newBuilder()
+                .setCommand(new SecureRandom().nextLong())
+                .setRestore(plan)
+                .build());
+        return cluster.patiently(() -> {
+            ClusterJob now = jobs.order(job, JobOrder.newBuilder());
+            StandbyPlan standby = now.getRestore().getStandby();
+            if (now.getState() != ClusterJob.State.RUNNING
+                    || !standby.getStopped().isEmpty()
+                    || standby.getPromoting()) {
+                throw new RefusedException(
+                        now.getFailure().isEmpty() ? "this standby is " + StandbyStatus.of(now) : now.getFailure());
+            } else if (standby.getNewest() == 0) {
+                throw new UnavailableException(
+                        "the copying has not begun, and the cluster keeps trying until `lhstore standby abandon`. It is "
+                                + StandbyStatus.of(now));
+            }
+            return StandbyStatus.of(now);
+        });
+    }
+
+    /** Gives its generation. This comes first, so that a mistake closes no bucket. */
+    private long examine(StandbyPlan.Source source) {
+        try (SourceClient client = new SourceClient(source)) {
+            Response answer = Driver.join(client.ask(StandbyPlans.HEADER));
+            if (answer.getCode() != Response.Code.OK) {
+                throw new UnavailableException("the source does not answer: " + answer.getDetail());
+            } else if (answer.getTable().getParameters().getCluster()
+                    == cluster.layout().parameters().getCluster()) {
+                throw new RefusedException(
+                        "a cluster can't be its own standby: give this command to the standby, with --of the source");
+            } else if (answer.getTable().getFeatureLevel() < StandbyPlans.FEATURE_LEVEL) {
+                throw new RefusedException("at the source, " + FeatureLevel.advice(StandbyPlans.FEATURE_LEVEL));
+            } else if (Restorations.running(answer.getTable().getJobsList()) != null) {
+                throw new RefusedException("the source is being restored, or is a standby itself");
+            }
+            return answer.getGeneration();
+        }
+    }
+
+    /** Empty unless this cluster is a standby, or was one and has not been restored into since. */
+    public Optional<StandbyStatus> status() {
+        return job().map(StandbyStatus::of);
+    }
+
+    /**
+     * Makes it an ordinary cluster with its last whole snapshot, and returns once it takes writes. It needs nothing of the
+     * source, goes on if the caller dies, and may be repeated.
+     *
+     * @throws RefusedException if it has no whole snapshot
+     */
+    public StandbyStatus promote() {
+        ClusterJob ended = end(JobOrder.newBuilder().setPromote(true));
+        if (ended.getState() != ClusterJob.State.DONE) {
+            throw new RefusedException("this standby is " + StandbyStatus.of(ended));
+        }
+        // A node with an old table would still give out the standby's snapshot, which is too old now.
+        long version = cluster.confirmedLayout().version();
+        return cluster.patiently(() -> {
+            if (cluster.survey(Cluster.BRIEF).infos().stream()
+                    .anyMatch(node -> node.getTableVersion() < version
+                            && !node.getCondition().getControlSilent())) {
+                throw new UnavailableException("it is promoted, but some nodes have yet to hear of that");
+            }
+            return StandbyStatus.of(ended);
+        });
+    }
+
+    /** Drops all that it has copied, and leaves an ordinary, empty cluster. */
+    public void abandon() {
+        if (end(JobOrder.newBuilder().setAbandon(true)).getRestore().getPhase() != RestorePlan.Phase.UNDOING) {
+            throw new RefusedException("nothing was dropped, since the standby has been promoted");
+        }
+    }
+
+    private ClusterJob end(JobOrder.Builder order) {
+        ClusterJob job = job().orElseThrow(() -> new RefusedException("this cluster is no standby"));
+        return jobs.await(job, running -> jobs.order(running, order));
+    }
+
+    private Optional<ClusterJob> job() {
+        return Optional.ofNullable(Restorations.newest(cluster.confirmedLayout().jobs()))
+                .filter(job -> job.getRestore().hasStandby());
+    }
+}

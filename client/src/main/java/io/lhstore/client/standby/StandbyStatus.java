@@ -1,0 +1,74 @@
+package io.lhstore.client.standby;
+
+import io.lhstore.client.feed.FeedHealth;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.StandbyPlan;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The state of a cluster that is a standby, or was one.
+ *
+ * @param state copying (it has no whole snapshot yet), following, stopped, promoting, promoted or abandoned
+ * @param timestamp of the source's snapshot that it shows, or kept at its promotion. 0 if there is none
+ * @param lagMillis the age of that snapshot, or of the first copy while that is under way
+ * @param trouble why it has stopped or is held up, or empty
+ * @param sweeps those that were running at the source at that snapshot, expiry rules included. They are not copied
+ */
+public record StandbyStatus(
+        String state, String source, long timestamp, long lagMillis, String trouble, List<String> sweeps) {
+    private static final long HEALTHY_LAG_MILLIS = 60_000;
+
+    public static StandbyStatus of(ClusterJob job) {
+        StandbyPlan plan = job.getRestore().getStandby();
+        String state = state(job);
+        return new StandbyStatus(
+                state,
+                plan.getSource().getAddresses(),
+                state.equals("abandoned") ? 0 : StandbyPlans.whole(job),
+                job.getState() == ClusterJob.State.RUNNING
+                        ? StandbyPlans.lagMillis(job, System.currentTimeMillis())
+                        : 0,
+                Stream.of(job.getFailure(), plan.getStopped(), job.getTrouble())
+                        .filter(text -> !text.isEmpty())
+                        .findFirst()
+                        .orElse(""),
+                List.copyOf(plan.getWhole().getSweepsList()));
+    }
+
+    private static String state(ClusterJob job) {
+        StandbyPlan plan = job.getRestore().getStandby();
+        if (job.getRestore().getPhase() == RestorePlan.Phase.UNDOING) {
+            return "abandoned";
+        } else if (plan.getPromoting()) {
+            return job.getState() == ClusterJob.State.RUNNING ? "promoting" : "promoted";
+        }
+        return !plan.getStopped().isEmpty() ? "stopped" : plan.hasWhole() ? "following" : "copying";
+    }
+
+    /** What keeps a standby from being healthy. */
+    public Optional<String> problem() {
+        if (state.equals("following") && lagMillis < HEALTHY_LAG_MILLIS) {
+            return Optional.empty();
+        }
+        return Optional.of("this standby is " + this
+                + (state.equals("stopped")
+                        ? ". Promote it as it is, or run `lhstore standby abandon` and start it again."
+                        : "."));
+    }
+
+    @Override
+    public String toString() {
+        String snapshot = timestamp == 0
+                ? "no whole snapshot"
+                : "snapshot " + timestamp + " (" + Instant.ofEpochMilli(Timestamps.millis(timestamp)) + ")";
+        return state + ", with " + snapshot + " of " + source
+                + (timestamp == 0 || state.equals("promoted") ? "" : ", " + FeedHealth.roughly(lagMillis) + " behind")
+                + (trouble.isEmpty() ? "" : ": " + trouble);
+    }
+}

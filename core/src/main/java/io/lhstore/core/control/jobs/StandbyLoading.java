@@ -1,0 +1,75 @@
+package io.lhstore.core.control.jobs;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RangeSet;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.CopyProgress;
+import io.lhstore.protocol.wire.RestoreStep;
+import io.lhstore.protocol.wire.StandbyPlan;
+import org.jspecify.annotations.Nullable;
+
+/** The loading phase of a standby's job: it hears how far the buckets are, and ends with a promotion. */
+final class StandbyLoading {
+    private final Layout layout;
+    private final RangeSet settled = new RangeSet();
+    private RangeSet copied = new RangeSet();
+    private long copying;
+    private @Nullable StandbyRounds rounds;
+
+    StandbyLoading(Layout layout) {
+        this.layout = layout;
+    }
+
+    void hear(RestoreStep step, Range range) {
+        CopyProgress copy = step.getCopy();
+        if (copy.getWhole() > copying) {
+            copying = copy.getWhole();
+            copied = new RangeSet();
+        }
+        if (copy.getWhole() == copying) {
+            copied.add(range);
+        }
+        if (copy.getStage() == CopyProgress.Stage.SETTLED || step.getKind() == RestoreStep.Kind.SPOILED) {
+            settled.add(range);
+        }
+    }
+
+    boolean isSettled() {
+        return settled.covers(Range.ALL);
+    }
+
+    /** Returns why the job must start over, or null. A whole snapshot is never given up: the source may be gone. */
+    @Nullable
+    String review(ClusterJob.Builder job, Context context) {
+        StandbyPlan.Builder plan = job.getRestoreBuilder().getStandbyBuilder();
+        if (plan.getRecovery() != RecoveryPlans.id(layout.recovery())) {
+            if (!plan.hasWhole()) {
+                return "the standby was recovered during its first copy";
+            }
+            plan.setStopped("it was recovered, so the buckets that were rebuilt may lack a part of its snapshot");
+        }
+        if (plan.getPromoting() || !plan.getStopped().isEmpty()) {
+            job.clearTrouble();
+            return null;
+        }
+        if (rounds == null) {
+            rounds = new StandbyRounds(layout, context, job);
+        }
+        if (plan.hasNext()
+                && !plan.getNext().hasPresumed()
+                && copying == plan.getNext().getTimestamp()
+                && copied.covers(Range.ALL)) {
+            rounds.complete();
+        }
+        return rounds.review();
+    }
+
+    void leave() {
+        if (rounds != null) {
+            rounds.leave();
+        }
+    }
+}

@@ -1,0 +1,261 @@
+package io.lhstore.core.control.jobs;
+
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeedStates;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.table.SweepPlans;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.FeedState;
+import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.StandbyPlan;
+import io.lhstore.protocol.wire.Table;
+import java.util.ArrayDeque;
+import java.util.Locale;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Picks the snapshots that a standby copies, one after another, and has the source keep what that takes: a feed, the
+ * snapshot that is being copied, and a hold for one that may take long.
+ */
+final class StandbyRounds {
+    /** How often the source is asked while a snapshot is being copied, or after a failure. */
+    private static final long ASK_MILLIS = 1000;
+    /** For so long the sites may be apart before a snapshot with a hold is given up. */
+    private static final long HOLD_MILLIS = TimeUnit.MINUTES.toMillis(30);
+
+    private final Layout layout;
+    private final Context context;
+    /** Each may change the job, and so waits for a review. */
+    private final Queue<Runnable> answers = new ArrayDeque<>();
+
+    private final ClusterJob.Builder job;
+    private boolean asking;
+    private long askAt = Long.MIN_VALUE;
+    private long observersVersion = -1;
+    private long acknowledged;
+    private long held;
+    private boolean lostFirst;
+    /** The source's last table, while the next snapshot may begin without waiting for another. */
+    private @Nullable Table recent;
+
+    StandbyRounds(Layout layout, Context context, ClusterJob.Builder job) {
+        this.layout = layout;
+        this.context = context;
+        this.job = job;
+    }
+
+    private StandbyPlan.Builder plan() {
+        return job.getRestoreBuilder().getStandbyBuilder();
+    }
+
+    /** Every bucket has the next snapshot. */
+    void complete() {
+        StandbyPlan.Builder plan = plan();
+        if (plan.getTorn() || !plan.hasWhole()) {
+            plan.setOldest(plan.getNext().getTimestamp());
+        }
+        plan.setWhole(plan.getNext()).clearNext().clearTorn();
+        askAt = Long.MIN_VALUE;
+    }
+
+    /** Returns why the job must start over, or null. */
+    @Nullable
+    String review() {
+        while (!answers.isEmpty()) {
+            answers.remove().run();
+        }
+        ClusterJob durable = StandbyPlans.running(layout.jobs());
+        if (!asking
+                && !lostFirst
+                && plan().getStopped().isEmpty()
+                && context.now() >= askAt
+                && durable != null
+                && durable.getRound() == job.getRound()
+                && durable.getRestore().getPhase() == RestorePlan.Phase.LOADING) {
+            askAt = context.now() + ASK_MILLIS;
+            acknowledge(StandbyPlans.whole(durable));
+            Request.Builder now = Request.newBuilder();
+            now.getTimestampsBuilder()
+                    .setCount(1)
+                    .setOldestOpen(plan().getNext().getTimestamp());
+            ask(now, time -> heard(time.getTimestamp()));
+        }
+        return lostFirst ? "the source no longer has the snapshot of the first copy" : null;
+    }
+
+    private void heard(long timestamp) {
+        Table earlier = recent;
+        recent = null;
+        if (earlier != null && !plan().hasNext() && !needsHold() && isLateEnough(timestamp)) {
+            begin(snapshot(timestamp, earlier)
+                    .setPresumed(earlier.getObservers().getVersion()));
+        } else {
+            ask(StandbyPlans.HEADER.toBuilder(), table -> consider(timestamp, table.getTable()));
+        }
+    }
+
+    private boolean isLateEnough(long timestamp) {
+        return timestamp
+                > StandbyPlans.endOf(Math.max(
+                        plan().getNewest(),
+                        Math.max(layout.fence(), job.getRestore().getTimestamp())));
+    }
+
+    /** The source's table is from after the timestamp. */
+    private void consider(long timestamp, Table source) {
+        StandbyPlan.Builder plan = plan();
+        FeedState feed = source.getFeedsList().stream()
+                .filter(any -> any.getName().equals(name()))
+                .findFirst()
+                .orElse(null);
+        boolean sameObservers = observersVersion == source.getObservers().getVersion();
+        observersVersion = source.getObservers().getVersion();
+        job.clearTrouble();
+        if (Restorations.running(source.getJobsList()) != null) {
+            job.setTrouble("the source is being restored, or is a standby itself");
+        } else if (feed == null && plan.getNewest() == 0) {
+            FeedOrder.Builder create = feedOrder();
+            create.getCreateBuilder().setTimestamp(timestamp).setLimitMillis(FeedStates.DEFAULT_LIMIT.toMillis());
+            ask(admin(AdminRequest.newBuilder().setFeed(create)), _ -> askAt = Long.MIN_VALUE);
+        } else if (feed == null
+                || (plan.hasWhole() && feed.getKeptFrom() > plan.getWhole().getTimestamp())) {
+            plan.setStopped("its feed at the source was dropped");
+        } else if (!FeedStates.isLive(feed)) {
+            plan.setStopped("its feed at the source has ended: " + feed.getEnded());
+        } else if (plan.hasNext()) {
+            keepNext(source);
+        } else if (!isLateEnough(timestamp)) {
+            job.setTrouble(plan.hasWhole() ? "" : "the source's timestamps have yet to pass this cluster's");
+        } else if (sameObservers) {
+            begin(snapshot(timestamp, source));
+        } else {
+            askAt = Long.MIN_VALUE;
+        }
+        source.getHoldsList().stream()
+                .filter(hold -> hold.getName().startsWith(name() + "-") && hold.getTimestamp() < plan.getNewest())
+                .forEach(hold -> tell(hold(hold.getTimestamp(), 0)));
+    }
+
+    private void keepNext(Table source) {
+        StandbyPlan.Builder plan = plan();
+        long next = plan.getNext().getTimestamp();
+        boolean presumed = plan.getNext().hasPresumed();
+        recent = source;
+        if (next < source.getSafePoint() || (presumed && plan.getNext().getPresumed() != observersVersion)) {
+            // The changes since an empty store have no deletions, so what was copied of a first snapshot must go.
+            lostFirst = !plan.hasWhole();
+            plan.clearNext().setTorn(true);
+        } else if (presumed) {
+            plan.getNextBuilder().clearPresumed();
+        } else if (needsHold()) {
+            held = next;
+            tell(hold(next, HOLD_MILLIS));
+        }
+    }
+
+    /** An open snapshot is kept only up to a limit, so one that takes longer would be given up again and again. */
+    private boolean needsHold() {
+        return !plan().hasWhole() || plan().getTorn();
+    }
+
+    private static StandbyPlan.Snapshot.Builder snapshot(long timestamp, Table source) {
+        StandbyPlan.Snapshot.Builder snapshot = StandbyPlan.Snapshot.newBuilder()
+                .setTimestamp(timestamp)
+                .addAllObservers(source.getObservers().getObserversList());
+        source.getJobsList().stream()
+                .filter(SweepPlans::isRunning)
+                .map(sweep -> sweep.getSweep().getTask())
+                .forEach(task -> snapshot.addSweeps(
+                        (task.getAction().name().toLowerCase(Locale.ROOT) + " " + task.getName()).strip()));
+        return snapshot;
+    }
+
+    private void begin(StandbyPlan.Snapshot.Builder next) {
+        long timestamp = next.getTimestamp();
+        Request.Builder advance = admin(AdminRequest.newBuilder().setAdvanceOracle(StandbyPlans.endOf(timestamp)));
+        context.questions.add(new PeerContext.Question(advance.build(), whenReviewed(answer -> {
+            if (answer.getCode() == Response.Code.OK) {
+                plan().setNext(next).setNewest(timestamp);
+                askAt = Long.MIN_VALUE;
+            }
+        })));
+    }
+
+    private void acknowledge(long whole) {
+        if (whole != acknowledged) {
+            acknowledged = whole;
+            FeedPart.Builder all =
+                    FeedPart.newBuilder().setLast(Range.ALL.last()).setTimestamp(whole);
+            tell(admin(AdminRequest.newBuilder().setFeed(feedOrder().setAcknowledge(all))));
+        }
+    }
+
+    /** If the source does not hear of it, the feed and the hold end at their limits. */
+    void leave() {
+        tell(admin(AdminRequest.newBuilder().setFeed(feedOrder().setDrop(true))));
+        if (held != 0) {
+            tell(hold(held, 0));
+        }
+    }
+
+    private String name() {
+        return "standby-%016x-%d".formatted(layout.parameters().getCluster(), job.getId());
+    }
+
+    private FeedOrder.Builder feedOrder() {
+        return FeedOrder.newBuilder().setName(name()).setGeneration(plan().getGeneration());
+    }
+
+    private Request.Builder hold(long timestamp, long millis) {
+        return admin(AdminRequest.newBuilder()
+                .setHold(HoldOrder.newBuilder()
+                        .setName(name() + "-" + timestamp)
+                        .setTimestamp(millis == 0 ? 0 : timestamp)
+                        .setMillis(millis)));
+    }
+
+    private static Request.Builder admin(AdminRequest.Builder order) {
+        return Request.newBuilder().setAdmin(order);
+    }
+
+    private void tell(Request.Builder request) {
+        context.surroundings.askSource(plan().getSource(), request.build(), _ -> {});
+    }
+
+    private void ask(Request.Builder request, Consumer<Response> answered) {
+        context.surroundings.askSource(plan().getSource(), request.build(), whenReviewed(answer -> {
+            StandbyPlan.Builder plan = plan();
+            if (answer.getGeneration() != 0
+                    && plan.getGeneration() != 0
+                    && answer.getGeneration() != plan.getGeneration()) {
+                plan.setStopped("the source was recovered, or is another cluster by now");
+            } else if (answer.getCode() != Response.Code.OK) {
+                job.setTrouble("at the source, " + answer.getDetail());
+            } else {
+                plan.setGeneration(answer.getGeneration());
+                answered.accept(answer);
+            }
+        }));
+    }
+
+    private <T> Consumer<T> whenReviewed(Consumer<T> action) {
+        asking = true;
+        return answer -> answers.add(() -> {
+            asking = false;
+            action.accept(answer);
+        });
+    }
+}

@@ -1,0 +1,104 @@
+package io.lhstore.core.standby;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.CopyPage;
+import io.lhstore.protocol.wire.CopyProgress.Stage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.StandbyPlan;
+import java.util.function.Consumer;
+
+/** Fetches one page of a snapshot from the source. */
+record SourcePages(
+        Tenure tenure, StandbyPlan plan, Pass pass, Consumer<CopyPage.Builder> done, Consumer<String> failed) {
+    void fetch() {
+        ByteString from = pass.from();
+        if (from == null) {
+            done.accept(pass.page(null, following()));
+        } else if (pass.at().getStage() == Stage.KEYS) {
+            fetchKeys(from);
+        } else if (pass.at().getWhole() == 0) {
+            requireNoLedger(from);
+        } else {
+            fetchNotices(from);
+        }
+    }
+
+    private Stage following() {
+        return pass.at().getStage() == Stage.KEYS && plan.getNext().getObserversCount() > 0
+                ? Stage.NOTICES
+                : Stage.COPIED;
+    }
+
+    /** They include all that the bucket has of a snapshot that was given up. */
+    private void fetchKeys(ByteString from) {
+        Request.Scan.Builder changes =
+                Request.Scan.newBuilder().setSince(pass.at().getWhole());
+        changes.getFilterBuilder().setLast(pass.range().last());
+        ask(Request.newBuilder().setKey(from).setChanges(changes), answer -> {
+            CopyPage.Builder page = pass.page(answer.getResume(), following());
+            for (Response.Entry entry : answer.getEntriesList()) {
+                CopyPage.Write.Builder write = CopyPage.Write.newBuilder().setKey(entry.getKey());
+                page.addWrites(entry.getDeleted() ? write : write.setValue(entry.getValue()));
+            }
+            done.accept(page);
+        });
+    }
+
+    /** Folders of format 3 have such pages at a bucket's first position, for any of its keys. No new ones are made. */
+    private void requireNoLedger(ByteString from) {
+        ByteString ledger = Notices.ledger(Keys.position(from));
+        scanLedger(
+                Request.newBuilder()
+                        .setKey(ledger)
+                        .setScan(Request.Scan.newBuilder().setPrefix(ledger).setLimit(1)),
+                from);
+    }
+
+    private void scanLedger(Request.Builder scan, ByteString from) {
+        ask(scan, answer -> {
+            if (answer.getEntriesCount() > 0) {
+                failed.accept(
+                        "the source has notifications from before release 0.4.0. Let its workers finish those, and then abandon the standby and start it again");
+            } else if (answer.getResume().isEmpty()) {
+                fetchNotices(from);
+            } else {
+                scanLedger(scan.setKey(answer.getResume()), from);
+            }
+        });
+    }
+
+    private void fetchNotices(ByteString from) {
+        Request.Builder request = Request.newBuilder().setKey(from);
+        request.getAskBacklogBuilder().setList(true).setPaged(true);
+        ask(request, answer -> {
+            BucketBacklog backlog = answer.getBacklog();
+            boolean nextBucket = backlog.getResume().isEmpty() && backlog.getLastPosition() != Range.ALL.last();
+            CopyPage.Builder page = pass.page(
+                    nextBucket ? Keys.startOf(backlog.getLastPosition() + 1) : backlog.getResume(), following());
+            backlog.getNoticesList().stream()
+                    .filter(pass::owns)
+                    .forEach(
+                            notice -> page.addWrites(CopyPage.Write.newBuilder().setKey(notice)));
+            done.accept(page);
+        });
+    }
+
+    private void ask(Request.Builder request, Consumer<Response> answered) {
+        request.setTimestamp(pass.at().getNext());
+        tenure.context().surroundings.askSource(plan.getSource(), request.build(), tenure.whileLasting(answer -> {
+            if (answer.getCode() != Response.Code.OK) {
+                failed.accept("at the source, " + answer.getDetail());
+            } else if (answer.getGeneration() != plan.getGeneration()) {
+                failed.accept("the source was recovered, or is another cluster");
+            } else {
+                answered.accept(answer);
+            }
+        }));
+    }
+}

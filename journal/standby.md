@@ -1,0 +1,65 @@
+# A standby is a restore that goes on loading
+
+## The problem
+
+A mirror that was built on `changes` showed 4,556 half-applied transactions when its source died, and ran observers again for changes that they had handled. The supported way to survive a lost data centre was a restore of hours.
+
+## How the keys get there
+
+Only the last option was built.
+
+| option | verdict |
+|---|---|
+| Learners in the other site | Both sites would have one layout and one control group. Logs are whole only bucket by bucket, so a promotion would be a recovery, with torn transactions. |
+| A copier that commits ordinary transactions, and a rewind to promote | It needs nothing new in a bucket. But it pays for locks, a paused copier must be fenced, and only nodes' tables, which are hints, would refuse writes. |
+| Nodes' processes send pages, as for a backup | A page can then come late or twice, which a restore survives only because all its keys have one timestamp. The rules would be in threads, outside the simulator. |
+| Each bucket's leader fetches its own range | Chosen. A page and the progress that it makes are one log entry, and only the tenure that fetched it can log it. Splits, moves and restarts carry the progress, and nothing needs fencing: the old source can't feed a cluster that has stopped asking. |
+
+The job is a [restore](restore-job.md) whose loading lasts until the promotion. So closing, the check for emptiness, the durable refusal of writes, opening and abandoning were all there. The progress is a field of the bucket's restore step,
+which was already saved, split and reported.
+
+## Whole snapshots
+
+The control group picks a snapshot S of the source, and calls it whole once the buckets' reports cover all positions. All keys of that round commit at S − 1. With the source's own commits, a timestamp between two rounds would show
+a key's last write and lack an earlier one. With one commit it shows the earlier round. The price is that expiry counts from the round.
+
+Clients needed no change: a node answers their requests for timestamps with S. A node with an old table may still do so after the promotion, so each bucket raises its horizon as it opens, and such a transaction is too old, never stale.
+
+If the source cleans up S before the round ends, the round is given up, and the next one covers it. Timestamps between the two would show half of S, so they are refused. The first copy has no deletions to go by, and starts over instead.
+
+I expected an open snapshot to be enough for every later round. In seed 1000000000168 the standby had not caught up after three minutes, though it kept beginning new rounds. A round that follows one that was given up now has a hold, as the first has.
+
+The lag reaches two rounds, and each waits for a report and a table, 200 ms apart. With 80 ms between the sites it was at most 2.11 s in the simulator, against a target of 2. The control group then asked the source for a timestamp, and
+next for its observers. It now presumes that those are unchanged, and makes sure while the buckets copy. That gives 1.73 s.
+
+## Notifications
+
+Their changes can't be read from the rows, so each round lists all that are pending at S. They must last until a promotion, and be gone after the next round. Each is written as a *deletion* of its notice at S − 1, which is
+what a run leaves anyway. Clean-up removes them, and a promotion finds exactly those of its round through the index of changes. A set with differences would have needed a read of the last round's for each page.
+
+## Promotion
+
+Each bucket overwrites what it has of later rounds with the values at S, and then makes the notifications pending. Hiding the later versions instead would take no time, but every read of the cluster would pay for it from then on.
+
+## A recovery of the standby
+
+A restore starts over when one of its buckets is rebuilt. Inherited as it was, that would have dropped the only copy left after the loss of the source. So a standby with a whole snapshot stops instead, and can still be promoted.
+
+## Checks
+
+Seeds from 1,000,000,000,000 on run two clusters with their own settings, faults and operators, and a link that is cut. Every scan of the standby, at offered and at earlier timestamps, is compared with the versions that reached the source's disks.
+So are its keys after a promotion amid crashes. Its notifications are compared with what the source listed, and with the triggers that no run had seen.
+Seed 1000000000107 showed a mistake in that check: a read that had waited for the promotion rightly saw the kept snapshot, and was compared with the unfinished one.
+
+On real processes, the drill killed the source with 2,487 notifications pending, and the indexer carried on to 188,679 keys with no difference from the batch computation. Its pages had all been stored by then, so that no second crawl could hide a lost notification.
+In another run the source was frozen under `crawl`, just after a node of the standby was killed. The promoted cluster's export had the same SHA-256 as the source's at that snapshot. So it had after a promotion in the middle of a catch-up. [The manual](../docs/standby.md#what-it-costs) has the times.
+
+## What is left
+
+- The lag at 70% of a source's peak, and what the source loses, are not measured. Nor is anything with more than a few hundred buckets. Each round costs every bucket a request, a log entry and a report, changed or not.
+- A promotion in the middle of a long catch-up takes as long as there is to take back. The source has no snapshots in between, so that round can't be divided.
+- Each round copies an observer's whole backlog.
+- One node that can't reach the source holds up all rounds. `status` names it, but its buckets are not handed over.
+- A running backfill's remaining keys don't become notifications, as they do in a backup. `promote` only names it.
+- Notifications in format 3's pages are refused. That path has no test.
+- Nobody but its author has reviewed it.

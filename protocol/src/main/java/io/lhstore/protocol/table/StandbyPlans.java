@@ -1,0 +1,81 @@
+package io.lhstore.protocol.table;
+
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJobOrBuilder;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.RestorePlan;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a standby's record means. All that it copies of the source's snapshot S commits just below S, so each timestamp
+ * from S until the next snapshot shows exactly S.
+ */
+public final class StandbyPlans {
+    public static final int FEATURE_LEVEL = 5;
+
+    /** Readers of a snapshot are given so many timestamps from it on. */
+    public static final long SPAN = Limits.TIMESTAMP_BATCH;
+
+    /** Asks the source for its confirmed table, without members and placements. */
+    public static final Request HEADER = Request.newBuilder()
+            .setFetchTable(Request.FetchTable.newBuilder()
+                    .setSince(Long.MAX_VALUE)
+                    .setPage(0)
+                    .setConfirmed(true))
+            .build();
+
+    private StandbyPlans() {}
+
+    /** The job, from its start until all buckets serve again. */
+    public static @Nullable ClusterJob running(List<ClusterJob> jobs) {
+        ClusterJob job = Restorations.running(jobs);
+        return job != null && job.getRestore().hasStandby() ? job : null;
+    }
+
+    /** The snapshot that readers get in place of the present, or 0. */
+    public static long shown(List<ClusterJob> jobs) {
+        ClusterJob job = running(jobs);
+        return job != null && job.getRestore().getPhase() == RestorePlan.Phase.LOADING ? whole(job) : 0;
+    }
+
+    /** 0 until the first copy is whole. */
+    public static long whole(ClusterJobOrBuilder job) {
+        return job.getRestore().getStandby().getWhole().getTimestamp();
+    }
+
+    /** Clean-up must not pass this: a promotion reads the whole snapshot, and the notifications that were noted with it. */
+    public static long pin(ClusterJob job) {
+        return whole(job) != 0
+                ? commitOf(whole(job)) - 2
+                : Math.max(1, job.getRestore().getTimestamp());
+    }
+
+    public static long commitOf(long snapshot) {
+        return snapshot - 1;
+    }
+
+    /** The commit of a promotion's writes, in a bucket that has begun that snapshot and no later one. */
+    public static long promotionAfter(long snapshot) {
+        return snapshot + 2 * SPAN;
+    }
+
+    /** Above all that is read or written for that snapshot. The standby's oracle passes it before the copying begins. */
+    public static long endOf(long snapshot) {
+        return snapshot + 3 * SPAN;
+    }
+
+    public static long lagMillis(ClusterJob job, long nowMillis) {
+        long since = whole(job) != 0 ? whole(job) : job.getRestore().getTimestamp();
+        return since == 0 ? 0 : Math.max(0, nowMillis - Timestamps.millis(since));
+    }
+
+    /** What is submitted to make a cluster a standby. */
+    public static RestorePlan of(String addresses, String tls) {
+        RestorePlan.Builder plan = RestorePlan.newBuilder().setUrl(addresses).setBackup("standby of " + addresses);
+        plan.getStandbyBuilder().getSourceBuilder().setAddresses(addresses).setTls(tls);
+        return plan.build();
+    }
+}

@@ -1,0 +1,234 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.checker.History;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.standby.StandbyStatus;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.HoldOrder;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NamedHold;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.cluster.Health;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.standby.Sites;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The script's cluster is the source. {@link Sites#promote} checks all that the standby has shown, and what it keeps. */
+class StandbyFaultsTest extends Script {
+    private static final String LOW = keyIn(0, 2, "k");
+    private static final String HIGH = keyIn(1, 2, "k");
+
+    private Cluster standby;
+    private Sites sites;
+    private Client reader;
+
+    @BeforeEach
+    void foundBoth() {
+        retentionMillis = 2000;
+        settings = settings.with(Setting.FENCE_MILLIS, 500);
+        start(4, 3);
+        standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
+        IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.ANY));
+        standby.init(cluster.layout.parameters().toBuilder().setInitialBuckets(2));
+        world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
+        sites = new Sites(cluster, standby, 40 * World.MILLI);
+        reader = new Client(standby, new History(), "reader", Options.DEFAULT);
+        await(write(someone, "old", LOW, HIGH));
+    }
+
+    @Test
+    void theFirstSeedsPass() {
+        List<String> failures = new ArrayList<>();
+        Campaign campaign = new Campaign(1, failures::add);
+        campaign.run(TwoSites.FIRST_SEED, 16, 4);
+
+        assertThat(failures).isEmpty();
+        assertThat(List.of(
+                        "standby scans checked",
+                        "promotions in the middle of a snapshot",
+                        "notifications that came with a promotion"))
+                .allSatisfy(
+                        path -> assertThat(campaign.totals().get(path)).as(path).isPositive());
+    }
+
+    @Test
+    void aPromotionTakesBackHalfATransactionHoweverLongItHasWaited() {
+        follow();
+        copyOnlyTheLowerHalfOf("new");
+        seconds(30);
+        assertThat(await(read(reader, LOW))).isEqualTo("old");
+        assertThatThrownBy(() -> await(write(reader, "mine", HIGH))).hasMessageContaining("takes no writes");
+        Recorded straddling = begin(reader);
+        straddling.write(LOW, "from the standby's snapshot");
+
+        sites.cut = _ -> true;
+        long began = world.now();
+        long kept = sites.promote();
+
+        assertThat(world.now() - began).isLessThan(3 * World.SECOND);
+        assertThatThrownBy(() -> await(on(reader, straddling::commit))).isInstanceOf(SnapshotTooOldException.class);
+        seconds(1);
+        assertThat(await(write(reader, "mine", HIGH))).isGreaterThan(kept);
+        sites.cut = _ -> false;
+        await(write(someone, "from the old source", LOW, HIGH));
+        seconds(15);
+        assertThat(List.of(await(read(reader, LOW)), await(read(reader, HIGH)))).containsExactly("old", "mine");
+    }
+
+    @Test
+    void noTimestampShowsHalfOfASnapshotThatWasGivenUp() {
+        standby.admin(
+                standby.hosts().getFirst(),
+                AdminRequest.newBuilder()
+                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(3_600_000)));
+        follow();
+        long half = copyOnlyTheLowerHalfOf("new");
+        sites.cut = _ -> true;
+        await(write(someone, null, LOW));
+        eventually("the source cleans it up", () -> cluster.layout.safePoint() > half);
+        sites.cut = _ -> false;
+        sites.awaitCaughtUp();
+
+        Response answer =
+                await(on(reader, () -> reader.engine.call(null, getAt(LOW, half).build(), 10_000)));
+        assertThat(answer.getCode()).isEqualTo(Response.Code.TOO_OLD);
+        sites.promote();
+        eventually("its feed is dropped", () -> cluster.layout.feeds().isEmpty());
+    }
+
+    @Test
+    void aHoldCarriesTheFirstCopyOverACutAndWithoutItTheCopyStartsOver() {
+        sites.cut = StandbyFaultsTest::isUpperHalf;
+        sites.start();
+        seconds(3);
+        sites.cut = _ -> true;
+        await(write(someone, null, LOW));
+        seconds(40);
+        NamedHold hold = cluster.layout.holds().getFirst();
+        assertThat(cluster.layout.safePoint()).isEqualTo(hold.getTimestamp());
+        send(Request.newBuilder()
+                .setAdmin(
+                        AdminRequest.newBuilder().setHold(HoldOrder.newBuilder().setName(hold.getName()))));
+        seconds(10);
+
+        sites.cut = _ -> false;
+        sites.awaitCaughtUp();
+        eventually("the holds are released", () -> cluster.layout.holds().isEmpty());
+        sites.promote();
+    }
+
+    @Test
+    void itStaysUnderTwoSecondsBehindOverEightyMilliseconds() {
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName("watch"))));
+        follow();
+        seconds(3);
+        long worst = 0;
+        for (int i = 0; i < 200; i++) {
+            put(LOW, "v" + i);
+            world.run(50 * World.MILLI);
+            worst = Math.max(worst, Timestamps.millis(timestamp() - await(on(reader, reader.engine::timestamp))));
+        }
+        assertThat(worst).isLessThan(2000);
+    }
+
+    @Test
+    void aSnapshotThatFollowsOneThatWasGivenUpHasAHold() {
+        follow();
+        long first = copyOnlyTheLowerHalfOf("new");
+        sites.cut = _ -> true;
+        eventually("the source cleans it up", () -> cluster.layout.safePoint() > first);
+        sites.cut = StandbyFaultsTest::isUpperHalf;
+        eventually("it holds the next", () -> !cluster.layout.holds().isEmpty());
+        sites.cut = _ -> false;
+        eventually("it releases that", () -> cluster.layout.holds().isEmpty());
+        sites.promote();
+    }
+
+    @Test
+    void aRecoveredSourceIsRefused() {
+        follow();
+        sites.cut = _ -> true;
+        seconds(2);
+        loseTwoReplicasOf(cluster, 0);
+        sites.cut = _ -> false;
+        eventually("it stops", () -> status().state().equals("stopped"));
+        assertThat(status().trouble()).contains("the source was recovered");
+        sites.promote();
+    }
+
+    @Test
+    void itsOwnRecoveryKeepsItsSnapshot() {
+        follow();
+        copyOnlyTheLowerHalfOf("new");
+        sites.cut = _ -> true;
+        loseTwoReplicasOf(standby, 0);
+        eventually("it stops", () -> status().trouble().contains("it was recovered"));
+        sites.promote();
+    }
+
+    @Test
+    void anAbandonedOneIsEmptyAndCanStartAgain() {
+        sites.start();
+        sites.awaitCaughtUp();
+        sites.order(JobOrder.newBuilder().setRound(sites.job().getRound()).setAbandon(true));
+        eventually("it ends", () -> sites.job().getState() == ClusterJob.State.ABANDONED);
+        seconds(1);
+        assertThat(await(read(reader, LOW))).isNull();
+        assertThat(cluster.layout.feeds()).isEmpty();
+        follow();
+        sites.promote();
+    }
+
+    private void follow() {
+        sites.start();
+        sites.keepReading();
+        sites.awaitCaughtUp();
+    }
+
+    /** Returns the snapshot that has the value. */
+    private long copyOnlyTheLowerHalfOf(String value) {
+        sites.cut = Request::hasTimestamps;
+        seconds(2);
+        long commit = await(write(someone, value, LOW, HIGH));
+        sites.cut = StandbyFaultsTest::isUpperHalf;
+        eventually("it begins", () -> sites.job().getRestore().getStandby().getNewest() > commit);
+        seconds(2);
+        return sites.job().getRestore().getStandby().getNewest();
+    }
+
+    private static boolean isUpperHalf(Request request) {
+        return request.hasChanges() && Keys.position(request.getKey()) < 0;
+    }
+
+    private StandbyStatus status() {
+        return StandbyStatus.of(sites.job());
+    }
+
+    private static void loseTwoReplicasOf(Cluster site, int bucket) {
+        List<Integer> lost = List.copyOf(site.layout.replicas(bucket).subList(0, 2));
+        lost.forEach(id -> site.host(id).destroy());
+        new Rescuer(site).recover(lost);
+        lost.forEach(_ -> site.add(Member.Role.ANY));
+    }
+}
