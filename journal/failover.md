@@ -65,7 +65,7 @@ figures missed: the longest transactions took 6.5, 2.6, 20 and 14 s, and killed 
 killed one is after 20 s and not 62, since it needs no snapshot. The pace ends as soon as a bucket has no healthy majority without that replica.
 
 With the count of ones, the pace and the tail, one run of two faults gave longest transactions of 3.5 and 1.7 s, and p99 back after 5 and 3 s.
-In the first of them the host took two of the VM's cores. [The current figures](../docs/benchmarks.md#failover) have the named heirs too.
+In the first of them the host took two of the VM's cores. [The current figures](../docs/performance.md#when-a-node-fails) have the named heirs too.
 
 Two tests had leaned on the old heirs. One needed a certain follower to win, and now arranges that. The other counted bytes on their way to a
 returned node, and counted them twice when a heartbeat had them sent again. [The third check](earlier-checks.md#the-third-check) looked at both.
