@@ -184,10 +184,33 @@ A model that had written none of them read the changes from b658f7cd to 297634f3
 
 ## For benching
 
-No second reader has judged these yet.
+Their verdicts are in the next section.
 
 | test | change | why |
 |---|---|---|
 | `OperatorCommandsTest` | Its wait for `node trust` now follows two kills at once, where they were seconds apart. Before that it restarts a node beside a benched one, and ends a bench. | The old order no longer waits. |
 | `RaftSimulationTest`, the simulator's seeds | Half of the Raft runs bench, and there is a fault `ABSENCE`. So each seed's run is another one. | More faults, with the same checks. |
 | `LostNodesIssuesTest` | One known issue has a narrower name. | Its restart comes 5 s into a silence, before any bench. |
+
+## The second reading for 0.5.0
+
+A model that had written none of them read the changes from 297634f3 to e0e1097b. It read the differences, and did not run the old forms. Tests that only follow a new signature are left out.
+
+| test | verdict |
+|---|---|
+| `TableRules` | **Looser**, as the rule is. It is also a little looser than the rule: its tenth is of all nodes and not of the live ones, and it allows 2 s on slow links too. That a late node forwards nothing is now checked by `LateTableTest` alone, with one late node that hears its peers. |
+| `Advice`, the simulated operator | **Milder.** When it ends a bench it trusts every node in reach, where `node trust --all` trusts only those that a group waits for. So seeds can't show that the command trusts too few. `OperatorCommandsTest` and [the fleet's check](independent-check-0.5.0.md) run the real command. |
+| `SeedsTest` | As strict for older paths. |
+| `OperatorCommandsTest`, `LostNodesIssuesTest` | As strict: the wait and its message are still demanded, in the order of faults that still causes them. |
+| `SuccessiveOldDisksTest`, `SimulatedReplica` | As strict. Helpers moved to `GroupScript`. Only half of `RaftSimulationTest`'s runs are now without benches. |
+| `SegmentedLogTest`, `DataFolderTest` | As strict for large batches, and stricter for torn small ones. The case of a failed sync no longer has a small batch. |
+| `MendFaultsTest` | As strict: the case that waits has wider damage, because the narrow one is now mended. |
+| `FlushPolicyTest` | Stricter: the gap is four round trips, as designed, and it must end with the load. |
+| `HeadroomTest`, `LateRelayTest`, `CoordinatorFaultsTest`, `FullHeapTest` | Stricter, or the same with a file's new form. |
+| `TableCrowdTest`, `PagerTest`, `ListingTest`, `RocksRowsTest`, `PlannedChangesTest` | As strict. |
+| `Health`, `Cluster`, `DiskLoss`, `Disaster`, `Operator` | Stricter: they count processes and not loops, and no process may have two replicas or votes. That last check is off once a recovery has begun, since ids are given out again. |
+| `Nemesis` of `chaos` | One more fault. The older ones are unchanged, but each gets fewer rounds. |
+| `checker` | Unchanged. |
+
+The reader itself changed two checks, and nobody else has judged that. `Cluster.checkVoters` now knows of a recovery from the frame too, and not only from its own table, which may be late.
+`FeedReader` takes a refusal for the end of its feed, as it meant to, and only in runs with a recovery or a restore.

@@ -2,7 +2,7 @@
 """Runs the recorders through a link agent, against nodes of two loops and a relay, through double faults.
 Wherever the manual promises that the cluster serves with no operator, or after one command, a commit in every bucket is demanded.
 
-Usage: [TLS=1] [CROWD=1] [FAULTS=NAME,...] unshare --net fleet.py NEW_FOLDER fleet|upgrade SECONDS SEED BUILD [OLDER_BUILD]
+Usage: [TLS=1] [JOBS=crowd=140,...] [SET=NAME=VALUE] [FAULTS=NAME,...] unshare --net fleet.py NEW_FOLDER fleet|upgrade SECONDS SEED BUILD [OLDER_BUILD]
 """
 import json
 import os
@@ -245,6 +245,7 @@ def set_up() -> None:
         for options in faults.node_options.values():
             options += ["--tls", folder / "certs/node"]
     faults.node_options[new] += ["--loops=2", "--set", "nodes-per-relay=2"]
+    faults.node_options[new] += [f"--set={setting}" for setting in os.environ.get("SET", "").split()]
     os.environ["LHSTORE_LINK"] = AGENT
     faults.set_up()
     start_agent()
@@ -261,8 +262,8 @@ def load_with_faults() -> None:
     faults.record("wide", new, ["wide=1"], "-Dtimeout=5", *light)
     faults.record("victim", new, faults.VICTIM_JOBS, *light)
     faults.record_python()
-    if os.environ.get("CROWD"):
-        faults.record("crowd", new, ["crowd=140"], *light)
+    if os.environ.get("JOBS"):
+        faults.record("more", new, os.environ["JOBS"].split(","), *light)
     time.sleep(15)
     simple = [crash_agent, pause_agent, faults.wake_isolated, crash_control, wake_control_isolated, faults.kill_worker]
     double = [restart_beside_dead, old_disk_beside_dead, empty_disk_beside_dead, power_loss, lose_one_of_the_pair, long_pause,
@@ -283,7 +284,8 @@ def load_with_faults() -> None:
 
 def count_and_stop_agent() -> None:
     for k in faults.nodes:
-        count(address(k), "admin", "reports_relayed_total", "benches_total", "linked_clients", "coordinated_commits_total")
+        count(address(k), "admin", "reports_relayed_total", "benches_total", "linked_clients", "coordinated_commits_total",
+              "rows_indexed_lookups_total")
     stop_agent()
 
 

@@ -11,6 +11,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Agent;
+import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.Comparator;
 import java.util.List;
@@ -118,6 +119,27 @@ class MeetingFaultsTest extends Script {
         seconds(2);
 
         assertThat(inspect(client(), rebooted).getMember().getId()).isEqualTo(3);
+    }
+
+    @Test
+    void anElectionWaitsForTheVoteOfASlowAndEmptyDisk() {
+        controlNodes = 3;
+        start(3, 1);
+        List<Host> voters =
+                cluster.layout.replicas(0).stream().map(cluster::host).toList();
+        voters.forEach(Host::crash);
+        voters.getLast().replaceDisk(Disk.empty());
+        Runnable speedUp = voters.getLast().slowLog(6 * SECOND);
+        voters.forEach(Host::start);
+
+        eventually(
+                "a leader is elected",
+                () -> voters.stream()
+                        .anyMatch(host -> host.isUp()
+                                && replica(host, 0)
+                                        .filter(copy -> copy.getLeader() != 0)
+                                        .isPresent()));
+        speedUp.run();
     }
 
     private NodeInfo inspect(Client client, Host host) {

@@ -129,10 +129,12 @@ final class Beats {
         LongArrayList clocks = LongArrayList.of(context.clock.wall());
         List<Integer> silent = new ArrayList<>();
         List<Integer> abrupt = new ArrayList<>();
+        // A candidate waits for this node's vote only while the beats go on.
+        long sharedMillis = 2 * tuning.restMillis() + context.pace.diskAllowance();
         int beating = 0;
         for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
             Partner partner = entry.getValue();
-            if (sends && context.now() - partner.sharedAt < 2 * tuning.restMillis()) {
+            if (sends && context.now() - partner.sharedAt < sharedMillis) {
                 long echo =
                         partner.beating && partner.sentAt > 0 ? partner.sentAt + context.now() - partner.heardAt : 0;
                 context.outbox.send(entry.getIntKey(), timed.setEcho(echo).build());
