@@ -35,6 +35,8 @@ SLOWER=5 TLS=1 unshare --net journal/independent-check/fleet.py /tmp/a fleet 200
 | 4b797ffb | The upgrade | 6 | 16,983 | 129,189 | Passed. |
 | 4b797ffb | A relay, lost batches, old and empty disks | 7 | 12,586 | 125,548 | Passed. The checker caught all 30 forgeries of this record. |
 | 7e37dcc1 | A relay, 74,000 keys, and 140,000 lookups past RocksDB | 2 | 8,925 | 287,600 | Passed. |
+| e0e1097b | TLS, a relay, lost batches, an old disk, and the agent's faults | 7 | 7,800 | 64,912 | Passed. |
+| 68d71c84 | A relay, and 140 more stores | 2 | 4,524 | 35,888 | Passed. |
 
 The first three relayed no report, although `nodes-per-relay` was 2. With five nodes, every first loop holds the control group and so relays for nobody. The script now starts a relay, and prints the counters that show it.
 
@@ -49,11 +51,11 @@ Ordinary seeds seldom have two of the new mechanisms at once. So the shares were
 | [A slow voter with an empty disk is never waited for](bugs/slow-empty-voter-stops-beating.md) | The ordinary seed 179, which others reported |
 | [Two false alarms](changed-tests.md#the-second-reading-for-050) of the simulator's own checks, both after a recovery | 6 of those 3,600 |
 
-After the fixes for those seeds, 32 minutes of processor time on more of them found nothing. `MeetingFaultsTest` also scripts a silent hub beside a control failover, a recovery without the hub,
+After the fixes for those seeds, 32 minutes of processor time on more of them found nothing, and nor did 900 on 68d71c84. `MeetingFaultsTest` also scripts a silent hub beside a control failover, a recovery without the hub,
 a full disk in the pair, and a bench after the upgrade. Those passed at once, and have never been seen to fail.
 
 ## Not checked
 
-- The gap between writes was not shown to act in these runs, nor were permits, which need a crowd.
+- The gap between writes was not shown to act in these runs, nor were permits.
 - A real power loss under the log's copies: a killed process keeps its unsynced writes.
-- Small heaps, restores and recoveries on real processes, and the targets for speed.
+- Small heaps, restores and recoveries on real processes, the standby, and the targets for speed.
