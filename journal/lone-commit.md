@@ -36,6 +36,17 @@ As built, against 0.4.0 in turns, on a busy machine where the three nodes and th
 | 0.4.0 | 4.38, 4.06, 3.14, 3.60 | 9.0, 8.8, 7.9, 8.6 | 4.8, 4.1, 2.9, 3.4 |
 | Now | 2.29, 2.30, 2.24, 2.37 | 9.0, 6.9, 6.4, 7.2 | 5.8, 5.8, 6.0, 6.2 |
 
+And on a quiet machine, where four briefly warmed clusters shared 24 cores and took turns:
+
+| | p50, ms | servers' CPU a commit, ms |
+|---|---|---|
+| 0.4.0 | 5.73, 4.74, 4.42 | 7.7, 6.0, 4.4 |
+| Now | 2.88, 2.18, 2.30 | 7.6, 6.5, 6.4 |
+| With two loops | 3.36, 3.14, 3.23 | 10.9, 10.2, 10.2 |
+| And [their sockets' thread polls too](lone-commit-sockets.patch), which was not kept | 3.12, 2.99, 2.64 | 14.6, 14.7, 14.1 |
+
+That is half of 0.4.0's time. Only the switched trial came under the aim of 2 ms.
+
 The simulator has no sleeping cores, and runs none of this.
 
 ## The parity

@@ -55,3 +55,55 @@ under half busy, so they should pay where a process has eight cores or more. Tha
 0.4.0's `status` and `recover` would take later loops for lost, so their full inspection is refused with a message. Its `verify` and `node ready` still say, wrongly, that such a node is down.
 
 Each loop sees its part of the free disk space, since the reserve's rules give out shares of what is free, and all loops may take theirs at once. No full disk was tried with several loops.
+
+## Second try
+
+Replicas now sit on loops of one index. `crawl` from 2,000 clients with 900 at once ran on 12 cores, and [switches](loops-switches.patch) changed the variant every 2 s, twice each.
+*Lanes* give each loop its own connection to the same loop of each peer, on its own thread, so that replication changes no thread.
+
+| two loops each, on a quiet host | commits a second | p99, ms | µs a commit: loops and sockets | syncs a commit |
+|---|--:|--:|--:|--:|
+| As it was | 25,628 | 61 | 236 | 0.12 |
+| Syncs 2.5 ms apart, and lanes | 27,660 | 61 | 223 | 0.06 |
+| And socket threads take a turn every 1.5 ms | 28,454 | 57 | 211 | 0.06 |
+| The same, with the peers on one thread that never rests, in place of lanes | 28,324 | 53 | 230 | 0.07 |
+
+Only [the spacing of syncs](thrift.md), which all three share, was kept. Lanes saved about 5% of the CPU and none of the time, and loops would no longer share packets.
+
+With three loops each, the host took 2 to 9 cores, so those trials say little. All sockets on the loops' own threads did best there, with 23,610 a second against 14,000 to 18,700, but it also lost the fewest cores.
+With five loops each on four cores it cost 10 to 20% more than socket threads.
+
+One loop on two cores did as many commits without socket threads, 13,748 against 12,680, at 192 µs for loop and sockets against 222. But that loop is then 0.8 busy, and can't reach what two cores could. The rule stays.
+
+**Twice 0.4.0's rate on 12 cores is still missed.** It needs 250 µs a commit with every core full. With three loops and lanes, the kernel's sending was 17% of the CPU, protobuf 15, the rows 15, and Netty 9.
+All wake-ups were 10% and the log 9, so even none at all would not be enough. One log for all loops could save perhaps half of the log's share, and was not built.
+
+## The default
+
+With all of that, one run each on a quiet machine: 100,000 pages, 900 at once, 27 s of warm-up and 9 s measured. No answer was wrong.
+
+| | cores for each process | commits a second | p99, ms | µs a commit |
+|---|--:|--:|--:|--:|
+| 0.4.0 | 4 | 24,984 | 53 | 291 |
+| One loop | 4 | 29,747 | 46 | 269 |
+| Two | 4 | 27,974 | 58 | 335 |
+| One | 8 | 28,189 | 50 | 275 |
+| Two | 8 | 28,871 | 59 | 349 |
+
+We expected two loops to win on eight cores. They only cost more. The servers used 10 of their 24 cores, so something else was the limit: perhaps the one disk, or the generator's ten cores. We did not find out.
+
+So a new folder gets one loop for every eight cores, and a second only from 16 on. That more loops gain there is reasoned, since one loop keeps under three cores busy. It was not measured.
+
+## Moves between siblings
+
+| option | verdict |
+|---|---|
+| Remove A1, and then promote A2 | In between, the loss of B or C costs the majority |
+| Swap them in one entry | A1 with B, and A2 with C, are both majorities |
+| Joint consensus, as a phase that the leader ends | A leader must hand over to its sibling in the middle of it, and several moves of a group may overlap |
+| **A1 and A2 are both voters, and share one vote** | Built |
+
+A shared vote has the lesser of its voters' standings. The quorums are then exactly those of joint consensus, as `SharedVoteTest` checks for all standings, and a move keeps its usual steps.
+The entry says who shares, since leaders' tables differ. A group is never benched and sharing at once.
+
+Of 600 seeds with loops wherever the cluster was small enough, one failed: the simulator checked observers while a late write of its own was still being handled.

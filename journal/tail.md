@@ -158,3 +158,17 @@ The lesson is that a whole run's p99 can't tell causes apart. Any one of the thr
 At 45,000 a second the loops take 54% of the CPU, the row writer 16, drains 10, the log 9, flushes 5 and the cleaner 3, with merges on top.
 A third of a loop is system calls: a `send` costs about 20 µs here, and a turn makes five or six. The rest is spread over cache misses, none
 above 5%. Applying entries on another thread would take 13% off the loops, but ten of the twelve cores are in use by then.
+
+## With `begin()` at a low rate
+
+From 2,000 clients on six cores, p99 had jumped between 35 and 109 ms at only 3,000 to 5,000 a second. Two runs recorded each second's latency beside each thread's CPU time.
+
+| cause | evidence | change |
+|---|---|---|
+| That rate was not low. `begin()` never used a coordinator. | At 5,000 a second a direct commit cost 783 µs, 313 of them on socket threads: four of the six cores. A calm second had a p50 of 12 ms and a p99 of 20. | `begin()` now uses one, and loops that are short of cores [make larger batches](thrift.md). |
+| The host | In the five worst seconds of that run it took 15 to 18 of the machine's 32 cores, and p99 was seconds. | None is possible. |
+| The compilers | The second run had the new code, at 2,000 a second, on four cores with its generator. Four of its seven worst seconds, with 47 to 109 ms, were among the first seven after a warm-up of 10 s. The compilers then took 0.6 to 2.1 cores. | None |
+
+Its median second had a p99 of 21 ms, and the whole 100 s had 42. One second with 171 ms is unexplained: no thread was unusually busy, and other programs shared the disk.
+
+A wrong guess: that a new log, which grows until its first checkpoint, has slow syncs. Side by side for 20 s, appends in place and with growth both had a p99.9 of under 5 ms.

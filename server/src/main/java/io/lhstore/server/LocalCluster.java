@@ -228,11 +228,12 @@ public final class LocalCluster implements AutoCloseable {
         MemoryBudget memory =
                 options.memory == null ? MemoryBudget.shareOfMachine(options.nodes) : new MemoryBudget(options.memory);
         int cores = Runtime.getRuntime().availableProcessors();
-
+        // A node with cores of its own counts them itself.
+        int loops = options.loops != null || options.cpus != null ? 0 : memory.loopsFor(cores / options.nodes);
         // With more nodes than cores, their optimizing compilers would take the machine for minutes.
         boolean crowded = options.nodes > cores;
         List<String> jvmOptions = crowded ? List.of("-XX:TieredStopAtLevel=1") : List.of();
-        Launch template = new Launch("", "", memory.bytes(), 0, List.of(), jvmOptions, "");
+        Launch template = new Launch("", "", memory.bytes(), loops, List.of(), jvmOptions, "");
         List<Launch> launches = IntStream.rangeClosed(1, options.nodes)
                 .mapToObj(node -> launch(node, first + node - 1, template))
                 .toList();

@@ -79,6 +79,11 @@ public record MemoryBudget(long bytes) {
         }
     }
 
+    /** For a new folder. A loop keeps its log, its rows and a share of the sockets busy too. See journal/loops.md. */
+    int loopsFor(int cores) {
+        return Math.clamp(Math.min(cores / 8, bytes / (2 * MINIMUM)), 1, Loops.MOST);
+    }
+
     /** The defaults, lowered to what one loop's share of the heap can hold. */
     Settings settings(int loops) {
         long heap = heapBytes() / loops;

@@ -91,7 +91,7 @@ public final class NodeCommand implements Callable<Integer> {
             paramLabel = "N",
             description =
                     "How many threads share the node's buckets. It can be raised later, but not lowered. Default: as"
-                            + " before; for a new folder, 1.")
+                            + " before; for a new folder, one for every eight cores, and one for each GiB of --memory at most.")
     private @Nullable Integer loops;
 
     @Option(names = "--max-connections", paramLabel = "N", description = "Default: 20000.")
@@ -185,10 +185,11 @@ public final class NodeCommand implements Callable<Integer> {
 
     private int loops(LoopFolders folders, MemoryBudget budget) {
         int had = folders.count();
-        // One for every four cores makes 3 busy processes no faster yet, and loops that a replaced disk adds can stay
-        // empty.
-        // Ask for more where a process has eight cores or more. See journal/loops.md.
-        int count = loops != null ? loops : Math.max(had, 1);
+        // The oracle and the control group have one thread each, and a relay combines the most on one.
+        int usual = spelled(role).equals("any")
+                ? budget.loopsFor(Runtime.getRuntime().availableProcessors())
+                : 1;
+        int count = loops != null ? loops : had > 0 ? had : usual;
         if (count < had && count > 0) {
             throw new IllegalArgumentException(("%s has %d loops, and can't have fewer: to run %d, drain and remove the"
                             + " node, and start it on an empty folder")

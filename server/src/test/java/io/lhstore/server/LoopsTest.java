@@ -114,9 +114,17 @@ class LoopsTest {
     }
 
     @Test
-    void aFolderHasOneLoopUnlessMoreAreAskedFor() throws IOException {
+    void onlyANewFolderGetsLoopsByItsCoresAndMemory() throws IOException {
+        assertThat(new MemoryBudget(GIB).loopsFor(64)).isOne();
+        assertThat(new MemoryBudget(8 * GIB).loopsFor(15)).isOne();
+        assertThat(new MemoryBudget(8 * GIB).loopsFor(64)).isEqualTo(8);
+
         String data = "--data=" + folder.resolve("data");
-        assertThat(config(data, "--memory=64GiB").loops()).isOne();
+        assertThat(config(data, "--memory=64GiB").loops())
+                .isEqualTo(new MemoryBudget(64 * GIB)
+                        .withinMachine()
+                        .loopsFor(Runtime.getRuntime().availableProcessors()));
+        assertThat(config(data, "--memory=64GiB", "--role=control").loops()).isOne();
         Files.createDirectories(folder.resolve("data/current"));
         assertThat(config(data, "--memory=64GiB").loops()).isOne();
     }

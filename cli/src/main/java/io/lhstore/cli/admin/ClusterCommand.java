@@ -75,7 +75,7 @@ public final class ClusterCommand {
         @Nullable
         Long memory;
 
-        @Option(names = "--loops", paramLabel = "N", description = "For each node. Default: 1.")
+        @Option(names = "--loops", paramLabel = "N", description = "For each node. By default they share the cores.")
         @Nullable
         Integer loops;
 
