@@ -38,9 +38,9 @@ so one wrong machine ends no feed, and an idle feed changes no table. Holds coun
 A time does not bound bytes. Nodes don't know how many of their bytes are records of deletions, but those are spread evenly by hash. So a feed that is an hour behind also gives way when
 over a third of the disks are nearly full. One full disk is more likely that machine's own trouble, and ending a feed costs its reader a whole new copy.
 
-## `changes --feed` acknowledges by itself
+## `changes --feed` acknowledges only when asked
 
-Otherwise the command alone could never move a feed. It syncs its output first if that is a file. It can't know what became of lines in a pipe, so `--no-ack` and `feed ack` are there for that.
+At first it always did, so that the command alone would move a feed. That [lost lines in pipes](bugs/feed-acknowledges-piped-lines.md).
 
 ## Checks
 

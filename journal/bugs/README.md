@@ -273,6 +273,7 @@ The evidence that the code went by fitted both.
 - [`node trust` trusted another node at the same address](trust-reaches-other-node.md)
 - [Two shortened logs of five lose commits](two-damaged-logs.md)
 - [Exit codes that tell the wrong thing](txn-exit-2-after-commit.md)
+- [`changes --feed` lost the lines that nobody took from its pipe](feed-acknowledges-piped-lines.md)
 
 ## Input was misread or not checked
 

@@ -90,9 +90,9 @@ class FeedTest {
         run("admin", "feed create piped").ok();
         put("piped1");
         delete("piped2");
-        String lines = run("client", "changes --feed piped --row-prefix piped --no-ack")
-                .ok();
-        assertThat(run("client", "changes --feed piped --row-prefix piped").ok())
+        String lines = run("client", "changes --feed piped --row-prefix piped").ok();
+        assertThat(run("client", "changes --feed piped --row-prefix piped --ack")
+                        .ok())
                 .hasLineCount(2)
                 .isEqualTo(lines);
         assertThat(take(store.feed("piped").rowPrefix("piped"))).isEmpty();
@@ -116,7 +116,8 @@ class FeedTest {
     void aFollowerAcknowledgesWhatItHasPrinted() throws IOException {
         admin.admin().feeds().create("followed");
         Path out = folder.resolve("followed");
-        Process follower = cli.process(List.of(as("client", "changes --feed followed --follow --row-prefix followed")))
+        Process follower = cli.process(
+                        List.of(as("client", "changes --feed followed --follow --ack --row-prefix followed")))
                 .redirectOutput(out.toFile())
                 .start();
         try {
@@ -129,6 +130,23 @@ class FeedTest {
         } finally {
             follower.destroyForcibly();
         }
+    }
+
+    @Test
+    void linesThatNobodyTakesFromAPipeComeAgain() throws IOException, InterruptedException {
+        admin.admin().feeds().create("unread");
+        put("unread1");
+        String command = "changes --feed unread --row-prefix unread";
+
+        assertThat(exitCodeIntoPipe(command)).isZero();
+        int refused = exitCodeIntoPipe(command + " --ack");
+
+        assertThat(take(store.feed("unread").rowPrefix("unread"))).hasSize(1);
+        assertThat(refused).isEqualTo(2);
+    }
+
+    private static int exitCodeIntoPipe(String command) throws IOException, InterruptedException {
+        return cli.process(List.of(as("client", command))).start().waitFor();
     }
 
     private static List<Change> take(Feed feed) {

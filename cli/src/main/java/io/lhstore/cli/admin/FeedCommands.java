@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
         },
         footer = {
             "  lhstore feed create search --from 0",
-            "  lhstore changes --feed search --follow",
+            "  lhstore changes --feed search --follow --ack >>search.jsonl",
             "  lhstore feed drop search"
         })
 public final class FeedCommands {
@@ -119,7 +119,7 @@ public final class FeedCommands {
         @Parameters(index = "0", paramLabel = "NAME", description = "The feed's name.")
         String name = "";
 
-        @Parameters(index = "1", paramLabel = "CURSOR", description = "As `changes --feed NAME --no-ack` printed it.")
+        @Parameters(index = "1", paramLabel = "CURSOR", description = "As `changes --feed NAME` printed it.")
         String cursor = "";
 
         @Option(names = "--part", paramLabel = "I/N", description = "The part that was read.")

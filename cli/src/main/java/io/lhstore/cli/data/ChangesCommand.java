@@ -41,7 +41,7 @@ import picocli.CommandLine.Option;
             "  lhstore changes --from 30s",
             "  lhstore changes --from $monday --to $tuesday --part 3/8",
             "  lhstore changes --from 0 --follow --column-prefix score",
-            "  lhstore changes --feed search --follow --part 3/8"
+            "  lhstore changes --feed search --follow --part 3/8 --ack >>search.jsonl"
         })
 public final class ChangesCommand implements Callable<Integer> {
     private static final long SHORTEST_PAUSE_MILLIS = 50;
@@ -63,14 +63,15 @@ public final class ChangesCommand implements Callable<Integer> {
     @Option(
             names = "--feed",
             paramLabel = "NAME",
-            description = "In place of --from: go on from this feed's position, and acknowledge what has been printed.")
+            description =
+                    "In place of --from: go on from this feed's position. It stays there until `feed ack` or --ack.")
     @Nullable
     String feed;
 
     @Option(
-            names = "--no-ack",
-            description = "Leave the feed where it is. Run `feed ack` once the lines have been dealt with.")
-    boolean noAck;
+            names = "--ack",
+            description = "Acknowledge the lines once they are on disk. Standard output must be a file.")
+    boolean ack;
 
     @Option(
             names = "--to",
@@ -108,8 +109,11 @@ public final class ChangesCommand implements Callable<Integer> {
         }
         if (from.equals(UNSET) == (feed == null)) {
             throw new BadInputException("give either --from or --feed");
-        } else if (feed == null && noAck) {
-            throw new BadInputException("--no-ack needs --feed");
+        } else if (feed == null && ack) {
+            throw new BadInputException("--ack needs --feed");
+        } else if (ack && !Files.isRegularFile(Path.of("/dev/stdout"))) {
+            throw new BadInputException("--ack needs a file as standard output, since the lines in a pipe are lost"
+                    + " if its reader dies. Run `feed ack` once they have been dealt with");
         }
         try (Store store = cluster.connect();
                 JsonLinesWriter out = new JsonLinesWriter(new Stdout())) {
@@ -217,13 +221,11 @@ public final class ChangesCommand implements Callable<Integer> {
     }
 
     private void acknowledge(Feed.Batch batch) throws IOException {
-        if (noAck) {
+        if (!ack) {
             return;
         }
         // A loss of power must not take lines from a file that the feed will not give again.
-        if (Files.isRegularFile(Path.of("/dev/stdout"))) {
-            FileDescriptor.out.sync();
-        }
+        FileDescriptor.out.sync();
         batch.acknowledge();
     }
 
