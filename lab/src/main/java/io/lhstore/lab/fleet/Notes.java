@@ -72,6 +72,10 @@ final class Notes implements AutoCloseable {
         return await(topic, 1).getFirst();
     }
 
+    boolean has(Topic<?> topic, int writer) {
+        return read(topic.key(writer)) != null;
+    }
+
     private byte @Nullable [] read(Key key) {
         try (Snapshot snapshot = store.snapshot()) {
             return snapshot.getAll(List.of(key)).get(key);

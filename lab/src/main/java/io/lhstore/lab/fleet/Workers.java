@@ -54,6 +54,10 @@ final class Workers {
 
     void play(Notes notes) throws Exception {
         notes.await(Notes.FOUNDED);
+        if (notes.has(Notes.LOADED, shard.number() - 1)) {
+            throw new IllegalStateException(
+                    "the cluster of an earlier run is still up, and more writes would spoil its audit");
+        }
         Map<String, ProcessHandle> processes = new TreeMap<>(Map.of("workers", ProcessHandle.current()));
         Store.Builder client = fleet.client();
         if (load.links) {
