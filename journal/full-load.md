@@ -68,3 +68,24 @@ The limit was 112 ms. Nothing failed, was dropped or was wrong. Fifteen loops ke
 ## A quarter again
 
 *Have the fixes for those three worked, and is p99 within its limit with a shorter gap?* With cores to spare, p50 was still 35 round trips, so here the gap may be the cause after all.
+
+The fixes helped, and p99 is still over its limit. At 47608bbb, on other machines of the same sizes, with 15 loops, one run each:
+
+| gap | closed loop, a second | at 37,500: p50, p99, ms | p99 from 5 s after the wake, the oracle's death, the lost machine (limit) | µs a commit in nodes; on all hosts | log syncs a commit |
+|---|--:|--:|--:|--:|--:|
+| 4 round trips, the default | 80,450 | 87, 516 | 160, 897, 206 (78) | 930; 1,570 | 0.8 |
+| 1 round trip | 87,447 | 67, 492 | 623, 201, 183 (103) | 779; 1,685 | 0.6 |
+
+Nothing failed or was dropped, both kept up with the surge, and no request was refused a third forward. We did not look at which machines were set aside.
+
+**The first run's closing audit is void.** It reported 5,055 wrong checks, and the ten that it printed were rows that were newer than their last acknowledged commit. We had started the next run on each machine as soon as its
+own part ended. The logs show nine of them beginning a closed loop against the old cluster some seconds before its audit read the rows. A workers' machine now refuses such a cluster. The second
+run was started after all had stopped, on the same build, and none of its 34 million checks was wrong.
+
+## What is left
+
+- **The tail comes in spells of 10 to 15 s,** at another place in each run. Between them p99 is about 100 to 150 ms. We have not traced one. Hosts that take a machine's cores away (16% in one sample), compactions and moving leaders are the suspects.
+  The next run should record each machine's stolen time and each loop's queue, second by second.
+- **The gap should be as short as the cores allow.** The short one took 20 ms off p50 with cores to spare, and added 19 without them. Today's is at its longest in both cases. One run each is too little to change the default by.
+- Even with the short gap, p50 is 33 round trips, and the limit for p99 is 50.
+- The scenario has no machines for dedicated relays, which a cluster of over 32 processes should have. 600 loops on one machine were not run.
