@@ -9,14 +9,14 @@ Many bugs would fit two, and nobody has checked the labels.
 | [Work starved, or waited in a circle](#work-starved-or-waited-in-a-circle) | 34 |
 | [Memory or size had no bound](#memory-or-size-had-no-bound) | 29 |
 | [Late, repeated or concurrent work](#late-repeated-or-concurrent-work) | 28 |
+| [A library or the system did something unexpected](#a-library-or-the-system-did-something-unexpected) | 28 |
 | [A stale or partial view was trusted](#a-stale-or-partial-view-was-trusted) | 27 |
-| [A library or the system did something unexpected](#a-library-or-the-system-did-something-unexpected) | 27 |
 | [Two cases were taken for one](#two-cases-were-taken-for-one) | 25 |
 | [Input was misread or not checked](#input-was-misread-or-not-checked) | 25 |
 | [A record was missing or forgotten](#a-record-was-missing-or-forgotten) | 23 |
 | [Disk space was not counted or not freed](#disk-space-was-not-counted-or-not-freed) | 21 |
+| [A deadline was missing or wrong](#a-deadline-was-missing-or-wrong) | 19 |
 | [No way round a silent node or a cut link](#no-way-round-a-silent-node-or-a-cut-link) | 18 |
-| [A deadline was missing or wrong](#a-deadline-was-missing-or-wrong) | 18 |
 | [Two releases met](#two-releases-met) | 15 |
 | [A report or advice was wrong](#a-report-or-advice-was-wrong) | 15 |
 | [Retries added to the load](#retries-added-to-the-load) | 8 |
@@ -180,6 +180,39 @@ A delayed message, a paused process or a rival acted between two steps.
 - [An order that timed out took effect after a later one about another thing](timed-out-order-follows-later-one.md)
 - [Two releases of one hold both said that they ended it](two-releases-claim-hold.md)
 
+## A library or the system did something unexpected
+
+RocksDB, the S3 SDK, Netty, TLS, name servers, the JVM or Python.
+
+- [One abandoned compaction ends erasure](abandoned-compaction-ends-erasure.md)
+- [A manifest that is cut short forbids a restart](cut-manifest-forbids-restart.md)
+- [An expired certificate is served, by a ticket or on an open connection](expired-certificate-resumes.md)
+- [`changes --feed` lost the lines that nobody took from its pipe](feed-acknowledges-piped-lines.md)
+- [A full disk ends a node that has long keys](full-disk-ends-node.md)
+- [A half-copied `ca.crt` with two authorities is accepted](half-copied-authorities.md)
+- [A warning of the JVM's keeps a node from starting, or lands among the data](jvm-warnings-on-standard-output.md)
+- [A failure to launch looks like "not found", or ends systemd's tries](launch-failure-looks-like-not-found.md)
+- [Python listings lost `close` and `aclose`](listing-has-no-close.md)
+- [A flipped bit in RocksDB's manifest hangs the start](manifest-bit-hangs-start.md)
+- [Commands warn on a machine with no network card](netty-warns-without-network-card.md)
+- [Dead name servers hold up a node's loop, and keep peers apart](node-waits-for-name-server.md)
+- [With a noexec or full temporary folder, systemd never hears of the node](noexec-tmp-never-ready.md)
+- [A node whose name leads to loopback can't be reached](own-name-is-loopback.md)
+- [On a nearly full disk, the space of deleted rows never came back](piece-refused-for-ever.md)
+- [Python 3.12.2 opened no connection after the main thread had returned](python-3122-no-failover-after-main.md)
+- [A Python program hung as the interpreter ended](python-hangs-at-exit.md)
+- [Python opened no connection after the main thread had returned](python-no-failover-after-main.md)
+- [A Python store kept a connection after the node's certificate had expired](python-outlives-node-certificate.md)
+- [A Python listing ends short after an error](python-scan-ends-short.md)
+- [Python could not use TLS with some host names](python-tls-host-name.md)
+- [Under gevent, an open store passed for the program's event loop](python-under-gevent.md)
+- [One S3 answer that ended after its headers failed a backup](s3-cut-after-headers.md)
+- [A listing that broke off failed a backup](s3-cut-listing-fails-backup.md)
+- [An older file of S3 keys was not read](s3-key-file-not-reloaded.md)
+- [Backups to S3 misread proxies, and know no private authority](s3-proxy-and-private-authority.md)
+- [An S3 session token reached the node's log](s3-token-in-log.md)
+- [A slow name server kept clients from nodes that were up](slow-name-servers.md)
+
 ## A stale or partial view was trusted
 
 One node's table, one bucket or a deposed leader spoke for the whole cluster.
@@ -212,38 +245,6 @@ One node's table, one bucket or a deposed leader spoke for the whole cluster.
 - [`node undrain` succeeded and did nothing](undrain-skipped.md)
 - [After an upgrade, a drop and a redefinition could still be missed](upgrade-records-no-births.md)
 
-## A library or the system did something unexpected
-
-RocksDB, the S3 SDK, Netty, TLS, name servers, the JVM or Python.
-
-- [One abandoned compaction ends erasure](abandoned-compaction-ends-erasure.md)
-- [A manifest that is cut short forbids a restart](cut-manifest-forbids-restart.md)
-- [An expired certificate is served, by a ticket or on an open connection](expired-certificate-resumes.md)
-- [A full disk ends a node that has long keys](full-disk-ends-node.md)
-- [A half-copied `ca.crt` with two authorities is accepted](half-copied-authorities.md)
-- [A warning of the JVM's keeps a node from starting, or lands among the data](jvm-warnings-on-standard-output.md)
-- [A failure to launch looks like "not found", or ends systemd's tries](launch-failure-looks-like-not-found.md)
-- [Python listings lost `close` and `aclose`](listing-has-no-close.md)
-- [A flipped bit in RocksDB's manifest hangs the start](manifest-bit-hangs-start.md)
-- [Commands warn on a machine with no network card](netty-warns-without-network-card.md)
-- [Dead name servers hold up a node's loop, and keep peers apart](node-waits-for-name-server.md)
-- [With a noexec or full temporary folder, systemd never hears of the node](noexec-tmp-never-ready.md)
-- [A node whose name leads to loopback can't be reached](own-name-is-loopback.md)
-- [On a nearly full disk, the space of deleted rows never came back](piece-refused-for-ever.md)
-- [Python 3.12.2 opened no connection after the main thread had returned](python-3122-no-failover-after-main.md)
-- [A Python program hung as the interpreter ended](python-hangs-at-exit.md)
-- [Python opened no connection after the main thread had returned](python-no-failover-after-main.md)
-- [A Python store kept a connection after the node's certificate had expired](python-outlives-node-certificate.md)
-- [A Python listing ends short after an error](python-scan-ends-short.md)
-- [Python could not use TLS with some host names](python-tls-host-name.md)
-- [Under gevent, an open store passed for the program's event loop](python-under-gevent.md)
-- [One S3 answer that ended after its headers failed a backup](s3-cut-after-headers.md)
-- [A listing that broke off failed a backup](s3-cut-listing-fails-backup.md)
-- [An older file of S3 keys was not read](s3-key-file-not-reloaded.md)
-- [Backups to S3 misread proxies, and know no private authority](s3-proxy-and-private-authority.md)
-- [An S3 session token reached the node's log](s3-token-in-log.md)
-- [A slow name server kept clients from nodes that were up](slow-name-servers.md)
-
 ## Two cases were taken for one
 
 The evidence that the code went by fitted both.
@@ -273,7 +274,6 @@ The evidence that the code went by fitted both.
 - [`node trust` trusted another node at the same address](trust-reaches-other-node.md)
 - [Two shortened logs of five lose commits](two-damaged-logs.md)
 - [Exit codes that tell the wrong thing](txn-exit-2-after-commit.md)
-- [`changes --feed` lost the lines that nobody took from its pipe](feed-acknowledges-piped-lines.md)
 
 ## Input was misread or not checked
 
@@ -359,6 +359,30 @@ Most often, freeing space needed space.
 - [Small commits grow the log beyond its bound](small-commits-fill-log.md)
 - [Deleting a tenth frees nothing on a full disk](tenth-deleted-frees-nothing.md)
 
+## A deadline was missing or wrong
+
+A wait had no end, began anew, or was too short for a slow disk or link.
+
+- [`awaitIdle` overran its timeout](await-idle-overruns-timeout.md)
+- [A coordinator rolled back a commit after 30 s, whatever the client's timeout](coordinator-caps-commits.md)
+- [A dead worker blocked a hot key for as long as it had once been paused](dead-worker-keeps-long-turn.md)
+- [A second of a full heap hung a client's calls for good](full-heap-hangs-calls.md)
+- [After a full heap, a fold or a survey could wait for good](full-heap-hangs-folds.md)
+- [`verify` and other administration could still hang after a full heap](full-heap-hangs-verify.md)
+- [A disk on which only scans hung was never called stuck](hung-bulk-read.md)
+- [A listing overran a short timeout](list-overruns-timeout.md)
+- [Nodes go on after a backup's command has died](nodes-go-on-after-command.md)
+- [A snapshot at an old hold ended with the hold](old-held-snapshot-ends-early.md)
+- [A sweep that is always overtaken ignores its timeout](overtaken-sweep-has-no-deadline.md)
+- [Python calls outlasted their timeout](python-timeout-not-kept.md)
+- [Scans and `export` give up on a slow downlink](scan-on-slow-downlink.md)
+- [With syncs of 280 ms, no leader was ever elected](slow-disks-never-elect.md)
+- [A slow voter with an empty disk stops beating before it has voted](slow-empty-voter-stops-beating.md)
+- [A slow function starved on a contended key](slow-function-starves.md)
+- [A slow voter that has missed a move is never waited for](slow-voter-tells-nobody.md)
+- [One node's stuck mount hangs a backup or restore](stuck-mount-hangs-restore.md)
+- [A chain's restore hung on one node's mount of an earlier link](stuck-parent-mount-hangs-restore.md)
+
 ## No way round a silent node or a cut link
 
 Each try began at the same place.
@@ -381,29 +405,6 @@ Each try began at the same place.
 - [A client asked dead nodes for a newer table, and not the live one that told of it](table-is-asked-of-dead-nodes.md)
 - [Two cut-off members of the oracle ended an open snapshot](two-cut-off-end-snapshot.md)
 - [A cut between two zones stopped an observer's workers](zone-cut-stops-observers.md)
-
-## A deadline was missing or wrong
-
-A wait had no end, began anew, or was too short for a slow disk or link.
-
-- [`awaitIdle` overran its timeout](await-idle-overruns-timeout.md)
-- [A coordinator rolled back a commit after 30 s, whatever the client's timeout](coordinator-caps-commits.md)
-- [A dead worker blocked a hot key for as long as it had once been paused](dead-worker-keeps-long-turn.md)
-- [A second of a full heap hung a client's calls for good](full-heap-hangs-calls.md)
-- [After a full heap, a fold or a survey could wait for good](full-heap-hangs-folds.md)
-- [`verify` and other administration could still hang after a full heap](full-heap-hangs-verify.md)
-- [A disk on which only scans hung was never called stuck](hung-bulk-read.md)
-- [A listing overran a short timeout](list-overruns-timeout.md)
-- [Nodes go on after a backup's command has died](nodes-go-on-after-command.md)
-- [A snapshot at an old hold ended with the hold](old-held-snapshot-ends-early.md)
-- [A sweep that is always overtaken ignores its timeout](overtaken-sweep-has-no-deadline.md)
-- [Python calls outlasted their timeout](python-timeout-not-kept.md)
-- [Scans and `export` give up on a slow downlink](scan-on-slow-downlink.md)
-- [With syncs of 280 ms, no leader was ever elected](slow-disks-never-elect.md)
-- [A slow function starved on a contended key](slow-function-starves.md)
-- [A slow voter that has missed a move is never waited for](slow-voter-tells-nobody.md)
-- [One node's stuck mount hangs a backup or restore](stuck-mount-hangs-restore.md)
-- [A chain's restore hung on one node's mount of an earlier link](stuck-parent-mount-hangs-restore.md)
 
 ## Two releases met
 
