@@ -59,9 +59,17 @@ A transaction that is sent back queues behind younger ones, and the queue expire
 | Beside it: the same without `Starts` | 6 | 15,155 | 91% | 356, 376 | **68,594** |
 
 A queue at the peak is 1 to 3 ms. In the flood, long turns drove the limit down to 64 every few seconds, where the peak has over 200 in use. So the target became 9 ms and the least 128, and one sample counts for four targets at most, not eight.
-Those values have not been run at this size.
+With those, in floods of 40 s, and with no wrong answer in 20 million checks:
 
-With them, one node on one core, with TLS, was flooded for 25 s by a cold generator with 300 stores, beside one Python worker. Single runs on a busy machine, with peaks of 5,500 and 6,000. No answer was wrong.
+| cores | peak | of the peak | every 5 s | failed | the stores afterwards, of new ones |
+|--:|--:|--:|---|--:|--:|
+| 9 | 20,441 | 100% | 75, 106, 82, 108, 105, 121, 94, 105 | 1,200 | 118% |
+| 6 | 14,285 | 102% | 72, 100, 108, 109, 97, 115, 103, 109 | 586 | **80%** |
+| 6 | 11,806 | 121% | 98, 140, 124, 113, 121, 112, 132, 128 | 438 | **66%** |
+
+A low peak flatters the last row. The first seconds are still short. The last column missed its 85% twice, and that is not explained.
+
+One node on one core, with TLS, was flooded for 25 s by a cold generator with 300 stores, beside one Python worker. Single runs on a busy machine, with peaks of 5,500 and 6,000. No answer was wrong.
 
 | the flood's client | permits | of the peak | Python's `transact`: p50, longest |
 |---|---|--:|---|
