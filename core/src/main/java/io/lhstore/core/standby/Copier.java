@@ -35,6 +35,7 @@ public final class Copier {
     private final Tenure tenure;
     private final Context context;
     private final CopySlots slots;
+    private final CopySlots.Taker taker;
     private final BooleanSupplier hasRoom;
     /** The last snapshot that the rows show all of. */
     private long written;
@@ -48,6 +49,7 @@ public final class Copier {
         this.tenure = tenure;
         this.slots = slots;
         this.hasRoom = hasRoom;
+        taker = tenure::isOver;
         context = tenure.context();
     }
 
@@ -139,7 +141,7 @@ public final class Copier {
         fetching = true;
         Pass pass = new Pass(at, bucket.range(), StandbyPlans.commitOf(at.getNext()));
         slots.take(
-                tenure,
+                taker,
                 at.getNext() - at.getWhole() > LONG_ROUND,
                 new SourcePages(tenure, plan, pass, this::log, this::rest)::fetch);
     }
@@ -158,7 +160,7 @@ public final class Copier {
         Pass pass = new Pass(at, bucket.range(), StandbyPlans.promotionAfter(at.getNext()));
         PromotionPages pages = new PromotionPages(pass, kept, context.settings.getInt(Setting.BATCH_BYTES));
         slots.take(
-                tenure,
+                taker,
                 true,
                 () -> context.rows.inBulk(
                         pages::read,
@@ -193,7 +195,7 @@ public final class Copier {
     private void endTurn() {
         busy = false;
         fetching = false;
-        slots.free(tenure);
+        slots.free(taker);
     }
 
     /** Whether it waits for a source that may be gone, and a promotion for it. The tenure must then end. */

@@ -1,6 +1,5 @@
 package io.lhstore.core.standby;
 
-import io.lhstore.core.replica.Tenure;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,29 +14,43 @@ public final class CopySlots {
 
     private static final long TROUBLE_MILLIS = 15_000;
 
-    private record Turn(Tenure tenure, int slots, Runnable start) {}
+    /** A bucket's leader, for one tenure. */
+    interface Taker {
+        boolean isOver();
+    }
+
+    private record Turn(Taker taker, int slots, Runnable start) {}
 
     private final Queue<Turn> waiting = new ArrayDeque<>();
     private final List<Turn> running = new ArrayList<>();
+    private final long mostPages;
     private String trouble = "";
     private long troubleUntil = Long.MIN_VALUE;
 
-    /** A tenure has one turn at a time. */
-    void take(Tenure tenure, boolean large, Runnable start) {
-        waiting.add(new Turn(tenure, large ? LARGE : 1, start));
+    /** Any page may turn out to have a value of 8 MiB, which is copied twice on its way into the log. */
+    public CopySlots(long backlogBytes) {
+        // The backlog may be a twelfth of the heap, so they take under half of that heap.
+        mostPages = Math.max(1, backlogBytes / (4 << 20) - 2);
+    }
+
+    /** A taker has one turn at a time. */
+    void take(Taker taker, boolean large, Runnable start) {
+        waiting.add(new Turn(taker, large ? LARGE : 1, start));
         tick();
     }
 
-    void free(Tenure tenure) {
-        running.removeIf(turn -> turn.tenure.equals(tenure));
+    void free(Taker taker) {
+        running.removeIf(turn -> turn.taker.equals(taker));
         tick();
     }
 
     public void tick() {
-        running.removeIf(turn -> turn.tenure.isOver());
-        while (!waiting.isEmpty() && running.stream().mapToInt(Turn::slots).sum() + waiting.element().slots <= SLOTS) {
+        running.removeIf(turn -> turn.taker.isOver());
+        while (!waiting.isEmpty()
+                && running.size() < mostPages
+                && running.stream().mapToInt(Turn::slots).sum() + waiting.element().slots <= SLOTS) {
             Turn turn = waiting.remove();
-            if (!turn.tenure.isOver()) {
+            if (!turn.taker.isOver()) {
                 running.add(turn);
                 turn.start.run();
             }

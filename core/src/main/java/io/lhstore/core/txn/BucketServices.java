@@ -20,7 +20,7 @@ public final class BucketServices {
     /** The highest snapshot at which each key was read, and each row listed. */
     final KeyBounds reads;
 
-    public final CopySlots copySlots = new CopySlots();
+    public final CopySlots copySlots;
 
     final OracleWatch oracle;
     final Dispatcher dispatcher;
@@ -31,6 +31,7 @@ public final class BucketServices {
 
     public BucketServices(
             Context context, Admission admission, OracleWatch oracle, Dispatcher dispatcher, LongPredicate isNoted) {
+        copySlots = new CopySlots(context.settings.get(Setting.BACKLOG_BYTES));
         this.isNoted = isNoted;
         this.dispatcher = dispatcher;
         int slots = context.settings.getInt(Setting.RECENT_WRITE_SLOTS);
