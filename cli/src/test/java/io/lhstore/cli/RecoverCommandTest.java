@@ -197,6 +197,22 @@ class RecoverCommandTest {
     }
 
     @Test
+    void aResumedImportSkipsNothingThatARecoveryMayHaveLost() throws IOException {
+        start(3);
+        String state = "--state=" + folder.resolve("state");
+        String line = "{\"row\":\"imported\",\"value\":\"v\"}\n";
+        cli.piped(line + "{}\n", "import", "-", state).fails(2, "line 2");
+        cluster.kill(1);
+        cluster.kill(2);
+        cli.run("recover", "--lost", "1,2", "--accept-loss").ok();
+        cli.run("put", "imported", "as if lost").ok();
+
+        cli.piped(line, "import", "-", "--resume", state).ok();
+
+        assertThat(cli.run("get", "imported").ok()).isEqualTo("v\n");
+    }
+
+    @Test
     void nodesThatWereGivenUpCannotComeBack() throws IOException {
         start(3);
         assertThat(cli.run("verify").ok()).contains("200 keys");

@@ -150,9 +150,12 @@ public final class BulkCommands {
             }
         }
 
+        /** A recovery may have lost what was imported before it, so each generation has its own. */
         private Path bookmarks(Store store) {
-            long id = store.admin().table().getParameters().getCluster();
-            return state.resolve("lhstore", "imports", "%x-%s".formatted(id, part.replace("/", "-of-")));
+            try (Snapshot now = store.snapshot()) {
+                long generation = now.cursor().generation();
+                return state.resolve("lhstore", "imports", "%x-%s".formatted(generation, part.replace("/", "-of-")));
+            }
         }
 
         private void load(InputStream in, Scan rows, Store store) throws IOException {
