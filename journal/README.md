@@ -137,6 +137,7 @@ the [manual](../README.md#manual) describes the product.
 - [What 50,000 seeds found after many changes at once](seeds-after-many-changes.md)
 - [Checking histories without a search](history-checker.md)
 - [The independent check of links, relays and benches](independent-check-0.5.0.md)
+- [The independent check of feeds, the standby and resumed imports](independent-check-standby.md)
 - [The independent check](independent-check.md), and [the five before it](earlier-checks.md)
 - [Fault tests that were changed for 0.3.0](changed-tests.md)
 - [Tests on real processes](tests-on-real-processes.md)

@@ -73,6 +73,7 @@ It held where it was written, and not where a second mechanism met it.
 - [An observer ran for the reserved primary of a large transaction](stand-in-notifies.md)
 - [A repeated deletion that was stopped left its keys on the disks](stopped-repeat-keeps-keys.md)
 - [A sweep that waited for a refill did not act on its keys](sweep-skips-refilled-keys.md)
+- [`import --resume` skipped lines that a recovery may have lost](resumed-import-skips-lost-keys.md)
 
 ## Work starved, or waited in a circle
 
@@ -146,6 +147,7 @@ It was not counted, was counted in the wrong unit, or was copied.
 - [A node with less memory crashes at every start](smaller-restart-never-starts.md)
 - [A backlog on disk still filled the heap](spilled-backlog-fills-heap.md)
 - [Sending, installing or rebuilding a bucket copied all its locks](whole-state-copied.md)
+- [A burst of large values killed every node of a small standby](standby-pages-exhaust-heap.md)
 
 ## Late, repeated or concurrent work
 
