@@ -9,4 +9,6 @@
 **Fix.** The command leaves the feed where it is. `--ack` moves it, and is refused unless the output is a file, which is synced first. After a pipe, `feed ack` does that.
 To acknowledge unasked for files alone lost: a second run with `>` would overwrite lines that never come again.
 
+`feed ack` had a like default: a reader of one part who left out `--part` acknowledged the other readers' rows too. That option is now required.
+
 **Test.** `FeedTest.linesThatNobodyTakesFromAPipeComeAgain` failed without the fix.

@@ -103,7 +103,8 @@ class FeedTest {
                 .ok();
         try (Snapshot now = store.snapshot()) {
             assertThat(now.scan(Scan.all().rowPrefix("copied"))).map(Entry::key).containsExactly(Key.of("copied1"));
-            run("client", "feed ack piped " + now.cursor()).ok();
+            run("client", "feed ack piped " + now.cursor()).fails(2, "--part");
+            run("client", "feed ack piped --part 1/1 " + now.cursor()).ok();
             assertThat(store.feed("piped").position()).isEqualTo(now.cursor());
         }
         assertThat(run("client", "status").ok()).containsPattern("piped .* 7.0d +deletions since");

@@ -122,8 +122,12 @@ public final class FeedCommands {
         @Parameters(index = "1", paramLabel = "CURSOR", description = "As `changes --feed NAME` printed it.")
         String cursor = "";
 
-        @Option(names = "--part", paramLabel = "I/N", description = "The part that was read.")
-        String part = "1/1";
+        @Option(
+                names = "--part",
+                required = true,
+                paramLabel = "I/N",
+                description = "The part that was read: 1/1 for all rows. A cursor does not say.")
+        String part = "";
 
         @Mixin
         final ClusterOptions cluster = new ClusterOptions();
