@@ -10,7 +10,7 @@ A model that had written none of them used them for about fifteen minutes, with 
 | An observer was dropped and defined on another prefix, again and again for 12 s. Then two of the standby's four nodes were lost, and it was recovered and promoted. | It stopped and said why. Afterwards its 81,268 keys, its observer and its count of 10 notifications equalled the source's. |
 | `standby start` with the source's `client` certificate | It failed and named the certificate that it needs. A second `start` with `admin` worked. |
 | `changes --feed` into a pipe that nobody reads | [Lines were lost](bugs/feed-acknowledges-piped-lines.md). Fixed. |
-| Values of 8 MiB, and a standby with 512 MiB a node | [All its nodes died](bugs/standby-pages-exhaust-heap.md). Fixed. |
+| Values of 8 MiB, and a standby with 512 MiB a node | [All its nodes died](bugs/standby-pages-exhaust-heap.md). Fixed. A promotion right after such a burst then took 7.4 s, and all 80 values equalled the source's at its snapshot. |
 | `import --resume` after a recovery | [Lines were skipped](bugs/resumed-import-skips-lost-keys.md). Fixed. |
 | Four Java threads read the standby's changes from cursor to cursor, while that observer changed. | Many calls failed with two errors, which are [known issues](../docs/known-issues.md#feeds-and-the-standby). |
 
