@@ -106,3 +106,18 @@ That is 1.5 times. No answer was wrong in either pair. Compactions fell by only 
 - That a larger first level writes less. Four times the size wrote twice as much.
 - That one option of the database would keep all iterators in full order once the filters had prefixes. `node rescue` opens it with other options, and its test failed. Now each `View` says so.
 - That a move's space came back whole. Its entries in the index of changes went only if the state happened to be compacted, and the larger index tipped a test over. The state is now compacted then too.
+
+## An independent check
+
+A model that had no part in this checked 68d71c84, and saw no wrong answer.
+
+- [A race](LookupRace.java) compares the lookups with RocksDB's `Get`, and filtered listings with unfiltered ones, beside writes, clears, flushes and compactions. It ran with 16 to 128 MiB, rows of
+  5,000 columns and keys of up to 8 KB, and once on tables that 0.4.0 wrote. All 2.1 million lookups and 258,000 listings agreed, over 476 flushes and 38 clears.
+  With the written keys kept from `Unflushed`, it found 13,482 wrong in 5 s.
+- One stopped node of five had 14 tables damaged, in four places each. After the start, 300 readers got all of 260,100 keys right, and that node made 30 mends.
+- `bin/power-loss` passed, with 11 cuts on ext4 and 8 on XFS. In the first run, on overloaded cores, the crawl's closing audit did not finish: a timestamp of four minutes before was too old. The second was audited.
+
+Erasure, burials and far commits were only read. So were two more things:
+
+- A start forgets that a table was salvaged. A blanked block then reads as empty or ends in doubt. The ledger still guards its keys, and a mend gives a tombstone to each key that any table has there.
+- Only memory bounds the second descriptor of each table. No node was run near its limit on open files.
