@@ -95,6 +95,7 @@ the [manual](../README.md#manual) describes the product.
 ## Speed and size
 
 - [A quarter of the user, and the whole](full-size.md)
+- [Towards the full load: 24 machines, and a quarter with link agents](full-load.md)
 - [Falling behind: what the run on 600 machines met](falling-behind.md)
 - [What each regulator gains by itself](regulators.md)
 - [Admission: a queue that the node keeps at its clients](admission.md). Partly superseded by falling-behind.md.
@@ -140,6 +141,8 @@ the [manual](../README.md#manual) describes the product.
 - [The independent check of feeds, the standby and resumed imports](independent-check-standby.md)
 - [The independent check](independent-check.md), and [the five before it](earlier-checks.md)
 - [Fault tests that were changed for 0.3.0](changed-tests.md)
+- [What the seeds check across a recovery](checks-across-recovery.md)
+- [The planted bugs, for 0.4.0](plants.md)
 - [Tests on real processes](tests-on-real-processes.md)
 - [The load generator and its checks](load-generator.md)
 - [What the experiments found](experiments.md)

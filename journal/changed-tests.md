@@ -214,3 +214,12 @@ A model that had written none of them read the changes from 297634f3 to e0e1097b
 
 The reader itself changed two checks, and nobody else has judged that. `Cluster.checkVoters` now knows of a recovery from the frame too, and not only from its own table, which may be late.
 `FeedReader` takes a refusal for the end of its feed, as it meant to, and only in runs with a recovery or a restore.
+
+## After that reading
+
+No second reader has judged these.
+
+| test | change |
+|---|---|
+| `LoopsTest` | A new folder's default is one loop for each eight cores. |
+| `FeedTest` | Its readers give `--ack` and `--part 1/1`, since nothing is acknowledged unasked any more. |
