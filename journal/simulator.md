@@ -74,3 +74,14 @@ On commit d1c0f9a, 100,000 seeds passed, in 322 s on 14 threads, and `bin/plants
 
 After the changes to failover, memory and storage, 100,000 seeds passed on 9c76785, where `bin/plants` again caught all 21, and
 once more on 6e7f8c5. Five seeds had failed on the way there: see [bugs.md](bugs.md).
+
+Before 0.5.0, with benching, relays, link agents, feeds and the standby merged, 17,000 different seeds ran, and none failed.
+
+| commit | ordinary seeds | seeds with a standby |
+|---|---|---|
+| 68d71c84 | 8,000, from 0 | |
+| ce3b15fa | 4,000, from 8000 | 1,500, from 1000000100000 |
+| 2c359b8d | 2,000, from 12000 | 1,500, from 1000000200000 |
+
+Of the first 8,000, 2,000 had link agents, 1,285 had several loops in a process, and 725 lost a majority. None of the 8,000 reached `refused_connections`,
+`refused_disk_reserve`, `refused_start_delay` or `splits_over_tombstone`. This is far fewer than 100,000: a bug that shows in one seed of 20,000 would pass the 14,000 ordinary ones half the time.
