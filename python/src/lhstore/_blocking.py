@@ -22,14 +22,17 @@ def connect(
     tls: str | os.PathLike[str] | None = None,
     timeout: float = 30.0,
     link: str | None = None,
+    name: str | None = None,
+    priority: str = "normal",
 ) -> "Store":
     """Finds the cluster through any of the addresses: `HOST:PORT`, with commas between them.
 
     `tls` is the `client` folder that `lhstore certs` made. `timeout` is the seconds that each call may take, and for
     which `transact` keeps rerunning. `link` is the address of this machine's `lhstore link`: by default the variable
-    `LHSTORE_LINK`, and none if it is empty.
+    `LHSTORE_LINK`, and none if it is empty. `name` shows in `top` and `locks`, and is by default the script's. With the
+    `priority` "batch", the store gets what others leave over.
     """
-    return Store(aio.connect(addresses, tls=tls, timeout=timeout, link=link))
+    return Store(aio.connect(addresses, tls=tls, timeout=timeout, link=link, name=name, priority=priority))
 
 
 class Snapshot:

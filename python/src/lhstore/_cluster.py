@@ -57,10 +57,13 @@ class Doubt:
 class Cluster:
     """Sends everything to one node, and moves on to the next when that fails."""
 
-    def __init__(self, addresses: list[str], tls: Path | None, timeout: float, link: str = "") -> None:
+    def __init__(
+        self, addresses: list[str], tls: Path | None, timeout: float, link: str = "", tag: bytes = b""
+    ) -> None:
         for address in addresses + ([link] if link else []):
             split_address(address)
         self.timeout = timeout
+        self._tag = tag
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
         self.generation = 0
         self.earlier_generations: set[int] = set()
@@ -126,6 +129,7 @@ class Cluster:
             # A coordinator that runs out of time rolls a commit back. So it gets all of it, and a copy goes to another.
             allowed = left if doubt else min(left, patience)
             if request.HasField("coordinate"):
+                request.client = self._tag
                 request.coordinate.timeout_millis = min(int(allowed * 1000) + 1, _LONGEST_MILLIS)
             connection = self._way_for(request)
             response = await connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)

@@ -12,6 +12,7 @@ from lhstore._cluster import Cluster, failure
 from lhstore._encoding import Name, read_cursor, read_handle
 from lhstore._feed import Position, Round
 from lhstore._schema import OK, ROLLED_BACK
+from lhstore._tag import client_tag
 
 __all__ = ["Feed", "FeedBatch", "Snapshot", "Store", "Transaction", "connect"]
 
@@ -27,6 +28,8 @@ def connect(
     tls: str | os.PathLike[str] | None = None,
     timeout: float = 30.0,
     link: str | None = None,
+    name: str | None = None,
+    priority: str = "normal",
 ) -> "Store":
     """Like `lhstore.connect`. Await the store, or enter it with `async with`."""
     seeds = [address.strip() for address in (addresses.split(",") if isinstance(addresses, str) else addresses)]
@@ -34,8 +37,9 @@ def connect(
         raise ValueError("give at least one address")
     if not 0 < timeout < math.inf:
         raise ValueError(f"the timeout is a positive number of seconds, not {timeout}")
+    tag = client_tag(name, priority)
     agent = os.environ.get("LHSTORE_LINK", "") if link is None else link
-    return Store(Cluster(seeds, None if tls is None else Path(tls), timeout, agent.strip()))
+    return Store(Cluster(seeds, None if tls is None else Path(tls), timeout, agent.strip(), tag))
 
 
 class _Resource:

@@ -1,18 +1,25 @@
 package io.lhstore.bench;
 
+import io.lhstore.client.Priority;
 import io.lhstore.client.Store;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import picocli.CommandLine.TypeConversionException;
 
 /** How every client command reaches a cluster. */
 public final class ClusterOptions {
+    private static final Set<String> BULK_COMMANDS =
+            Set.of("import", "export", "scan", "changes", "backup", "restore", "verify");
+
     @Option(
             names = "--cluster",
             paramLabel = "ADDRESSES",
@@ -35,6 +42,22 @@ public final class ClusterOptions {
     private @Nullable Path tls;
 
     @Option(
+            names = "--name",
+            paramLabel = "NAME",
+            description = "This client's name in `top` and `locks`. Default: the command's.")
+    private @Nullable String name;
+
+    @Option(
+            names = "--priority",
+            paramLabel = "normal|batch",
+            converter = Priorities.class,
+            description = "Batch work gets what others leave over. Default: batch for bulk commands.")
+    private @Nullable Priority priority;
+
+    @Spec(Spec.Target.MIXEE)
+    private @Nullable CommandSpec command;
+
+    @Option(
             names = "--coordinated",
             arity = "1",
             hidden = true,
@@ -44,6 +67,12 @@ public final class ClusterOptions {
 
     public Store.Builder builder() {
         Store.Builder builder = Store.builder().addresses(addresses).timeout(timeout);
+        if (command != null) {
+            builder.name(command.qualifiedName("-"))
+                    .priority(BULK_COMMANDS.contains(command.name()) ? Priority.BATCH : Priority.NORMAL);
+        }
+        Optional.ofNullable(name).ifPresent(builder::name);
+        Optional.ofNullable(priority).ifPresent(builder::priority);
         if (coordinated != null) {
             builder.coordinated(coordinated);
         }
@@ -56,6 +85,17 @@ public final class ClusterOptions {
 
     public Store connect() {
         return builder().connect();
+    }
+
+    static final class Priorities implements ITypeConverter<Priority> {
+        @Override
+        public Priority convert(String text) {
+            return switch (text) {
+                case "normal" -> Priority.NORMAL;
+                case "batch" -> Priority.BATCH;
+                default -> throw new TypeConversionException("'" + text + "' is neither normal nor batch");
+            };
+        }
     }
 
     /** For a time after which data is deleted, where a forgotten "d" must not mean seconds. */

@@ -9,6 +9,7 @@ import io.lhstore.client.driver.Threads;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.feed.Feed;
+import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.nio.file.Path;
@@ -159,6 +160,7 @@ public final class Store implements AutoCloseable {
         private boolean turns = Options.DEFAULT.turns();
         private Options.Path path = Options.DEFAULT.path();
         private int maxTransactions = Options.DEFAULT.maxTransactions();
+        private ClientTag client = ThisProgram.TAG;
         private @Nullable Tls tls;
         private @Nullable String link = System.getenv("LHSTORE_LINK");
         private @Nullable Executor executor;
@@ -177,6 +179,23 @@ public final class Store implements AutoCloseable {
                 throw new IllegalArgumentException("the timeout must be between a millisecond and a year");
             }
             this.timeoutMillis = timeout.toMillis();
+            return this;
+        }
+
+        /**
+         * Names this program in {@code top}, {@code locks} and others' errors. The stores of one name have one share of a busy
+         * node together. The default is the name of the main class or jar.
+         *
+         * @param name up to 64 bytes of text, with no control characters
+         */
+        public Builder name(String name) {
+            client = client.withName(ClientTag.requireName(name));
+            return this;
+        }
+
+        /** The default is {@link Priority#NORMAL}. */
+        public Builder priority(Priority priority) {
+            client = client.withBatch(Objects.requireNonNull(priority, "priority") == Priority.BATCH);
             return this;
         }
 
@@ -250,7 +269,7 @@ public final class Store implements AutoCloseable {
         }
 
         public Store connect() {
-            Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path);
+            Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path, client);
             return new Store(
                     new Lanes(addresses, tls, agentAt(link), options), executor, new AsyncCalls(maxTransactions));
         }

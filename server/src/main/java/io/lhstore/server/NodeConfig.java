@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import io.lhstore.client.Priority;
 import io.lhstore.client.Store;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.table.Loops;
@@ -34,7 +35,8 @@ record NodeConfig(
 
     /** A client of this node's cluster. */
     Store.Builder client() {
-        Store.Builder builder = Store.builder().addresses(self.getAddress());
+        Store.Builder builder =
+                Store.builder().addresses(self.getAddress()).name("lhstore-job").priority(Priority.BATCH);
         return tlsFolder == null ? builder : builder.tls(tlsFolder);
     }
 }

@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import io.lhstore.client.Priority;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.settings.Setting;
@@ -57,7 +58,11 @@ final class NodeServer {
         monitor = new Monitor(
                 metrics,
                 this::read,
-                () -> config.client().timeout(Monitor.PATIENCE).connect(),
+                () -> config.client()
+                        .name("lhstore-monitor")
+                        .priority(Priority.NORMAL)
+                        .timeout(Monitor.PATIENCE)
+                        .connect(),
                 config.network().socket());
     }
 

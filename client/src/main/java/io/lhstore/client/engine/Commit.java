@@ -124,6 +124,11 @@ public final class Commit {
         return contended < 0 ? shortest : contended;
     }
 
+    /** For a coordinator: whose commit this is. */
+    public void sendFor(ByteString client) {
+        owner.client = client;
+    }
+
     ByteString primary() {
         return key(0);
     }
@@ -207,7 +212,9 @@ public final class Commit {
     private void sendPrewrites(int keys, Runnable next) {
         engine.renewals.start(owner);
         askOracle(true);
-        new Prewrites(keys, next).start();
+        Prewrites prewrites = new Prewrites(keys, next);
+        prewrites.sendFor(owner.client);
+        prewrites.start();
     }
 
     void commitPrimary() {

@@ -76,7 +76,8 @@ public final class Engine {
         this.backoff = new Backoff(random);
         this.peers = new Peers(timers, transport, tally);
         this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003));
-        this.remote = new RemoteCalls(timers, peers, router, backoff, tally);
+        this.remote = new RemoteCalls(
+                timers, peers, router, backoff, tally, options.client().pack());
         this.calls = node == null ? remote : new HostedCalls(timers, backoff, tally, node);
         this.oracle = new Oracle(timers, calls, cluster);
         this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);

@@ -21,6 +21,7 @@ final class Renewals {
     static final class Owner extends Chain.Link<Owner> {
         private final ByteString primary;
         private final long start;
+        ByteString client = ByteString.EMPTY;
         private long renewedAt;
         /** The renewals since the last answer. */
         private int unanswered;
@@ -63,8 +64,9 @@ final class Renewals {
         for (Owner owner : owners.toList()) {
             if (timers.now() - owner.renewedAt >= period) {
                 owner.renewedAt = timers.now();
-                Request.Builder renewal =
-                        Calls.request(owner.primary, owner.start).setRenew(RENEW);
+                Request.Builder renewal = Calls.request(owner.primary, owner.start)
+                        .setRenew(RENEW)
+                        .setClient(owner.client);
                 if (behind) {
                     calls.post(renewal, true);
                 } else {

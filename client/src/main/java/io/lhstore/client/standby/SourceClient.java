@@ -3,6 +3,7 @@ package io.lhstore.client.standby;
 import io.lhstore.client.driver.Lanes;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StandbyPlan;
@@ -23,7 +24,11 @@ public final class SourceClient implements AutoCloseable {
     /** It reads the certificates, and so may block. */
     public SourceClient(StandbyPlan.Source source) {
         Tls tls = source.getTls().isEmpty() ? null : Tls.load(Path.of(source.getTls()));
-        lanes = new Lanes(Address.parseList(source.getAddresses()), tls, null, Options.DEFAULT);
+        lanes = new Lanes(
+                Address.parseList(source.getAddresses()),
+                tls,
+                null,
+                Options.DEFAULT.with(new ClientTag("lhstore-standby", "", true)));
     }
 
     /** Gives an {@link #answer}, whatever happens. */

@@ -188,6 +188,8 @@ public enum Operation {
 
     /** What is wrong with a client's request for this operation, or null. */
     public @Nullable String problem(RequestOrBuilder request) {
-        return validation.apply(request);
+        return ClientTag.isTooLong(request.getClient())
+                ? "the client's name or host is too long"
+                : validation.apply(request);
     }
 }

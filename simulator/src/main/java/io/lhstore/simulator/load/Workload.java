@@ -8,6 +8,7 @@ import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Fault;
@@ -100,7 +101,8 @@ public final class Workload {
                 dice.chance(0.2),
                 dice.chance(0.8),
                 dice.oneOf(2, 100, 100),
-                dice.pick(List.of(Options.Path.values())));
+                dice.pick(List.of(Options.Path.values())),
+                new ClientTag("team" + names % 3, "", faults && names % 4 == 3));
         Client client = new Client(cluster, history, "client" + ++names, options);
         workers.add(new Worker(names % 3 == 0 ? client.ignoringLoops() : client, faults));
         if (!restoring && !scenario.disastrous()) {

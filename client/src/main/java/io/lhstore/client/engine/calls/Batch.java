@@ -1,5 +1,6 @@
 package io.lhstore.client.engine.calls;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.StoreException;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -21,6 +22,7 @@ public abstract class Batch implements Call.Caller {
     private final Calls calls;
     private final long deadline;
     private final @Nullable Call[] inFlight;
+    private ByteString client = ByteString.EMPTY;
     private int sent;
     private int answered;
     private long bytes;
@@ -67,6 +69,11 @@ public abstract class Batch implements Call.Caller {
     /** Called once, perhaps from within {@link #start}. */
     protected abstract void ended(@Nullable StoreException failure);
 
+    /** For a coordinator: whose requests these are. */
+    public final void sendFor(ByteString client) {
+        this.client = client;
+    }
+
     public final void start() {
         fillWindow();
     }
@@ -78,7 +85,7 @@ public abstract class Batch implements Call.Caller {
 
     private void fillWindow() {
         while (sent < inFlight.length && sent - answered < WINDOW_CALLS && bytes < WINDOW_BYTES && !ended) {
-            Call call = new Call(request(sent), deadline, this);
+            Call call = new Call(request(sent).setClient(client), deadline, this);
             call.index = sent;
             inFlight[sent++] = call;
             calls.start(call);

@@ -1,8 +1,16 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.protocol.request.ClientTag;
+
 /** See {@link io.lhstore.client.Store.Builder} for what each one means. */
 public record Options(
-        long timeoutMillis, boolean hints, boolean frozenImage, boolean turns, int maxTransactions, Path path) {
+        long timeoutMillis,
+        boolean hints,
+        boolean frozenImage,
+        boolean turns,
+        int maxTransactions,
+        Path path,
+        ClientTag client) {
     /** Who takes the steps of a small transaction. */
     public enum Path {
         /** A node, when it invites that, as those of a small, crowded cluster do. See journal/coordinator.md. */
@@ -14,10 +22,21 @@ public record Options(
     public static final Options DEFAULT = new Options(30_000, true, false, true, 4096);
 
     public Options(long timeoutMillis, boolean hints, boolean frozenImage, boolean turns, int maxTransactions) {
-        this(timeoutMillis, hints, frozenImage, turns, maxTransactions, Path.CHOSEN);
+        this(
+                timeoutMillis,
+                hints,
+                frozenImage,
+                turns,
+                maxTransactions,
+                Path.CHOSEN,
+                new ClientTag(ClientTag.UNNAMED, "", false));
     }
 
     public Options with(Path other) {
-        return new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, other);
+        return new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, other, client);
+    }
+
+    public Options with(ClientTag other) {
+        return new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path, other);
     }
 }

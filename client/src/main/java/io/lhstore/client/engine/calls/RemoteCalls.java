@@ -1,7 +1,9 @@
 package io.lhstore.client.engine.calls;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
@@ -15,11 +17,13 @@ public final class RemoteCalls extends Calls {
     private final Router router;
     private final TableFetcher tables;
     private final LateCalls late;
+    private final ByteString client;
     /** The generation that the pending calls are for. Another engine of the store may be the first to learn of the next. */
     private long generation;
 
-    public RemoteCalls(Timers timers, Peers peers, Router router, Backoff backoff, Tally tally) {
+    public RemoteCalls(Timers timers, Peers peers, Router router, Backoff backoff, Tally tally, ByteString client) {
         super(timers, peers.lag, backoff, tally);
+        this.client = client;
         this.peers = peers;
         this.router = router;
         this.tables = new TableFetcher(timers, router, this::start);
@@ -35,6 +39,9 @@ public final class RemoteCalls extends Calls {
     public void start(Call call) {
         if (call.addressee == null && router.lacksTable() && !isClosed()) {
             tables.fetchSoon();
+        }
+        if (call.operation.target() == Operation.Target.BUCKET || call.request.hasCoordinate()) {
+            call.request.setClient(client);
         }
         super.start(call);
     }

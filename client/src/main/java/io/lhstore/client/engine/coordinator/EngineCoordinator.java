@@ -104,6 +104,7 @@ public final class EngineCoordinator implements Coordinator {
     @SuppressWarnings("FutureReturnValueIgnored")
     private final class Step {
         private final Consumer<Response.Builder> answer;
+        final ByteString client;
         private final int keys;
         private final long bytes;
 
@@ -114,6 +115,7 @@ public final class EngineCoordinator implements Coordinator {
         Step(Request request, Consumer<Response.Builder> answer) {
             Coordinate order = request.getCoordinate();
             this.answer = answer;
+            client = request.getClient();
             keys = 1
                     + order.getRead().getKeysCount()
                     + order.getRead().getTurnsCount()
@@ -145,6 +147,7 @@ public final class EngineCoordinator implements Coordinator {
                 end();
                 return;
             }
+            commit.sendFor(client);
             commit.run().whenComplete((timestamp, failure) -> {
                 try {
                     answer.accept(
@@ -173,14 +176,17 @@ public final class EngineCoordinator implements Coordinator {
     private CompletableFuture<Response.Builder> take(Step step, Coordinate order, long start, long deadline) {
         return switch (order.getStepCase()) {
             case READ -> read(step, order, start, deadline);
-            case PAGE -> atStart(step, start, deadline, timestamp -> page(order.getPage(), timestamp, deadline));
+            case PAGE ->
+                atStart(step, start, deadline, timestamp -> page(order.getPage(), step.client, timestamp, deadline));
             case OUTCOME -> outcome(order.getOutcome().getPrimary(), start, deadline);
             case ASK_ROOM ->
                 engine.call(
                                 Calls.askingRoom(
-                                        Coordinator.keyOf(order.getAskRoom().getKey()),
-                                        start,
-                                        order.getAskRoom().getBytes()),
+                                                Coordinator.keyOf(
+                                                        order.getAskRoom().getKey()),
+                                                start,
+                                                order.getAskRoom().getBytes())
+                                        .setClient(step.client),
                                 deadline)
                         // With no locks to give up, it waits for a node that is full of them.
                         .thenApply(granted -> granted.getCode() == Code.CONFLICT
@@ -204,7 +210,7 @@ public final class EngineCoordinator implements Coordinator {
     private CompletableFuture<Response.Builder> read(Step step, Coordinate order, long start, long deadline) {
         List<ByteString> keys = keys(order.getRead().getKeysList());
         LongFunction<CompletableFuture<Response.Builder>> get =
-                timestamp -> new Values(keys, timestamp, deadline).read();
+                timestamp -> new Values(keys, step.client, timestamp, deadline).read();
         if (start != 0 || order.getRead().getTurnsCount() == 0) {
             return atStart(step, start, deadline, get);
         }
@@ -238,8 +244,9 @@ public final class EngineCoordinator implements Coordinator {
         private int missing;
         private long bytes;
 
-        Values(List<ByteString> keys, long timestamp, long deadline) {
+        Values(List<ByteString> keys, ByteString client, long timestamp, long deadline) {
             super(engine, keys, timestamp, deadline);
+            sendFor(client);
             found = new Coordinated.Found[keys.size()];
             missing = keys.size();
         }
@@ -276,7 +283,8 @@ public final class EngineCoordinator implements Coordinator {
         }
     }
 
-    private CompletableFuture<Response.Builder> page(Coordinate.Page page, long timestamp, long deadline) {
+    private CompletableFuture<Response.Builder> page(
+            Coordinate.Page page, ByteString client, long timestamp, long deadline) {
         Request.Scan.Builder scan = Request.Scan.newBuilder().setLimit(page.getLimit());
         ByteString first = Keys.startOf(0);
         if (page.hasRow()) {
@@ -290,7 +298,7 @@ public final class EngineCoordinator implements Coordinator {
             }
         }
         ByteString from = Keys.ORDER.compare(page.getResume(), first) > 0 ? page.getResume() : first;
-        Request.Builder request = Calls.request(from, timestamp);
+        Request.Builder request = Calls.request(from, timestamp).setClient(client);
         return engine.call(
                         page.hasSince() ? request.setChanges(scan.setSince(page.getSince())) : request.setScan(scan),
                         deadline)
