@@ -3,6 +3,7 @@ package io.lhstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Backups;
@@ -25,7 +26,7 @@ import java.util.stream.IntStream;
 
 /**
  * Writes an archive for {@link SavedClusterTest}: the folders of three nodes that were killed in the midst of their work,
- * and a chain of backups from just before. Earlier archives hold exactly this, so it must never change.
+ * and a chain of backups from just before. Earlier archives hold this too, so it may only be added to.
  */
 final class SavedCluster implements AutoCloseable {
     static final List<String> FOLDERS = List.of("node1", "node2", "node3");
@@ -83,7 +84,7 @@ final class SavedCluster implements AutoCloseable {
         try (Store store = Store.connect(ADDRESSES);
                 cluster) {
             store.admin().init(3, 2, 64 << 10, Duration.ofSeconds(2));
-            fill(store, here);
+            fill(store, here, cluster.nodes.getLast());
         }
         try (FileSystem zip = FileSystems.newFileSystem(Path.of(arguments[0]), Map.of("create", true))) {
             for (String data : FOLDERS) {
@@ -96,7 +97,7 @@ final class SavedCluster implements AutoCloseable {
         }
     }
 
-    private static void fill(Store store, Path here) throws InterruptedException {
+    private static void fill(Store store, Path here, Process benched) throws InterruptedException {
         store.observers().define("index", "content");
         Combiner combiner = new Combiner(store, "sums");
         combiner.define();
@@ -105,6 +106,9 @@ final class SavedCluster implements AutoCloseable {
         }
         long held = store.admin().holds().create("release", Duration.ofDays(30)).timestamp();
         store.admin().holds().keepDeletions("follower", held, Duration.ofDays(30));
+        try (Snapshot now = store.snapshot()) {
+            store.admin().feeds().create("reader", now.cursor(), Duration.ofDays(365));
+        }
         Backups backups = store.admin().backups();
         backups.save("file://" + here.resolve("full"));
 
@@ -120,6 +124,8 @@ final class SavedCluster implements AutoCloseable {
         until(() -> store.admin().status().healthy() && count(store, "checkpoints") >= FOLDERS.size());
         backups.since("file://" + here.resolve("middle")).save("file://" + here.resolve("last"));
 
+        benched.destroyForcibly();
+        until(() -> count(store, "benches") > store.admin().status().buckets());
         Crashes.dieAt(writing(store, DOOMED.subList(0, 1)), Crashes.Stage.ALL_LOCKS);
         long doomed = store.admin()
                 .sweeps()

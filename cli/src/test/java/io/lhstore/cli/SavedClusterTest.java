@@ -19,6 +19,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.Sweeps;
+import io.lhstore.client.feed.Feed;
 import io.lhstore.client.recipes.Combiner;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -40,6 +41,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SavedClusterTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+    private static final List<String> WITHOUT_FEED = List.of("0.4.0-b658f7cd.zip", "0.5.0-ab5e0725.zip");
+
     @TempDir
     Path folder;
 
@@ -57,6 +60,7 @@ class SavedClusterTest {
             // Only a process of its own can be given the nodes' name.
             ProcessBuilder check = cluster.cli.process(List.of());
             check.command().set(check.command().size() - 1, SavedClusterTest.class.getName());
+            check.command().add(archive.getFileName().toString());
             Process process = check.redirectErrorStream(true).start();
             String output = new String(process.getInputStream().readAllBytes(), UTF_8);
             assertThat(process.waitFor()).as(output).isZero();
@@ -89,6 +93,14 @@ class SavedClusterTest {
                 assertHas(now, Map.of(PAGES, AFTER, DECIDED, AFTER));
             }
             assertHoldsKeepThePast(store);
+            if (!WITHOUT_FEED.contains(arguments[0])) {
+                try (Feed.Batch batch = store.feed("reader").read()) {
+                    assertThat(batch.changes().map(Change::key))
+                            .containsAll(PAGES)
+                            .containsAll(SWEPT)
+                            .containsAll(DOOMED);
+                }
+            }
             assertObserversGoOn(store);
             store.transact(tx -> {
                 ABANDONED.forEach(key -> tx.put(key, AFTER));
