@@ -50,6 +50,7 @@ public final class Sweeping {
 
     private int names;
     private boolean calm;
+    private boolean hasWrittenLast;
 
     public Sweeping(Cluster cluster, Scenario scenario) {
         this.cluster = cluster;
@@ -84,6 +85,7 @@ public final class Sweeping {
                 () -> commands.stream().allMatch(command -> command.over)
                         ? null
                         : "a sweep has not ended: " + cluster.layout.jobs());
+        world.await(Cluster.PATIENCE, () -> hasWrittenLast ? null : "the sweeps' writer has not ended");
     }
 
     /** Once the rows show all that was committed, and only if no disk's writes were given up. */
@@ -111,6 +113,7 @@ public final class Sweeping {
                     return txn.start().thenAccept(check::writerStarted).thenCompose(_ -> txn.commit(writes));
                 },
                 () -> {
+                    hasWrittenLast = calm;
                     if (!calm) {
                         world.after(dice.nextLong(2 * gap), () -> write(3, gap));
                     }
