@@ -483,6 +483,7 @@ A small fault lost a whole disk, or the last sound copy was given up.
 - [One bit in a log or a manifest empties a node](log-bit-costs-majority.md)
 - [Accepting a snapshot clears the last sound copy of a key](offer-clears-last-sound-copy.md)
 - [A parent's snapshot drops the last sound copy of a child's key](snapshot-drops-childs-last-copy.md)
+- [A snapshot clears the last sound copy before it has arrived](snapshot-clears-before-it-arrives.md)
 - [A snapshot replaces the last sound copy of a key](snapshot-replaces-last-sound-copy.md)
 - [Two flipped bits cost buckets their majority](two-bits-lose-majority.md)
 

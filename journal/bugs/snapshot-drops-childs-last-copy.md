@@ -24,4 +24,4 @@ Until then it refuses the offer. If all say that they have no newer rows, there 
 
 **Tests.** In `MendFaultsTest`, the three from `norIfTheKeyHasGoneToAnotherBucketMeanwhile` on, `aMoveDoesNotRemoveTheLastSoundCopy` and `removingADeadNodeGivesUpItsCopy`; and `ReserveTest.itKeepsThemIfTheyAreTheLastSoundCopyOfAKey`.
 
-**Not covered.** A reading counts for a minute, and a replica drops its rows before the snapshot has arrived. So a key is still lost if both other copies go bad in that time.
+**Not covered.** A reading counts for a minute, and a replica drops its rows before the snapshot has arrived. So a key was still lost if both other copies went bad in that time, [until the rows were kept](snapshot-clears-before-it-arrives.md).

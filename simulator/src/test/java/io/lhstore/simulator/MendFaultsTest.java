@@ -209,6 +209,67 @@ class MendFaultsTest extends Script {
     }
 
     @Test
+    void norIfTheOthersGoBadWhileTheSnapshotIsOnItsWay() {
+        assertItOutlastsItsReplacement(leaveOneBehind("a/"), 0, "a/");
+    }
+
+    @Test
+    void norIfTheyDoBetweenTheSnapshotsOfAParentAndItsChild() {
+        String key = keyIn(1, 2, "a");
+        Host behind = leaveOneBehind(key);
+        growTo(2);
+        writeAWhile();
+        assertItOutlastsItsReplacement(behind, 1, key);
+    }
+
+    @Test
+    void aParentThatHasMovedAwayLeavesTheRowsOfItsChild() {
+        String key = keyIn(1, 2, "a");
+        Host behind = leaveOneBehind(4, key);
+        growTo(2);
+        writeAWhile();
+        Hold<PeerMessage> parts =
+                hold(PeerMessage.class, message -> message.getSnapshotPart().getGroup() == 1);
+        drain(behind);
+        eventually("the parent has moved", () -> !holders().contains(behind));
+        behind.start();
+        eventually(
+                "it has given up its rows",
+                () -> behind.isUp() && !hostsWith(key).contains(behind));
+        assertThat(cluster.layout.replicas(1)).contains(id(behind));
+        hostsWith(key).forEach(host -> rot(host, key));
+        parts.stopCatching();
+
+        assertThat(get(key)).isEqualTo("kept");
+    }
+
+    private void assertItOutlastsItsReplacement(Host behind, int bucket, String key) {
+        Hold<PeerMessage> parts = hold(
+                        PeerMessage.class,
+                        message -> message.getSnapshotPart().getGroup() == bucket
+                                && message.getSnapshotPart().getNumber() > 0)
+                .to(behind.port());
+        behind.start();
+        until("it has given up its rows", parts::hasCaught);
+        assertThat(hostsWith(key)).hasSize(2).doesNotContain(behind);
+        seconds(15);
+        behind.crash();
+        List<Host> others = hostsWith(key);
+        others.forEach(host -> rot(host, key));
+        seconds(10);
+        parts.stopCatching();
+        behind.start();
+
+        assertThat(get(key)).isEqualTo("kept");
+        eventually(
+                "all have it",
+                () -> hasSoundCopy(behind, key) && others.stream().allMatch(MendFaultsTest::isSound));
+        eventually(
+                "the old rows are gone",
+                () -> behind.disk().rows().kept().list().isEmpty());
+    }
+
+    @Test
     void norWhileTheOthersHaveNotSaidThatTheirCopiesAreSound() {
         settings = settings.with(Setting.ERASE_MILLIS, 10_000);
         String key = keyIn(1, 2, "a");
@@ -373,10 +434,14 @@ class MendFaultsTest extends Script {
     }
 
     private Host leaveOneBehind(String key) {
+        return leaveOneBehind(3, key);
+    }
+
+    private Host leaveOneBehind(int nodes, String key) {
         settings = settings.with(Setting.TAIL_BYTES, 1024).with(Setting.TAIL_DISK_BYTES, 1);
         retentionMillis = 5000;
         controlNodes = 3;
-        startWith(3, key);
+        startWith(nodes, key);
         Host behind = followers(0).getLast();
         behind.crash();
         writeAWhile();

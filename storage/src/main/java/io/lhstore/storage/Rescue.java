@@ -3,11 +3,15 @@ package io.lhstore.storage;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Holes;
+import io.lhstore.core.io.KeptRows;
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.kept.KeptChunks;
+import io.lhstore.storage.kept.KeptFiles;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
@@ -18,11 +22,13 @@ import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.salvage.LostKeys;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
-/** Reads the sound rows of {@link DamagedData}, which needs neither its log nor its checkpoint. */
+/** Reads the sound rows of {@link DamagedData}, which needs neither its log nor its checkpoint, or of one of the {@link KeptFiles}. */
 public final class Rescue {
     public interface Reader {
         /** A key's newest version that had reached the rows. It is no deletion. */
@@ -37,6 +43,11 @@ public final class Rescue {
     private Rescue() {}
 
     public static void read(Path contents, Range range, Reader reader) throws IOException {
+        KeptRows.Copy copy = KeptFiles.copyIn(contents);
+        if (copy != null && Disk.exists(contents)) {
+            readKept(contents, Span.of(range).within(Span.of(copy.range())), reader);
+            return;
+        }
         Path tables = contents.resolve(RocksRows.INDEX);
         if (!Disk.exists(tables)) {
             throw new IOException(contents + " has no rows: name a folder such as `damaged` in a node's data folder");
@@ -67,6 +78,47 @@ public final class Rescue {
             }
         } catch (RocksDBException | DamagedException e) {
             throw new IOException("cannot read the list of tables in " + tables + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** The holes come last, so it takes two passes. */
+    private static void readKept(Path file, Span span, Reader reader) throws IOException {
+        Holes holes = Holes.NONE;
+        for (RowChange row : rowsOf(file, span)) {
+            holes = row instanceof Hole hole ? holes.with(hole) : holes;
+        }
+        for (Hole hole : holes.list()) {
+            if (hole.span().isOneKey()) {
+                reader.lostValue(hole.span().from());
+            } else {
+                reader.lostKeys(hole.span().positions());
+            }
+        }
+        Version newest = null;
+        for (RowChange row : rowsOf(file, span)) {
+            if (row instanceof Version version) {
+                if (newest != null && !newest.key().equals(version.key())) {
+                    passIfWhole(newest, holes, reader);
+                }
+                newest = version;
+            }
+        }
+        passIfWhole(newest, holes, reader);
+    }
+
+    private static Iterable<RowChange> rowsOf(Path file, Span span) {
+        return () -> {
+            KeptChunks chunks = new KeptChunks(file, span);
+            return Stream.generate(() -> chunks.next(1))
+                    .takeWhile(chunk -> !chunk.isEmpty())
+                    .flatMap(List::stream)
+                    .iterator();
+        };
+    }
+
+    private static void passIfWhole(@Nullable Version version, Holes holes, Reader reader) throws IOException {
+        if (version != null && version.value() != null && holes.isWholeFrom(version.key(), version.commit())) {
+            reader.read(version);
         }
     }
 

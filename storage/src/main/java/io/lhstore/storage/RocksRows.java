@@ -15,6 +15,7 @@ import io.lhstore.storage.gc.Census;
 import io.lhstore.storage.gc.Collector;
 import io.lhstore.storage.gc.Compactor;
 import io.lhstore.storage.gc.ValueCleaner;
+import io.lhstore.storage.kept.KeptFiles;
 import io.lhstore.storage.memory.KeyFilter;
 import io.lhstore.storage.memory.NewestCache;
 import io.lhstore.storage.memory.SizeSample;
@@ -69,6 +70,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private final SizeSample sample;
     private final HoleLedger ledger;
     private final TableSalvage tables;
+    private final KeptFiles kept;
     private final ValueLog values;
     private final Staging staging;
     private final NewestCache cache;
@@ -104,6 +106,7 @@ final class RocksRows implements Rows, AutoCloseable {
         CheckpointFiles checkpoints;
         try {
             tables = new TableSalvage(folder.resolve(INDEX), disk, ledger);
+            kept = new KeptFiles(folder.resolve("kept"));
             checkpoints = new CheckpointFiles(folder.resolve(CHECKPOINTS), database, disk);
             values = new ValueLog(
                     folder.resolve(VALUES),
@@ -199,6 +202,11 @@ final class RocksRows implements Rows, AutoCloseable {
         try (Arena arena = Arena.ofConfined()) {
             reader.accept(database.call(() -> staging.checkpoints.read(database, arena)));
         }
+    }
+
+    @Override
+    public KeptFiles kept() {
+        return kept;
     }
 
     @Override

@@ -6,11 +6,14 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.KeptRows;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.kept.KeptFiles;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
 import java.io.IOException;
@@ -97,6 +100,28 @@ class RescueTest implements Rescue.Reader {
         rescued.clear();
         Rescue.read(damaged, Range.of(1, 1), this);
         assertThat(rescued).isEqualTo(outside(Range.of(0, 1), live));
+    }
+
+    @Test
+    void keptRowsOutlastARestartAndTheirDamageCostsOneChunk(@TempDir Path folder) throws IOException {
+        KeptRows.Copy copy = new KeptRows.Copy(1, Range.ALL, 7);
+        KeptFiles kept = new KeptFiles(folder);
+        kept.append(copy, List.of(version(live.getFirst().key(), 10, "older")));
+        kept.append(copy, List.copyOf(live.subList(0, 1000)));
+        kept.append(copy, List.copyOf(live.subList(1000, 2000)));
+        kept.append(copy, List.copyOf(live.subList(2000, live.size())));
+        kept.append(copy, List.of());
+        kept.append(new KeptRows.Copy(2, Range.ALL, 8), List.copyOf(live));
+
+        assertThat(new KeptFiles(folder).list()).containsExactly(copy);
+        assertThat(Disk.list(folder)).hasSize(1);
+        assertThat(kept.read(copy, Span.of(live.getLast().key())).next(1)).containsExactly(live.getLast());
+        Path file = Disk.list(folder).getFirst();
+        FaultyDisk.flipBit(file, Files.size(file) / 2, 0);
+        Rescue.read(file, Range.ALL, this);
+        assertThat(rescued).hasSize(live.size() - 1000).isEqualTo(outside(lostRanges.getFirst(), live));
+        kept.remove(copy);
+        assertThat(folder).isEmptyDirectory();
     }
 
     @Test

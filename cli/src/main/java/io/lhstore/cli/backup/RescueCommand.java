@@ -25,7 +25,9 @@ import picocli.CommandLine.Parameters;
         },
         footer = {"  lhstore node rescue /data/damaged --range 8000000000000000-bfffffffffffffff > keys.jsonl"})
 public final class RescueCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "FOLDER", description = "`damaged` in the node's data folder.")
+    @Parameters(
+            paramLabel = "FOLDER",
+            description = "`damaged` in the node's data folder, or a file in `current/kept`.")
     Path folder = Path.of("");
 
     @Option(

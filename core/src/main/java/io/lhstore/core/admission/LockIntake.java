@@ -92,7 +92,7 @@ public final class LockIntake {
                 return;
             }
         }
-        replicas.receive(from, part, reserve);
+        replicas.receive(from, part, reserve, () -> receive(from, part));
         Replica replica = offered > 0 ? replicas.find(group) : null;
         if (replica != null && replica.isInstalling()) {
             heldBytes += offered - reserved.getOrDefault(group, 0L);

@@ -12,6 +12,16 @@ public interface Mending {
     /** Nothing is ever mended, and nothing is given up. */
     Mending NONE = new Mending() {};
 
+    /** What has become of rows that are about to be cleared. */
+    enum Keeping {
+        /** They are copied aside, or none of them is this node's any more. */
+        SAFE,
+        COPYING,
+        /** Too many others are being copied. */
+        BUSY,
+        NO_ROOM
+    }
+
     /** A read waits for this key, so it is mended first. */
     default void hasten(ByteString key) {}
 
@@ -43,6 +53,16 @@ public interface Mending {
     /** Whether a bucket's rows here were read through a short while ago, and need no other replica's. Ask again if not. */
     default boolean vouchesFor(Range range) {
         return true;
+    }
+
+    /**
+     * Keeps a copy of a replica's rows until this node has newer ones.
+     *
+     * @param bytes the room that the copy and the newer rows need
+     * @param then runs when it is no longer {@link Keeping#COPYING}
+     */
+    default Keeping keep(Range range, long applied, long bytes, Runnable then) {
+        return Keeping.SAFE;
     }
 
     /** Whether no other replica needs these rows of one that has applied only so much. Ask again if not. */

@@ -150,6 +150,8 @@ public interface Rows {
         return export(Span.of(range));
     }
 
+    KeptRows kept();
+
     /** As far as they have been found. It never waits, so the node's thread may ask. */
     Holes holes();
 

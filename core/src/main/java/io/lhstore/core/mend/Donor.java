@@ -1,5 +1,6 @@
 package io.lhstore.core.mend;
 
+import io.lhstore.core.io.KeptRows;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Replica;
@@ -14,6 +15,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Answers other nodes' {@link Fetch}es from this node's replicas, whether they lead or not. */
 final class Donor {
@@ -22,13 +24,15 @@ final class Donor {
     private final Context context;
     private final Replicas replicas;
     private final OldRows oldRows;
+    private final Keeper keeper;
 
     /** Each node's last request, until the replica has applied enough and that node's earlier one has been read. */
     private final Map<Integer, Waiting> waiting = new TreeMap<>();
 
     private final Set<Integer> readingFor = new HashSet<>();
 
-    Donor(Context context, Replicas replicas, OldRows oldRows) {
+    Donor(Context context, Replicas replicas, OldRows oldRows, Keeper keeper) {
+        this.keeper = keeper;
         this.oldRows = oldRows;
         this.context = context;
         this.replicas = replicas;
@@ -64,12 +68,19 @@ final class Donor {
         }
         // Rows that are behind may still be the last sound copy. Only a node that has none is not waited for.
         Span wanted = new Span(request.getFrom(), request.getTo());
-        boolean hasNone = replicas.all().stream().noneMatch(any -> hasRowsIn(any, wanted));
+        boolean isHeld = replicas.all().stream().anyMatch(any -> hasRowsIn(any, wanted));
+        KeptRows.Copy kept = isHeld ? null : keeper.copyOf(wanted);
+        boolean hasNone = !isHeld && kept == null;
         if (!hasNone) {
             oldRows.noteKept();
         }
         if (!hasNone && wanted.isOneKey() && readingFor.add(node)) {
-            context.rows.export(wanted, export -> read(node, request, 0, wanted, export, MendAnswer.Verdict.EARLIER));
+            Consumer<Rows.Export> read = export -> read(node, request, 0, wanted, export, MendAnswer.Verdict.EARLIER);
+            if (kept == null) {
+                context.rows.export(wanted, read);
+            } else {
+                context.rows.inBulk(rows -> rows.kept().read(kept, wanted), read);
+            }
             return true;
         }
         MendAnswer.Verdict verdict = hasNone ? MendAnswer.Verdict.DAMAGED : MendAnswer.Verdict.UNABLE;

@@ -47,6 +47,7 @@ public final class Mender implements Mending {
     private final RowCheck check;
     private final Voucher voucher;
     private final OldRows oldRows;
+    private final Keeper keeper;
     private final long periodMillis;
     private final SequencedSet<ByteString> hastened = new LinkedHashSet<>();
 
@@ -67,13 +68,15 @@ public final class Mender implements Mending {
         check = new RowCheck(context);
         voucher = new Voucher(context, replicas);
         oldRows = new OldRows(context, this::isRemoved);
-        donor = new Donor(context, replicas, oldRows);
+        keeper = new Keeper(context, replicas, reserve, oldRows);
+        donor = new Donor(context, replicas, oldRows, keeper);
         periodMillis = context.settings.get(Setting.ELECTION_MILLIS);
     }
 
     public void tick() {
         donor.tick();
         voucher.tick();
+        keeper.tick();
         oldRows.tick();
         proceed();
     }
@@ -145,6 +148,11 @@ public final class Mender implements Mending {
     @Override
     public boolean mayGiveUp(Range range, long applied) {
         return context.layout.featureLevel() < LEVEL || oldRows.areSpare(range, applied);
+    }
+
+    @Override
+    public Keeping keep(Range range, long applied, long bytes, Runnable then) {
+        return keeper.isHomeIn(range) ? keeper.keep(range, applied, bytes, then) : Keeping.SAFE;
     }
 
     private void proceed() {

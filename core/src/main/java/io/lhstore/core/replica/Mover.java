@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.io.Mending;
+import io.lhstore.core.io.Mending.Keeping;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
@@ -81,9 +82,7 @@ final class Mover {
         } else if (placement == null) {
             return;
         } else if (isRemoved(replica.group(), standingConfigurationIndex(raft, placement))) {
-            context.count(Counter.REPLICAS_DISCARDED);
-            replica.note(Kind.MOVES, () -> "has left this node, which deletes its replica");
-            replica.discard();
+            leave(replica);
         } else if (leader != null && (escapes(replica, leader, placement) || givesWayToSoundRows(replica, leader))) {
             return;
         } else if (leader != null
@@ -92,6 +91,22 @@ final class Mover {
                 && !Generations.isReplaced(placement.getConfigIndex(), raft.configurationIndex())
                 && placement.getVersion() >= raft.configuration().getEpoch()) {
             step(replica, leader, placement);
+        }
+    }
+
+    /** If it has missed a split, it has the rows of a child that may be staying. */
+    private void leave(Replica replica) {
+        Range range = replica.range();
+        Keeping keeping = replica.keepRows(replica.bytes(), () -> replicas.reshaped(replica));
+        if (range == null
+                || keeping == Keeping.SAFE
+                || (keeping == Keeping.NO_ROOM
+                        && context.rows
+                                .mending()
+                                .mayGiveUp(range, replica.raft().applied()))) {
+            context.count(Counter.REPLICAS_DISCARDED);
+            replica.note(Kind.MOVES, () -> "has left this node, which deletes its replica");
+            replica.discard();
         }
     }
 

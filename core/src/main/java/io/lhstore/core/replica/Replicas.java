@@ -196,8 +196,8 @@ public final class Replicas {
         }
     }
 
-    public void receive(int from, SnapshotPart part, SnapshotRoom room) {
-        receiver.receive(from, part, room);
+    public void receive(int from, SnapshotPart part, SnapshotRoom room, Runnable again) {
+        receiver.receive(from, part, room, again);
     }
 
     /** Adds how far the group's snapshots have got. */

@@ -1,6 +1,7 @@
 package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Mending.Keeping;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
@@ -44,7 +45,8 @@ final class SnapshotReceiver {
         this.replicas = replicas;
     }
 
-    void receive(int from, SnapshotPart part, SnapshotRoom room) {
+    /** @param again delivers an offer once more, if it has to wait for a copy of the old rows */
+    void receive(int from, SnapshotPart part, SnapshotRoom room, Runnable again) {
         if (part.getChecksum() != RowChunks.checksum(part)) {
             return;
         }
@@ -61,8 +63,18 @@ final class SnapshotReceiver {
                 }
                 store(replica, install, part);
             }
+        } else if (part.getNumber() == 0 && isWelcome(from, replica, part, room)) {
+            // With no room for a copy, it has to be enough that newer rows were read through a moment ago.
+            Keeping keeping = replica.keepRows(part.getBytes(), again);
+            if (keeping == Keeping.COPYING) {
+                return;
+            }
+            accepted = keeping != Keeping.BUSY;
+            if (accepted) {
+                begin(from, replica, part);
+            }
         } else {
-            accepted = part.getNumber() == 0 && begin(from, replica, part, room);
+            accepted = false;
         }
         if (!accepted) {
             context.count(Counter.SNAPSHOTS_REFUSED);
@@ -90,7 +102,7 @@ final class SnapshotReceiver {
         }
     }
 
-    private boolean begin(int from, Replica replica, SnapshotPart offer, SnapshotRoom room) {
+    private boolean isWelcome(int from, Replica replica, SnapshotPart offer, SnapshotRoom room) {
         Raft raft = replica.raft();
         if (replicas.mover.isReplaced(replica.group(), offer.getPoint().getIndex())
                 || !raft.hearLeader(from, offer.getTerm())) {
@@ -112,22 +124,22 @@ final class SnapshotReceiver {
         // A leader offers a full node its own bucket again only when the group can't do without it.
         boolean noRoom =
                 context.disk.isFull() && !(replicas.mover.isHome(replica.group()) && room.hasRoomFor(offer.getBytes()));
-        if (useless
+        return !(useless
                 || outdated
                 || keepsRowsOfChildren(replica, offer)
                 || (bucket && (busy || noRoom || !fitsBesideOthers(offer, room)))
-                || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null)) {
-            return false;
-        }
+                || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null));
+    }
+
+    private void begin(int from, Replica replica, SnapshotPart offer) {
         replica.note(
                 Kind.SNAPSHOTS,
                 () -> "taking a snapshot of about %d bytes from node %d, at entry %d"
-                        .formatted(offer.getBytes(), from, point.getIndex()));
+                        .formatted(offer.getBytes(), from, offer.getPoint().getIndex()));
         replica.beginInstall(offer.getLevel());
         Install install = new Install(offer);
         install.heardAt = context.now();
         installs.put(replica.group(), install);
-        return true;
     }
 
     /** A replica that has missed splits gives up its children's rows too, and the sender has checked only its own. */

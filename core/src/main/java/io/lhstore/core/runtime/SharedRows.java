@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.Holes;
+import io.lhstore.core.io.KeptRows;
 import io.lhstore.core.io.Mending;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
@@ -97,6 +98,10 @@ public final class SharedRows {
     /** They may lag behind the changes that are not written yet. */
     public Holes holes() {
         return environment.rows().holes();
+    }
+
+    public List<KeptRows.Copy> keptAtStart() {
+        return environment.rows().kept().list();
     }
 
     public void watch(@Nullable Watcher watcher) {

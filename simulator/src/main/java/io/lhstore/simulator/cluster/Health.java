@@ -170,6 +170,9 @@ public final class Health {
             if (rows(id).contents(Range.ALL, safePoint).size() != placedRows.getOrDefault(id, 0)) {
                 return "node " + id + " keeps rows of a bucket that it does not hold";
             }
+            if (!rows(id).kept().list().isEmpty()) {
+                return "node " + id + " keeps a copy of its old rows";
+            }
             if (rows(id).openExports() > 0) {
                 return "node " + id + " has left an export open";
             }

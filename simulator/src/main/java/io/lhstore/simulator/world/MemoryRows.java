@@ -3,6 +3,7 @@ package io.lhstore.simulator.world;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.Holes;
+import io.lhstore.core.io.KeptRows;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
 import io.lhstore.core.io.RowChange.CommitMarker;
@@ -52,6 +53,7 @@ public final class MemoryRows implements Rows {
     private int openExports;
     private Holes holes = Holes.NONE;
     private final Rot rot = new Rot();
+    private final MemoryKeptRows keptRows = new MemoryKeptRows(this::export);
 
     MemoryRows copy() {
         MemoryRows copy = new MemoryRows();
@@ -61,6 +63,7 @@ public final class MemoryRows implements Rows {
         copy.sequence = sequence;
         copy.holes = holes;
         copy.rot.inherit(rot);
+        copy.keptRows.inherit(keptRows);
         return copy;
     }
 
@@ -77,6 +80,7 @@ public final class MemoryRows implements Rows {
         collectedAt = 0;
         commitsFrom = 0;
         openExports = 0;
+        keptRows.crash();
         return lost;
     }
 
@@ -108,6 +112,11 @@ public final class MemoryRows implements Rows {
     @Override
     public Holes holes() {
         return holes;
+    }
+
+    @Override
+    public KeptRows kept() {
+        return keptRows;
     }
 
     private void notice(Predicate<Span> isRead) {
