@@ -14,8 +14,11 @@ import com.tngtech.archunit.lang.ArchRule;
 import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.lhstore.client.Store;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Parameters;
 import java.util.Arrays;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -161,5 +164,25 @@ class ArchitectureTest {
         Object[] reachOut() {
             return new Object[] {System.nanoTime(), Thread.ofVirtual(), new java.net.Socket(), new java.io.File("x")};
         }
+    }
+
+    @Test
+    void noConstructorKeepsASettingThatMayChange() {
+        assertThat(Stream.of(Setting.values())
+                        .filter(Setting::isLive)
+                        .flatMap(setting ->
+                                PROGRAM.get(Setting.class).getField(setting.name()).getAccessesToSelf().stream())
+                        .filter(access -> access.getOrigin().isConstructor() && !access.isDeclaredInLambda())
+                        .map(access -> access.getDescription()))
+                .isEmpty();
+    }
+
+    @Test
+    void onlyTheTableAndItsFoundingUseTheFirstNumberOfReplicas() {
+        assertThat(PROGRAM.get(Parameters.class).getMethod("getReplicas").getCallsOfSelf().stream()
+                        .map(call -> call.getOriginOwner())
+                        .filter(caller -> !caller.getPackageName().endsWith(".wire"))
+                        .map(caller -> caller.getSimpleName()))
+                .containsOnly("Layout", "Genesis");
     }
 }

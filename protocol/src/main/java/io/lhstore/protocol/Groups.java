@@ -11,14 +11,6 @@ public final class Groups {
         return group >= 0;
     }
 
-    /**
-     * Whether a group has the one or two voters that a recovery leaves until repair adds the others. One of them can add
-     * a voter without the other, so one old disk could make them a quorum again.
-     */
-    public static boolean areTooFew(int voters, int replicas) {
-        return voters < Math.min(3, replicas);
-    }
-
     public static String name(int group) {
         return switch (group) {
             case CONTROL -> "the control group";

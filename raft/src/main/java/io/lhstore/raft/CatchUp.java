@@ -41,7 +41,7 @@ final class CatchUp {
     void beat(boolean behind, long takenBytes, long lackingBytes, int groupsLagging, long now, Tuning tuning) {
         // What was earned just before the beat could not be spent yet. Nothing else is saved up, and nothing is owed:
         // even the largest entry goes within a heartbeat.
-        long least = tuning.catchUpBytesPerSecond() * tuning.heartbeatMillis() / 1000 / groupsLagging;
+        long least = tuning.catchUpBytesPerSecond().getAsLong() * tuning.heartbeatMillis() / 1000 / groupsLagging;
         sendable = Math.max(1, least - earned) + Math.clamp(sendable, 0, earned);
         earned = 0;
 

@@ -1,5 +1,7 @@
 package io.lhstore.raft;
 
+import java.util.function.LongSupplier;
+
 /**
  * The timing and sizes that all groups of a node share.
  *
@@ -7,7 +9,7 @@ package io.lhstore.raft;
  * @param appendBytes the size of one append, unless a single entry is larger
  * @param catchUpBytesPerSecond what a node that lags may be sent however quiet its groups are
  */
-public record Tuning(long heartbeatMillis, long electionMillis, int appendBytes, long catchUpBytesPerSecond) {
+public record Tuning(long heartbeatMillis, long electionMillis, int appendBytes, LongSupplier catchUpBytesPerSecond) {
     private static final int BEATS_PER_REST = 20;
 
     /** How long a group may go without a heartbeat of its own, while its nodes hear each other's beats. */

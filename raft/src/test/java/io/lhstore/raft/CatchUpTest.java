@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 /** The least rate here is a tenth of an entry for each heartbeat. */
 class CatchUpTest {
     private static final int ENTRY_BYTES = 1000;
-    private static final Tuning TUNING = new Tuning(100, 700, 1 << 20, ENTRY_BYTES);
+    private static final Tuning TUNING = new Tuning(100, 700, 1 << 20, () -> ENTRY_BYTES);
 
     private final CatchUp catchUp = new CatchUp();
 

@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
 
 /** A replica with its host: a disk that syncs when the simulation says, and a state machine that is only an index. */
 final class SimulatedReplica implements RaftHost {
-    static final Tuning TUNING = new Tuning(10, 100, 40, 16_000_000);
+    static final Tuning TUNING = new Tuning(10, 100, 40, () -> 16_000_000);
 
     record Disk(RaftState state, boolean hollow) {
         static final Disk NEW = new Disk(RaftState.getDefaultInstance(), true);

@@ -251,17 +251,8 @@ public final class NodeCommand implements Callable<Integer> {
     static Settings changed(Settings defaults, Map<String, String> changes) {
         Settings result = defaults;
         for (Map.Entry<String, String> given : changes.entrySet()) {
-            Setting setting = named("setting", given.getKey(), Setting.values());
-            try {
-                result = result.with(setting, new Sizes().convert(given.getValue()));
-            } catch (CommandLine.TypeConversionException e) {
-                throw new IllegalArgumentException(
-                        given.getKey() + " takes a whole number or a size, not '" + given.getValue() + "'", e);
-            }
-            if (result.get(setting) < setting.least() || result.get(setting) > setting.most()) {
-                throw new IllegalArgumentException(
-                        "%s must be from %d to %d".formatted(given.getKey(), setting.least(), setting.most()));
-            }
+            Setting setting = Setting.named(given.getKey());
+            result = result.with(setting, Sizes.valueOf(setting, given.getValue()));
         }
         if (Long.bitCount(result.get(Setting.RECENT_WRITE_SLOTS)) != 1) {
             throw new IllegalArgumentException("recent-write-slots must be a power of two");

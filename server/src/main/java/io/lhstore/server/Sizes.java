@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import io.lhstore.core.settings.Setting;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,5 +22,15 @@ public final class Sizes implements ITypeConverter<Long> {
             }
         }
         throw new TypeConversionException("'" + text + "' is not a size such as 64KiB, 256MiB or 4GiB");
+    }
+
+    /** Throws {@link IllegalArgumentException} unless the setting can have that value. */
+    public static long valueOf(Setting setting, String text) {
+        try {
+            return setting.checked(new Sizes().convert(text));
+        } catch (TypeConversionException e) {
+            throw new IllegalArgumentException(
+                    setting.label() + " takes a whole number or a size, not '" + text + "'", e);
+        }
     }
 }

@@ -96,7 +96,7 @@ final class Disaster {
         }
         // Some of the new nodes may have joined the side that was given up.
         while (cluster.processes().stream().filter(this::holdsBuckets).count()
-                < Math.max(3, cluster.layout.parameters().getReplicas())) {
+                < Math.max(3, cluster.layout.replicaCount())) {
             cluster.add(Member.Role.ANY);
         }
     }

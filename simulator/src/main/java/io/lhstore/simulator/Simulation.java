@@ -50,6 +50,7 @@ public final class Simulation {
 
     private static final int MOST_WITH_LOOPS = 6;
     private static final int LINKED_EVERY = 4;
+    private static final int RESIZED_EVERY = 5;
     private static final double LOOPS_SHARE = 0.2;
     private static final double RESTORE_SHARE = 0.25;
     private static final double MIRROR_SHARE = 0.5;
@@ -91,7 +92,7 @@ public final class Simulation {
             if (seed >= TwoSites.FIRST_SEED) {
                 new TwoSites(world).play();
             } else {
-                new Simulation(world, scenarios).play(seed % LINKED_EVERY == 0);
+                new Simulation(world, scenarios).play(seed % LINKED_EVERY == 0, seed % RESIZED_EVERY == 3);
             }
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             world.trace("run", () -> "** failed: " + e);
@@ -101,7 +102,7 @@ public final class Simulation {
         return new Result(seed, failure, world.digest(), world.counts());
     }
 
-    private void play(boolean linked) {
+    private void play(boolean linked, boolean resized) {
         world.trace("run", () -> "** " + scenario);
         Weather usual =
                 new Weather(0, 0, new Latency(dice.scaled(50, 5 * MILLI), dice.oneOf(0, 2) / 100.0, 30 * MILLI));
@@ -156,6 +157,9 @@ public final class Simulation {
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
         operator.start();
+        if (resized) {
+            new Resizer(cluster, scenario).start();
+        }
         world.run(scenario.duration());
         nemesis.heal();
         if (speedUp.isPresent()) {

@@ -111,7 +111,10 @@ public final class StatusCommand extends AdminCommand {
                 upTo,
                 status.leaderless(),
                 status.moving(),
-                status.benched() == 0 ? "" : ", %,d with a replica benched".formatted(status.benched()),
+                (status.benched() == 0 ? "" : ", %,d with a replica benched".formatted(status.benched()))
+                        + (status.resizing() == 0
+                                ? ""
+                                : "; %,d yet to get to %d".formatted(status.resizing(), status.replicas())),
                 status.locks(),
                 status.forwards().one(),
                 status.forwards().two(),
@@ -119,7 +122,10 @@ public final class StatusCommand extends AdminCommand {
                 scrub(status),
                 versions(status),
                 status.featureLevel(),
-                links(status));
+                links(status)
+                        + (status.settings().isEmpty()
+                                ? ""
+                                : "settings  " + UpkeepCommands.format(status.settings()) + "\n"));
     }
 
     private static String health(Status status) {

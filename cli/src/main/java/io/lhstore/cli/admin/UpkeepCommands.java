@@ -8,10 +8,16 @@ import io.lhstore.cli.shared.Table;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Configuration;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.server.Sizes;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +30,10 @@ public final class UpkeepCommands {
     /** As an option would take it, or in words that add up to that. */
     static String format(Duration time) {
         return time.toString().substring("PT".length()).toLowerCase(Locale.ROOT).replaceAll("([hm])(?=\\d)", "$1 ");
+    }
+
+    static String format(Map<String, Long> settings) {
+        return settings.entrySet().stream().map(Object::toString).collect(Collectors.joining(" "));
     }
 
     /** A question about some nodes, whose answer is the exit code. */
@@ -129,8 +139,13 @@ public final class UpkeepCommands {
 
     @Command(
             name = "configure",
-            description = "Show or change the retention time and the bucket size.",
-            footer = {"  lhstore configure", "  lhstore configure --retention 10m --bucket-size 1GiB"})
+            description = "Show or change the retention time, the bucket size, the replicas and the nodes' settings.",
+            footer = {
+                "  lhstore configure",
+                "  lhstore configure --retention 10m --bucket-size 1GiB",
+                "  lhstore configure --replicas 5",
+                "  lhstore configure --set snapshot-bytes-per-second=256MiB"
+            })
     public static final class Configure extends AdminCommand {
         @Option(
                 names = "--retention",
@@ -148,14 +163,37 @@ public final class UpkeepCommands {
         @Nullable
         Long bucketBytes;
 
+        @Option(
+                names = "--replicas",
+                paramLabel = "N",
+                description = "Grow or shrink every group, in the background. Status shows how far that is.")
+        @Nullable
+        Integer replicas;
+
+        @Option(
+                names = "--set",
+                paramLabel = "NAME=VALUE",
+                description = "Change a setting on all nodes, present and future. It goes before a node's own --set.")
+        Map<String, String> set = new LinkedHashMap<>();
+
+        @Option(names = "--unset", paramLabel = "NAME", description = "Leave that setting to each node again.")
+        List<String> unset = new ArrayList<>();
+
         @Override
         public int run(Admin admin) {
-            Configuration now = retention == null && bucketBytes == null
-                    ? admin.configuration()
-                    : admin.configure(retention, bucketBytes);
+            Map<String, Long> values = new LinkedHashMap<>();
+            set.forEach((name, value) -> values.put(name, Sizes.valueOf(Setting.named(name), value)));
+            Configuration now =
+                    retention == null && bucketBytes == null && replicas == null && set.isEmpty() && unset.isEmpty()
+                            ? admin.configuration()
+                            : admin.configure(retention, bucketBytes, replicas, values, unset);
             System.out.printf(
                     "retention    %s%nbucket size  %s%nreplicas     %d%n",
                     format(now.retention()), Table.size(now.bucketBytes()), now.replicas());
+            if (!now.settings().isEmpty()) {
+                System.out.println("settings     " + format(now.settings()));
+            }
+            now.revoked().forEach(serial -> System.out.println("revoked      " + serial));
             return Exit.DONE;
         }
     }

@@ -14,6 +14,8 @@ import io.lhstore.client.feed.Feeds;
 import io.lhstore.client.standby.Standby;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.request.LiveChanges;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -25,6 +27,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Start;
 import io.lhstore.protocol.wire.Table;
+import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -351,12 +354,45 @@ public final class Admin {
 
     /** Changes those that are not null, and returns once the cluster has recorded them. */
     public Configuration configure(@Nullable Duration retention, @Nullable Long bucketBytes) {
-        AdminRequest.Configure.Builder change = AdminRequest.Configure.newBuilder();
+        return configure(retention, bucketBytes, null, Map.of(), List.of());
+    }
+
+    /**
+     * The same with more. If any part is refused, nothing changes.
+     *
+     * @param replicas the groups then grow or shrink by themselves, which {@link Status#resizing} shows
+     * @param set settings for all nodes, which go before their own
+     * @param unset settings that are each node's own again
+     */
+    public Configuration configure(
+            @Nullable Duration retention,
+            @Nullable Long bucketBytes,
+            @Nullable Integer replicas,
+            Map<String, Long> set,
+            Collection<String> unset) {
+        AdminRequest.Configure.Builder change =
+                AdminRequest.Configure.newBuilder().putAllSet(set).addAllUnset(unset);
+        if (replicas != null) {
+            change.setReplicas(replicas);
+        }
         if (retention != null) {
             change.setRetentionMillis(retention.toMillis());
         }
         if (bucketBytes != null) {
             change.setBucketBytes(bucketBytes);
+        }
+        return configure(change);
+    }
+
+    /** Nodes end the connections of that client's or administrator's certificate, and refuse it for good. */
+    public void revoke(BigInteger serialNumber) {
+        configure(AdminRequest.Configure.newBuilder().addRevoke(serialNumber.toString(16)));
+    }
+
+    private Configuration configure(AdminRequest.Configure.Builder change) {
+        if (LiveChanges.areIn(change)
+                && !FeatureLevel.isSupportedByAll(LiveChanges.FEATURE_LEVEL, cluster.confirmedLayout())) {
+            throw new RefusedException(FeatureLevel.advice(LiveChanges.FEATURE_LEVEL));
         }
         record(AdminRequest.newBuilder().setConfigure(change));
         return configuration();

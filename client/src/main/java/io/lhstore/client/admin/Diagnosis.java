@@ -53,6 +53,7 @@ final class Diagnosis {
     private int underReplicated;
     private int leaderless;
     private int moving;
+    private int resizing;
     private int exposed;
     private int mayFail = Integer.MAX_VALUE;
     private int zonesMayFail = Integer.MAX_VALUE;
@@ -136,7 +137,8 @@ final class Diagnosis {
                 layout.buckets(),
                 Lh.level(layout.buckets()),
                 Lh.splitPointer(layout.buckets()),
-                layout.parameters().getReplicas(),
+                layout.replicaCount(),
+                resizing,
                 locks,
                 underReplicated,
                 leaderless,
@@ -167,6 +169,7 @@ final class Diagnosis {
                 Stream.concat(warnings().stream(), feeds.stream().flatMap(feed -> feed.warning().stream()))
                         .toList(),
                 layout.parameters().getMaintenanceMillis(),
+                Configuration.of(layout.parameters()).settings(),
                 layout.featureLevel(),
                 counters);
     }
@@ -194,8 +197,7 @@ final class Diagnosis {
                 .toList();
         int sound = soundVoters.size();
         int majority = voters.size() / 2 + 1;
-        boolean tooFew =
-                Groups.isBucket(group) && voters.size() < layout.parameters().getReplicas();
+        boolean tooFew = Groups.isBucket(group) && voters.size() < layout.replicaCount();
 
         underReplicated += sound < voters.size() || tooFew || configuration.hasBench() ? 1 : 0;
         boolean benched = configuration.getBench().getPhase() == Bench.Phase.BENCHED && sound >= majority;
@@ -204,6 +206,7 @@ final class Diagnosis {
         mayFail = Math.min(mayFail, frail ? 0 : toSpare(soundVoters, majority, Loops::process));
         zonesMayFail = Math.min(zonesMayFail, frail ? 0 : toSpare(soundVoters, majority, Member::getZone));
         if (Groups.isBucket(group)) {
+            resizing += placement.getReplicasCount() != layout.replicaCount() ? 1 : 0;
             placement.getReplicasList().forEach(id -> placedBuckets.merge(id, 1, Integer::sum));
         }
         if (!stopping.isEmpty()) {

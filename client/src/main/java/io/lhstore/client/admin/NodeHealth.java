@@ -152,7 +152,7 @@ final class NodeHealth {
                 .count();
         List<Integer> control = layout.replicas(Groups.CONTROL);
         boolean controls = loops.stream().anyMatch(loop -> control.contains(loop.getId()));
-        return (down.replicas() == 0 || storage >= layout.parameters().getReplicas())
+        return (down.replicas() == 0 || storage >= layout.replicaCount())
                 && (!controls || rest.size() >= Math.min(3, control.size()));
     }
 }

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param healthy every node is up with a disk that takes writes, and every group has a leader and all its replicas, proven,
  *     and no observer is behind
  * @param replicas the number that each bucket should have
+ * @param resizing buckets that have another number so far
  * @param underReplicated groups with a replica that is missing, silent, unproven or catching up
  * @param leaderless groups that serve nothing just now
  * @param moving groups on their way to other nodes
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
  * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days, hot rows, and feeds that are far behind
  * @param maintenanceMillis for about how much longer repair and balancing are put off, or 0
+ * @param settings those that go before each node's own, by name
  * @param featureLevel what the nodes may use: it rises by itself once all of them support more
  * @param counters the sums over the nodes that are up, since each one started
  */
@@ -41,6 +43,7 @@ public record Status(
         int level,
         int splitPointer,
         int replicas,
+        int resizing,
         long locks,
         int underReplicated,
         int leaderless,
@@ -62,6 +65,7 @@ public record Status(
         List<String> holdups,
         List<String> warnings,
         long maintenanceMillis,
+        Map<String, Long> settings,
         int featureLevel,
         Map<String, Long> counters) {
 

@@ -41,6 +41,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.DoubleSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -95,18 +96,18 @@ public final class Controller {
         lastCallMillis = nowMillis;
         roster = new Roster(layout.members(), settings);
         plan = new Plan(layout, roster);
-        Placer placer = new Placer(plan, ring, settings.getInt(Setting.MOVES_PER_NODE), random);
+        Placer placer = new Placer(plan, ring, () -> settings.get(Setting.MOVES_PER_NODE), random);
         safePoint = new SafePoint(layout, settings);
         collectable = new Collectable(layout);
         clock = new ClusterClock(layout, settings, nowMillis);
         holds = new Holds(layout.holds(), safePoint::fence);
         facts = new Facts(plan, safePoint);
         splitter = new Splitter(plan, settings);
-        Placer hurried = new Placer(plan, ring, settings.getInt(Setting.REPAIRS_PER_NODE), random);
+        Placer hurried = new Placer(plan, ring, () -> settings.get(Setting.REPAIRS_PER_NODE), random);
         repair = new Repair(plan, roster, hurried, settings);
         systemGroups = new SystemGroups(plan, roster, settings);
         domainRepair = new DomainRepair(plan, ring, placer, splitter);
-        double tolerance = settings.get(Setting.BALANCE_PERCENT) / 100.0;
+        DoubleSupplier tolerance = () -> settings.get(Setting.BALANCE_PERCENT) / 100.0;
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         catalog = new ObserverCatalog(layout);
@@ -120,7 +121,7 @@ public final class Controller {
         feeds = new FeedCatalog(layout, holds, () -> Math.max(jobs.horizon(), horizons.highest()));
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
-        reconfiguration = new Reconfiguration(layout.parameters());
+        reconfiguration = new Reconfiguration(layout.parameters(), plan);
         holdups = new Holdups(plan, roster, splitter, safePoint, settings);
         plan.index(BUCKETS_INDEXED_PER_TICK);
     }
@@ -166,8 +167,9 @@ public final class Controller {
             return Response.newBuilder().setCode(Response.Code.RETRY).setDetail("the control group has a new leader");
         }
         if (request.hasConfigure()) {
-            reconfiguration.change(request.getConfigure(), now);
-            return Response.newBuilder();
+            String objection = reconfiguration.change(request.getConfigure(), now);
+            domainRepair.survey();
+            return Receipts.answer(objection);
         }
         if (request.hasDefineObserver() && jobs.isStandby()) {
             return Receipts.answer("this cluster is a standby, and gets its observers with `lhstore standby promote`");

@@ -1,5 +1,7 @@
 package io.lhstore.core.control;
 
+import static io.lhstore.protocol.request.LiveChanges.MOST_REPLICAS;
+
 import io.lhstore.core.control.members.NodeLoad;
 import io.lhstore.core.control.members.Roster;
 import io.lhstore.core.control.placement.Placer;
@@ -25,7 +27,6 @@ import java.util.Set;
 
 /** The first table of a cluster. */
 public final class Genesis {
-    private static final int MOST_REPLICAS = 7;
 
     /** For each bucket that a node leads. Zones can leave it as the only mate of several others. */
     private static final double MOST_INHERITED = 1.5;
@@ -59,7 +60,8 @@ public final class Genesis {
                 .setRestoreMark(Table.RestoreMark.ABSENT)
                 .addAllMembers(init.getMembersList());
 
-        List<NodeLoad> system = SystemGroups.choose(roster.all(), List.of(roster.get(1)), List.of());
+        List<NodeLoad> system =
+                SystemGroups.choose(roster.all(), List.of(roster.get(1)), List.of(), parameters.getReplicas());
         table.addPlacements(placement(Groups.CONTROL, system).setVersion(1));
         Collections.rotate(system, -1);
         table.addPlacements(placement(Groups.ORACLE, system).setVersion(1));
@@ -69,7 +71,7 @@ public final class Genesis {
         Plan plan = new Plan(layout, roster);
         Ring ring = new Ring();
         ring.review(roster.all());
-        Placer placer = new Placer(plan, ring, Integer.MAX_VALUE, new Random(parameters.getCluster()));
+        Placer placer = new Placer(plan, ring, () -> Integer.MAX_VALUE, new Random(parameters.getCluster()));
         // From the back: a bucket too many should not fall to the nodes that lead the control group and the oracle.
         List<NodeLoad> leaders = storage.reversed();
         if (parameters.getReplicas() > 2) {

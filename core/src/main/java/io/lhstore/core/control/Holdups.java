@@ -37,7 +37,7 @@ final class Holdups {
     private final Roster roster;
     private final Splitter splitter;
     private final SafePoint safePoint;
-    private final long patienceMillis;
+    private final Settings settings;
     private Map<Task, Stand> stands = new HashMap<>();
     private Map<Task, Stand> earlier = new HashMap<>();
     private List<Holdup> holdups = new ArrayList<>();
@@ -48,7 +48,7 @@ final class Holdups {
         this.roster = roster;
         this.splitter = splitter;
         this.safePoint = safePoint;
-        patienceMillis = settings.get(Setting.MOVE_PATIENCE_MILLIS) / 3;
+        this.settings = settings;
     }
 
     List<Holdup> all() {
@@ -59,7 +59,7 @@ final class Holdups {
         if (plan.now() < nextReview) {
             return;
         }
-        nextReview = plan.now() + patienceMillis / 10;
+        nextReview = plan.now() + patienceMillis() / 10;
         earlier = stands;
         stands = new HashMap<>();
         holdups = new ArrayList<>();
@@ -104,7 +104,7 @@ final class Holdups {
         Stand stand = before != null && before.mark == mark ? before : new Stand(mark, plan.now());
         stands.put(task, stand);
         long millis = plan.now() - stand.since;
-        if (millis > patienceMillis) {
+        if (millis > patienceMillis()) {
             holdups.add(Holdup.newBuilder()
                     .setWork(work)
                     .setCause(cause.get())
@@ -209,5 +209,9 @@ final class Holdups {
         return names.size() <= NODES_NAMED
                 ? String.join(" and ", names)
                 : String.join(", ", names.subList(0, NODES_NAMED)) + " and " + (names.size() - NODES_NAMED) + " more";
+    }
+
+    private long patienceMillis() {
+        return settings.get(Setting.MOVE_PATIENCE_MILLIS) / 3;
     }
 }

@@ -239,7 +239,7 @@ public final class Dispatcher {
     }
 
     private long replicas() {
-        return Math.max(1, context.layout.parameters().getReplicas());
+        return Math.max(1, context.layout.replicaCount());
     }
 
     private Market market(String observer) {

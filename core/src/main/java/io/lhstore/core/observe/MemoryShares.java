@@ -32,7 +32,7 @@ final class MemoryShares {
                     .count();
         }
         long held = Math.max(led, Math.ceilDiv(layout.buckets(), Math.max(1, storageNodes)))
-                * Math.max(1, layout.parameters().getReplicas());
+                * Math.max(1, layout.replicaCount());
         for (int node : layout.replicas(bucket)) {
             held = Math.max(held, layout.bucketsOn(node));
         }

@@ -82,7 +82,7 @@ public final class Replicas {
                 context.settings.get(Setting.HEARTBEAT_MILLIS),
                 context.settings.get(Setting.ELECTION_MILLIS),
                 context.settings.getInt(Setting.BATCH_BYTES),
-                context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND) / SNAPSHOT_RATES_PER_CATCH_UP);
+                () -> context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND) / SNAPSHOT_RATES_PER_CATCH_UP);
         events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
         leases = new LeaseQuota(context.every(Setting.HEARTBEAT_MILLIS));
         fallbacks = new Fallbacks(context);
@@ -232,8 +232,7 @@ public final class Replicas {
             replica.tick(true);
             mover.follow(replica);
         }
-        context.fitness.warmUp.review(
-                busy.size(), all.size() / context.layout.parameters().getReplicas(), context.now());
+        context.fitness.warmUp.review(busy.size(), all.size() / context.layout.replicaCount(), context.now());
         receiver.tick();
         fullDisks.tick();
         confirmedTable.tick();

@@ -33,7 +33,6 @@ final class SnapshotSender {
 
     private final Context context;
     private final int partBytes;
-    private final long bytesPerSecond;
     private final long resendMillis;
     private final List<Transfer> transfers = new ArrayList<>();
 
@@ -52,7 +51,6 @@ final class SnapshotSender {
     SnapshotSender(Context context) {
         this.context = context;
         partBytes = context.settings.getInt(Setting.BATCH_BYTES);
-        bytesPerSecond = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
         resendMillis = context.settings.get(Setting.ELECTION_MILLIS);
     }
 
@@ -134,7 +132,7 @@ final class SnapshotSender {
             context.unsentLockBytes += transfer.unsentState.keptBytes();
         }
         context.disk.observeCopyAge(oldestMillis());
-        long earned = bytesPerSecond * (context.now() - allowanceAt) / 1000;
+        long earned = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND) * (context.now() - allowanceAt) / 1000;
         allowance = Math.min(Math.max(partBytes, earned), allowance + earned);
         allowanceAt = context.now();
         if (!waiting.isEmpty()) {

@@ -27,7 +27,7 @@ public sealed class Basics permits PeerContext {
     private Lineage lineage = Lineage.getDefaultInstance();
 
     Basics(Settings settings, RandomGenerator random) {
-        this.settings = settings;
+        this.settings = settings.following(layout);
         this.random = random;
         clock = new Clock(settings.get(Setting.HEARTBEAT_MILLIS));
         pace = new Pace(settings, clock::now);

@@ -1,6 +1,10 @@
 package io.lhstore.core.settings;
 
 import io.lhstore.protocol.Limits;
+import java.util.Locale;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A node's settings, each with its default, and the least and the most that an operator may give. Switches are 0 or 1. */
 public enum Setting {
@@ -100,6 +104,7 @@ public enum Setting {
     }
 
     final long defaultValue;
+    private final String label = spelled(name());
     private final long least;
     private final long most;
 
@@ -115,5 +120,74 @@ public enum Setting {
 
     public long most() {
         return most;
+    }
+
+    /** As an operator writes it. */
+    public String label() {
+        return label;
+    }
+
+    /**
+     * Whether the cluster's table may change it at any time, so that it must be read at each use. No promise rests on
+     * these, nor on nodes agreeing about them, and none is sized to one machine's memory or disk.
+     */
+    public boolean isLive() {
+        return switch (this) {
+            case LOCK_EXPIRY_MILLIS,
+                    TURN_MILLIS,
+                    SNAPSHOT_BYTES_PER_SECOND,
+                    BULK_PERCENT,
+                    SNAPSHOTS_AT_ONCE,
+                    REPAIR_MILLIS,
+                    ZONE_REPAIR_MILLIS,
+                    SLOW_MILLIS,
+                    PROBATION_MILLIS,
+                    LOAD_FACTOR_PERCENT,
+                    LEADERS_PER_NODE,
+                    EARLY_SPLIT_BYTES,
+                    SPLITS_AT_ONCE,
+                    MOVES_PER_NODE,
+                    REPAIRS_PER_NODE,
+                    MOVE_PATIENCE_MILLIS,
+                    BALANCE_PERCENT,
+                    FENCE_MILLIS -> true;
+            default -> false;
+        };
+    }
+
+    /** Throws {@link IllegalArgumentException} if the value is out of range. */
+    public long checked(long value) {
+        if (value < least || value > most) {
+            throw new IllegalArgumentException("%s must be from %d to %d".formatted(label, least, most));
+        }
+        return value;
+    }
+
+    /** Throws {@link IllegalArgumentException} if there is none. */
+    public static Setting named(String name) {
+        return Stream.of(values())
+                .filter(setting -> setting.label.equals(spelled(name)))
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalArgumentException("unknown setting '" + name + "': use " + labels(_ -> true)));
+    }
+
+    /** The same, and also if it is not {@linkplain #isLive live}. */
+    public static Setting live(String name) {
+        Setting setting = named(name);
+        if (!setting.isLive()) {
+            throw new IllegalArgumentException(setting.label
+                    + " can't change on a running cluster: restart each node with `lhstore node --set`. These can: "
+                    + labels(Setting::isLive));
+        }
+        return setting;
+    }
+
+    private static String labels(Predicate<Setting> wanted) {
+        return Stream.of(values()).filter(wanted).map(Setting::label).collect(Collectors.joining(", "));
+    }
+
+    private static String spelled(String name) {
+        return name.toLowerCase(Locale.ROOT).replace('_', '-');
     }
 }

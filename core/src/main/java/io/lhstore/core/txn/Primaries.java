@@ -27,7 +27,6 @@ import java.util.Map;
 final class Primaries {
     private final Context context;
     private final Cells cells;
-    private final long expiryMillis;
     private final long servingSince;
 
     /** By start timestamp. An owner may be heard before its primary lock arrives. */
@@ -39,7 +38,6 @@ final class Primaries {
     Primaries(Tenure tenure, Cells cells) {
         this.cells = cells;
         context = tenure.context();
-        expiryMillis = context.settings.get(Setting.LOCK_EXPIRY_MILLIS);
         servingSince = context.now();
     }
 
@@ -52,7 +50,7 @@ final class Primaries {
         Map<Long, Waiters> waited = undecided;
         undecided = new LinkedHashMap<>();
         waited.values().forEach(Waiters::release);
-        renewedAt.values().removeIf((long at) -> context.now() - at > expiryMillis);
+        renewedAt.values().removeIf((long at) -> context.now() - at > expiryMillis());
     }
 
     /** Serves a primary's commit, or a check. */
@@ -175,7 +173,7 @@ final class Primaries {
     }
 
     private boolean isSilent(long start, long since) {
-        return context.now() - Math.max(since, renewedAt.get(start)) > expiryMillis;
+        return context.now() - Math.max(since, renewedAt.get(start)) > expiryMillis();
     }
 
     private void abort(Call call, Cell cell) {
@@ -194,5 +192,9 @@ final class Primaries {
                         outcome == Rows.ROLLED_BACK
                                 ? Response.newBuilder().setCode(Code.ROLLED_BACK)
                                 : Response.newBuilder().setTimestamp(outcome)));
+    }
+
+    private long expiryMillis() {
+        return context.settings.get(Setting.LOCK_EXPIRY_MILLIS);
     }
 }

@@ -25,12 +25,13 @@ import java.util.function.Consumer;
  * about as soon as it is wanted, and the primary holds the question until it has decided.
  */
 final class Resolver {
+    /** An operator may shorten the expiry meanwhile. */
+    private static final long LONGEST_QUIET_MILLIS = 1500;
 
     private final Tenure tenure;
     private final PeerContext context;
     private final Cells cells;
     private final long patienceMillis;
-    private final long expiryMillis;
 
     /** By start timestamp. */
     private final Map<Long, Set<Cell>> asking = new HashMap<>();
@@ -43,7 +44,6 @@ final class Resolver {
         this.cells = cells;
         context = tenure.context();
         patienceMillis = context.settings.get(Setting.LOCK_PATIENCE_MILLIS);
-        expiryMillis = context.settings.get(Setting.LOCK_EXPIRY_MILLIS);
         cells.onWanted(this::chase);
     }
 
@@ -73,12 +73,12 @@ final class Resolver {
         if (context.now() < quietUntil) {
             return;
         }
-        quietUntil = context.now() + expiryMillis;
+        quietUntil = context.now() + Math.min(expiryMillis(), LONGEST_QUIET_MILLIS);
         for (Cell cell : cells.all()) {
             if (cell.lock == null) {
                 continue;
             }
-            quietUntil = cell.wanted ? 0 : Math.min(quietUntil, cell.lockedAt + expiryMillis);
+            quietUntil = cell.wanted ? 0 : Math.min(quietUntil, cell.lockedAt + expiryMillis());
             if (cell.lockWaiters != null) {
                 cell.lockWaiters.dropAnswered();
             }
@@ -96,8 +96,8 @@ final class Resolver {
         if (cell.wanted) {
             return age >= patienceMillis;
         }
-        long overdueWhenAsked = cell.askedAt - cell.lockedAt - expiryMillis;
-        return age >= expiryMillis && context.now() - cell.askedAt >= Math.min(overdueWhenAsked, expiryMillis);
+        long overdueWhenAsked = cell.askedAt - cell.lockedAt - expiryMillis();
+        return age >= expiryMillis() && context.now() - cell.askedAt >= Math.min(overdueWhenAsked, expiryMillis());
     }
 
     private void ask(Cell cell) {
@@ -122,7 +122,7 @@ final class Resolver {
 
     private void check(Cell cell, boolean wait, Consumer<Response.Builder> answer) {
         Command lock = Objects.requireNonNull(cell.lock);
-        boolean expired = context.now() - cell.lockedAt >= expiryMillis;
+        boolean expired = context.now() - cell.lockedAt >= expiryMillis();
         Request check = Request.newBuilder()
                 .setKey(lock.getPrimary())
                 .setTimestamp(lock.getStart())
@@ -156,5 +156,9 @@ final class Resolver {
             context.count(Counter.LOCKS_ROLLED_BACK);
             cells.rollBack(cell, start, false);
         }
+    }
+
+    private long expiryMillis() {
+        return context.settings.get(Setting.LOCK_EXPIRY_MILLIS);
     }
 }

@@ -45,6 +45,8 @@ public enum Operation {
     JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::job),
     STANDBY(Target.CONTROL, Stage.OTHER, Access.ADMIN, StandbyPlans.FEATURE_LEVEL, Validation::job),
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
+    /** The same with the number of replicas, settings or certificates. */
+    RECONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, LiveChanges.FEATURE_LEVEL, Validation::configure),
     CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, Validation::none),
@@ -149,7 +151,7 @@ public enum Operation {
             case DRAIN -> DRAIN;
             case UNDRAIN -> UNDRAIN;
             case REMOVE -> REMOVE;
-            case CONFIGURE -> CONFIGURE;
+            case CONFIGURE -> LiveChanges.areIn(admin.getConfigure()) ? RECONFIGURE : CONFIGURE;
             case TRUST -> TRUST;
             case ADOPT -> ADOPT;
             case DEFINE_OBSERVER -> DEFINE_OBSERVER;

@@ -96,7 +96,7 @@ public final class Validation {
             return "the bucket size must be at least " + (Limits.LEAST_BUCKET_BYTES >> 10) + "KiB";
         }
         return isTime(change.getRetentionMillis()) && isTime(change.getMaintenanceMillis())
-                ? null
+                ? LiveChanges.problem(change)
                 : "a time must be from 0 to ten years";
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.protocol.table;
 
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.FeedState;
@@ -290,6 +291,26 @@ public final class Layout {
 
     public Parameters parameters() {
         return header.getParameters();
+    }
+
+    /** How many replicas each bucket should have. */
+    public int replicaCount() {
+        return replicaCount(parameters());
+    }
+
+    public static int replicaCount(Parameters parameters) {
+        return parameters.getWantedReplicas() != 0 ? parameters.getWantedReplicas() : parameters.getReplicas();
+    }
+
+    /**
+     * Whether a group has only one or two voters, and may have got more since this table. One of them can add a voter
+     * without the other, so one old disk could make them a quorum again. Repair adds to those that a recovery leaves, and
+     * an operator may raise the number of replicas wherever there are nodes for a control group of three.
+     */
+    public boolean areTooFew(int group, int voters) {
+        return voters < 3
+                && (voters < replicaCount()
+                        || (Groups.isBucket(group) && replicas(Groups.CONTROL).size() >= 3));
     }
 
     /** In the order of their ids, removed ones included. */

@@ -28,14 +28,46 @@ final class Placements {
 
         final long[] configIndexes = new long[PAGE];
         final byte[] levels = new byte[PAGE];
-        final int[] replicas;
+        /** So many for each entry, filled up with 0. An unpacked entry has none. */
+        private int[] replicas;
+
+        private int width;
 
         Page(int width) {
+            this.width = width;
             replicas = new int[PAGE * width];
+        }
+
+        int count(int at) {
+            int count = width;
+            while (count > 0 && replica(at, count - 1) == 0) {
+                count--;
+            }
+            return count;
+        }
+
+        int replica(int at, int index) {
+            return replicas[at * width + index];
+        }
+
+        void set(int at, List<Integer> nodes) {
+            if (nodes.size() > width) {
+                int[] wider = new int[PAGE * nodes.size()];
+                for (int entry = 0; entry < PAGE; entry++) {
+                    System.arraycopy(replicas, entry * width, wider, entry * nodes.size(), width);
+                }
+                replicas = wider;
+                width = nodes.size();
+            }
+            for (int i = 0; i < width; i++) {
+                replicas[at * width + i] = i < nodes.size() ? nodes.get(i) : 0;
+            }
         }
     }
 
+    /** Only entries with so many replicas travel packed. Readers of every release take it from their first table. */
     private final int width;
+
     private final List<Page> pages = new ArrayList<>();
     /** For each page, so that a delta skips the pages that have not changed. */
     private long[] newestVersions = new long[0];
@@ -82,17 +114,18 @@ final class Placements {
             count(placement.getReplicasList(), 1);
         }
         page.versions[at] = version;
-        if (placement.getSplit() || placement.getTargetCount() > 0 || placement.getReplicasCount() != width) {
+        if (placement.getSplit()
+                || placement.getTargetCount() > 0
+                || placement.getReplicasCount() == 0
+                || (!Groups.isBucket(placement.getGroup()) && placement.getReplicasCount() != width)) {
             unpacked.put(placement.getGroup(), placement);
-            page.replicas[at * width] = 0;
+            page.set(at, List.of());
             return;
         }
         unpacked.remove(placement.getGroup());
         page.configIndexes[at] = placement.getConfigIndex();
         page.levels[at] = (byte) placement.getLevel();
-        for (int i = 0; i < width; i++) {
-            page.replicas[at * width + i] = placement.getReplicas(i);
-        }
+        page.set(at, placement.getReplicasList());
     }
 
     private void count(List<Integer> nodes, int change) {
@@ -113,7 +146,8 @@ final class Placements {
         int slot = group - Groups.ORACLE;
         Page page = pages.get(slot / PAGE);
         int at = slot % PAGE;
-        if (page.replicas[at * width] == 0) {
+        int count = page.count(at);
+        if (count == 0) {
             return Objects.requireNonNull(unpacked.get(group));
         }
         Placement.Builder placement = Placement.newBuilder()
@@ -121,8 +155,8 @@ final class Placements {
                 .setVersion(page.versions[at])
                 .setConfigIndex(page.configIndexes[at])
                 .setLevel(page.levels[at]);
-        for (int i = 0; i < width; i++) {
-            placement.addReplicas(page.replicas[at * width + i]);
+        for (int i = 0; i < count; i++) {
+            placement.addReplicas(page.replica(at, i));
         }
         return placement.build();
     }
@@ -130,14 +164,14 @@ final class Placements {
     /** The group must have an entry. Requests are routed with this, so it builds no message. */
     List<Integer> replicas(int group) {
         int slot = group - Groups.ORACLE;
-        int[] packed = pages.get(slot / PAGE).replicas;
-        int from = slot % PAGE * width;
-        if (packed[from] == 0) {
+        Page page = pages.get(slot / PAGE);
+        int count = page.count(slot % PAGE);
+        if (count == 0) {
             return get(group).getReplicasList();
         }
-        Integer[] replicas = new Integer[width];
-        for (int i = 0; i < width; i++) {
-            replicas[i] = packed[from + i];
+        Integer[] replicas = new Integer[count];
+        for (int i = 0; i < count; i++) {
+            replicas[i] = page.replica(slot % PAGE, i);
         }
         return Arrays.asList(replicas);
     }
@@ -154,7 +188,7 @@ final class Placements {
             for (int count = 0, last = 0; slot < slots && count < most; count++) {
                 Page page = pages.get(slot / PAGE);
                 int at = slot % PAGE;
-                if (count < plain || page.replicas[at * width] == 0) {
+                if (count < plain || page.count(at) != width) {
                     table.addPlacements(get(slot + Groups.ORACLE));
                 } else {
                     packed.writeUInt32NoTag(slot - last);
@@ -162,7 +196,7 @@ final class Placements {
                     packed.writeUInt64NoTag(page.configIndexes[at]);
                     packed.writeUInt64NoTag(page.versions[at]);
                     for (int i = 0; i < width; i++) {
-                        packed.writeUInt32NoTag(page.replicas[at * width + i]);
+                        packed.writeUInt32NoTag(page.replica(at, i));
                     }
                     last = slot;
                 }

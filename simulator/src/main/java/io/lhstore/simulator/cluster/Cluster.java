@@ -64,6 +64,7 @@ public final class Cluster {
     private final int zones;
     private final Durability durability = new Durability();
     private final List<Host> spared = new ArrayList<>();
+    private int mostReplicas;
     private Consumer<RowChange> rowWitness = change -> {};
     private BiConsumer<Host, ClusterJob> carrier = (host, job) -> {};
 
@@ -195,7 +196,7 @@ public final class Cluster {
 
     /** Makes a cluster of the nodes so far, and returns once the first has agreed. */
     public void init(Parameters.Builder parameters) {
-        durability.expect(parameters.getReplicas());
+        expectReplicas(parameters.getReplicas());
         AdminRequest.Init.Builder init =
                 AdminRequest.Init.newBuilder().setParameters(parameters.setCluster(dice.nextLong() | 1));
         for (Host host : hosts) {
@@ -269,6 +270,12 @@ public final class Cluster {
         }
     }
 
+    /** From now on, the cluster may at any time be ordered to have so many. */
+    public void expectReplicas(int replicas) {
+        mostReplicas = Math.max(mostReplicas, replicas);
+        durability.expect(replicas);
+    }
+
     /** A rebuilt group acknowledges writes while it has only one replica. */
     public void expectLoneReplicas() {
         durability.expect(1);
@@ -280,12 +287,19 @@ public final class Cluster {
 
     /** Counts the host as gone, unless too few would then be left to hold every replica. */
     public boolean spare(Host host) {
-        long others = processes().stream()
+        return stayingBeside(host.loops()) >= mostReplicas && spared.addAll(host.loops());
+    }
+
+    public boolean lacksNodes() {
+        return stayingBeside(List.of()) < mostReplicas;
+    }
+
+    private long stayingBeside(List<Host> leaving) {
+        return processes().stream()
                 .filter(other -> other.self().getRole() == Member.Role.ANY
-                        && !host.loops().contains(other))
-                .filter(other -> !spared.contains(other))
+                        && !leaving.contains(other)
+                        && !spared.contains(other))
                 .count();
-        return others >= layout.parameters().getReplicas() && spared.addAll(host.loops());
     }
 
     public boolean isSpared(Host host) {

@@ -37,10 +37,10 @@ final class Durability {
     private final Map<ByteString, Commands> decoded = new HashMap<>();
     private final Set<Vote> votes = new HashSet<>();
     private final Map<Asked, Request> asked = new HashMap<>();
-    private int majority;
+    private int majority = Integer.MAX_VALUE;
 
     void expect(int replicas) {
-        majority = replicas / 2 + 1;
+        majority = Math.min(majority, replicas / 2 + 1);
     }
 
     void synced(Port node, LogBatch batch) {

@@ -115,8 +115,7 @@ public final class Health {
         if (!replicas.keySet().equals(new HashSet<>(placed))) {
             return "is not where the table says";
         }
-        if (Groups.isBucket(placement.getGroup())
-                && placed.size() != layout.parameters().getReplicas()) {
+        if (Groups.isBucket(placement.getGroup()) && placed.size() != layout.replicaCount()) {
             return "has the wrong number of replicas";
         }
         if (placed.stream().map(id -> cluster.host(id).loops()).distinct().count() < placed.size()) {

@@ -65,7 +65,7 @@ final class ModelCluster {
     private long placedAt;
 
     ModelCluster(AdminRequest.Init init, Settings settings, long seed) {
-        this.settings = settings;
+        this.settings = settings.following(layout);
         random = new Random(seed);
         file = new ModelFile(nodes, random);
         rules = new TableRules(layout, file, nodes);
@@ -76,7 +76,7 @@ final class ModelCluster {
                     new ModelGroup(entry.getGroup(), entry.getLevel(), entry.getReplicasList()), entry.getReplicas(0));
         }
         apply(genesis);
-        controller = new Controller(layout, settings, random, now);
+        controller = new Controller(layout, this.settings, random, now);
     }
 
     static Member member(int id, int nodesPerMachine, int zones) {

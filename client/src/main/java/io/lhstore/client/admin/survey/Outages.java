@@ -86,7 +86,9 @@ public final class Outages {
                 return awaitPair(absent);
             }
         }
-        if (needsConfirmedTable(voters, emptied, doubted) && down.isEmpty() && replicas.leaderOf(Groups.CONTROL) == 0) {
+        if (needsConfirmedTable(group, voters, emptied, doubted)
+                && down.isEmpty()
+                && replicas.leaderOf(Groups.CONTROL) == 0) {
             refillWaits = true;
             if (group != Groups.CONTROL && controlMayElect()) {
                 return "waiting for the control group to elect a leader.";
@@ -128,9 +130,9 @@ public final class Outages {
     }
 
     /** Until then, an emptied replica counts as missing, and so does a restarted one among too few voters. */
-    private boolean needsConfirmedTable(List<Integer> voters, List<Integer> emptied, List<Integer> doubted) {
+    private boolean needsConfirmedTable(int group, List<Integer> voters, List<Integer> emptied, List<Integer> doubted) {
         return !doubted.isEmpty()
-                && (areTooFew(voters)
+                && (layout.areTooFew(group, voters.size())
                         || (!emptied.isEmpty() && voters.size() - emptied.size() <= voters.size() / 2 + 1));
     }
 
@@ -138,10 +140,6 @@ public final class Outages {
         Bench bench = configuration.getBench();
         return bench.getPhase() == Bench.Phase.BENCHED
                 && bench.getPairList().stream().allMatch(intact);
-    }
-
-    private boolean areTooFew(List<Integer> voters) {
-        return Groups.areTooFew(voters.size(), layout.parameters().getReplicas());
     }
 
     /** Whether it has a quorum without an operator, so that no disk need be trusted for its sake. */
@@ -159,7 +157,8 @@ public final class Outages {
                                 .filter(id -> !replicas.isUnproven(Groups.CONTROL, id))
                                 .count()
                         >= majority
-                || (!areTooFew(voters) && (intact.size() > majority || intact.size() == voters.size()));
+                || (!layout.areTooFew(Groups.CONTROL, voters.size())
+                        && (intact.size() > majority || intact.size() == voters.size()));
     }
 
     private String trust(List<Integer> doubted) {

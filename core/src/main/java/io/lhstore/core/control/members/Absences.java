@@ -10,7 +10,7 @@ final class Absences {
     private static final int GRACE_PERIODS_TO_FORGET = 2;
 
     private final long shortestMillis;
-    private final long forgetMillis;
+    private final Settings settings;
     private int count;
     private long missedMillis;
     private long returnedAt;
@@ -18,7 +18,7 @@ final class Absences {
 
     Absences(Settings settings, boolean flapping) {
         shortestMillis = settings.get(Setting.DOWN_MILLIS) / 2;
-        forgetMillis = GRACE_PERIODS_TO_FORGET * settings.get(Setting.REPAIR_MILLIS);
+        this.settings = settings;
         count = flapping ? FLAPPING : 0;
     }
 
@@ -37,9 +37,9 @@ final class Absences {
         if (counts(silenceMillis)) {
             count++;
             // One long outage has been dealt with by itself.
-            missedMillis += isZoneAway ? 0 : Math.min(silenceMillis, forgetMillis / GRACE_PERIODS_TO_FORGET / 2);
+            missedMillis += isZoneAway ? 0 : Math.min(silenceMillis, forgetMillis() / GRACE_PERIODS_TO_FORGET / 2);
             returnedAt = now;
-        } else if (now - returnedAt > forgetMillis) {
+        } else if (now - returnedAt > forgetMillis()) {
             count = 0;
             missedMillis = 0;
         }
@@ -53,5 +53,9 @@ final class Absences {
     /** The earlier silences that count towards the grace period. */
     long heldAgainstMillis() {
         return isFlapping() ? missedMillis : 0;
+    }
+
+    private long forgetMillis() {
+        return GRACE_PERIODS_TO_FORGET * settings.get(Setting.REPAIR_MILLIS);
     }
 }

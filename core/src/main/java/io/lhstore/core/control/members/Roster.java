@@ -29,7 +29,6 @@ public final class Roster {
     private final Map<String, NodeLoad> byAddress = new HashMap<>();
     private final Map<Integer, Member> changed = new TreeMap<>();
     private final long downMillis;
-    private final long repairMillis;
     private final Settings settings;
     private long oldestView;
 
@@ -38,13 +37,12 @@ public final class Roster {
         this.settings = settings;
         barrier = new ViewBarrier(settings);
         downMillis = settings.get(Setting.DOWN_MILLIS);
-        repairMillis = settings.get(Setting.REPAIR_MILLIS);
         for (Member member : members) {
             boolean lostInSilence = member.getLost() && member.getImpairment() == Impairment.UNIMPAIRED;
             long silence = member.getState() == Member.State.DOWN || lostInSilence ? downMillis : 0;
             NodeLoad host = add(member);
             host.heardAt = -silence;
-            host.soundAt = -(member.getLost() ? downMillis + repairMillis : silence);
+            host.soundAt = -(member.getLost() ? downMillis + repairMillis() : silence);
         }
         for (NodeLoad host : hosts) {
             host.live = -host.heardAt < downMillis && !host.removed();
@@ -169,11 +167,11 @@ public final class Roster {
             }
             if (darkZones.contains(host.member.getZone())) {
                 // The nodes of a zone don't all come back at once.
-                host.zoneAwaitedUntil = now + repairMillis;
+                host.zoneAwaitedUntil = now + repairMillis();
             }
             host.inLostZone = !host.live && !maintenance && now <= host.zoneAwaitedUntil;
             boolean overdue = host.staysSlow
-                    || now - host.soundAt + host.absences.heldAgainstMillis() >= downMillis + repairMillis;
+                    || now - host.soundAt + host.absences.heldAgainstMillis() >= downMillis + repairMillis();
             host.reprieve = overdue ? reprieve(host, now, maintenance) : null;
             boolean lost = overdue && host.reprieve == null;
             if (lost != host.member.getLost() && !host.removed()) {
@@ -293,5 +291,9 @@ public final class Roster {
                 .filter(host -> host.live && !host.removed() && host.member.getRole() == Member.Role.ANY)
                 .toList();
         return 3 * storing.stream().filter(host -> host.diskTight).count() > storing.size();
+    }
+
+    private long repairMillis() {
+        return settings.get(Setting.REPAIR_MILLIS);
     }
 }

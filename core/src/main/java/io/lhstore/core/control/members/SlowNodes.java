@@ -92,9 +92,7 @@ public final class SlowNodes {
 
     private final Roster roster;
     private final long windowMillis;
-    private final long floorMillis;
-    private final long probationMillis;
-    private final long replaceMillis;
+    private final Settings settings;
     private final Map<Integer, Case> cases = new TreeMap<>();
     private long windowEnd;
     private long now;
@@ -102,9 +100,7 @@ public final class SlowNodes {
     public SlowNodes(Roster roster, Settings settings) {
         this.roster = roster;
         windowMillis = REPORTS_PER_WINDOW * settings.get(Setting.REPORT_MILLIS);
-        floorMillis = settings.get(Setting.SLOW_MILLIS);
-        probationMillis = settings.get(Setting.PROBATION_MILLIS);
-        replaceMillis = GRACE_PERIODS * settings.get(Setting.REPAIR_MILLIS);
+        this.settings = settings;
         roster.all().forEach(this::caseOf);
     }
 
@@ -122,7 +118,7 @@ public final class SlowNodes {
         List<Case> heard = cases.values().stream()
                 .filter(node -> node.window.answers > 0 && !node.host.warming)
                 .toList();
-        if (floorMillis > 0 && !heard.isEmpty()) {
+        if (floorMillis() > 0 && !heard.isEmpty()) {
             weighTestimony(heard);
             judge(heard);
         }
@@ -131,7 +127,7 @@ public final class SlowNodes {
             if (now - node.slowAt > probation(node) + SLOW_SCORE * node.host.allowanceMillis) {
                 trust(node);
             }
-            node.host.overloaded &= now - node.relievedAt <= probationMillis / 4;
+            node.host.overloaded &= now - node.relievedAt <= probationMillis() / 4;
             node.window = new Evidence();
         }
     }
@@ -142,7 +138,7 @@ public final class SlowNodes {
         double usual = median(heard, node -> node.window.allegedSquares);
         cases.values().stream()
                 .filter(witness -> !witness.host.isSlow()
-                        && witness.window.allegedSquares <= 1.5 * usual + floorMillis * floorMillis)
+                        && witness.window.allegedSquares <= 1.5 * usual + floorMillis() * floorMillis())
                 .forEach(witness -> testify(witness, Evidence::accept));
     }
 
@@ -157,7 +153,7 @@ public final class SlowNodes {
 
     private void judge(List<Case> heard) {
         LOG.debug("Lateness in ms: {}", heard);
-        double limit = Math.max((double) floorMillis, TIMES_THE_MEDIAN * median(heard, Case::lateness));
+        double limit = Math.max((double) floorMillis(), TIMES_THE_MEDIAN * median(heard, Case::lateness));
         Map<String, Effort> processes = heard.stream()
                 .collect(Collectors.groupingBy(
                         node -> node.host.process, Collectors.collectingAndThen(Collectors.toList(), this::effort)));
@@ -279,7 +275,7 @@ public final class SlowNodes {
     private void keepAside(Case node) {
         node.slowAt = now;
         // An emptied node stays marked, and must not stand in the next one's way.
-        node.host.staysSlow |= now - node.setAsideAt > replaceMillis
+        node.host.staysSlow |= now - node.setAsideAt > GRACE_PERIODS * settings.get(Setting.REPAIR_MILLIS)
                 && count(host -> host.staysSlow && !host.buckets.isEmpty()) <= count(_ -> true) / NODES_PER_REPLACEMENT;
     }
 
@@ -292,7 +288,7 @@ public final class SlowNodes {
 
     /** A node may keep up only because it leads nothing, so each relapse doubles the time until it is tried again. */
     private long probation(Case node) {
-        return probationMillis << Math.max(0, node.relapses);
+        return probationMillis() << Math.max(0, node.relapses);
     }
 
     private long count(Predicate<NodeLoad> test) {
@@ -307,5 +303,13 @@ public final class SlowNodes {
 
     private Case caseOf(NodeLoad host) {
         return cases.computeIfAbsent(host.id, _ -> new Case(host, now));
+    }
+
+    private long floorMillis() {
+        return settings.get(Setting.SLOW_MILLIS);
+    }
+
+    private long probationMillis() {
+        return settings.get(Setting.PROBATION_MILLIS);
     }
 }

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 
 /**
  * Evens out the nodes' bytes. A move is ordered only if it lowers the sum of the squared loads by a margin, so the
@@ -24,11 +25,11 @@ public final class Balancer {
     private final Ring ring;
     private final Placer placer;
     private final Splitter splitter;
-    private final double tolerance;
+    private final DoubleSupplier tolerance;
     private double low;
     private double high;
 
-    public Balancer(Plan plan, Ring ring, Placer placer, Splitter splitter, double tolerance) {
+    public Balancer(Plan plan, Ring ring, Placer placer, Splitter splitter, DoubleSupplier tolerance) {
         this.plan = plan;
         this.ring = ring;
         this.placer = placer;
@@ -38,8 +39,8 @@ public final class Balancer {
 
     public void order(List<NodeLoad> live) {
         double mean = live.stream().mapToDouble(placer::load).average().orElse(0);
-        low = mean * (1 - tolerance);
-        high = mean * (1 + tolerance);
+        low = mean * (1 - tolerance.getAsDouble());
+        high = mean * (1 + tolerance.getAsDouble());
         List<NodeLoad> emptiestFirst = new ArrayList<>(live);
         emptiestFirst.sort(Comparator.comparingDouble(placer::load));
         Deque<NodeLoad> hungry = new ArrayDeque<>(emptiestFirst.stream()

@@ -29,7 +29,7 @@ public final class DomainRepair {
 
     /** To be called when the members change. With too few machines or zones, some replicas must share one. */
     public void survey() {
-        int replicas = plan.parameters().getReplicas();
+        int replicas = plan.replicas();
         unavoidableFlaws =
                 Placer.SAME_MACHINE * fewestNeighbours(Member::getMachine).sum()
                         + fewestNeighbours(Member::getZone)
@@ -43,7 +43,7 @@ public final class DomainRepair {
                 .map(host -> domain.apply(host.member))
                 .distinct()
                 .count();
-        return IntStream.range(0, plan.parameters().getReplicas()).map(replica -> replica / (int) Math.max(1, domains));
+        return IntStream.range(0, plan.replicas()).map(replica -> replica / (int) Math.max(1, domains));
     }
 
     public void order() {

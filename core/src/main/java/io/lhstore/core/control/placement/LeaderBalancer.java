@@ -6,6 +6,7 @@ import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.DoubleSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -50,11 +51,11 @@ public final class LeaderBalancer {
     private final Ring ring;
     private final Placer placer;
     private final Splitter splitter;
-    private final double tolerance;
+    private final DoubleSupplier tolerance;
     private double meanCount;
     private double meanShare;
 
-    public LeaderBalancer(Plan plan, Ring ring, Placer placer, Splitter splitter, double tolerance) {
+    public LeaderBalancer(Plan plan, Ring ring, Placer placer, Splitter splitter, DoubleSupplier tolerance) {
         this.plan = plan;
         this.ring = ring;
         this.placer = placer;
@@ -169,11 +170,11 @@ public final class LeaderBalancer {
     }
 
     private boolean over(NodeLoad host) {
-        return Math.max(host.leaders / meanCount, host.leaderShare / meanShare) > 1 + tolerance;
+        return Math.max(host.leaders / meanCount, host.leaderShare / meanShare) > 1 + tolerance.getAsDouble();
     }
 
     private boolean under(NodeLoad host) {
-        return Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance;
+        return Math.min(host.leaders / meanCount, host.leaderShare / meanShare) < 1 - tolerance.getAsDouble();
     }
 
     /** Half of the fall in the sum of the squares of both measures. */

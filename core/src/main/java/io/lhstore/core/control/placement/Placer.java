@@ -5,7 +5,9 @@ import io.lhstore.core.runtime.Health;
 import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +26,9 @@ public final class Placer {
     private final Plan plan;
     private final Ring ring;
     private final RandomGenerator random;
-    private final int movesPerNode;
+    private final LongSupplier movesPerNode;
 
-    public Placer(Plan plan, Ring ring, int movesPerNode, RandomGenerator random) {
+    public Placer(Plan plan, Ring ring, LongSupplier movesPerNode, RandomGenerator random) {
         this.plan = plan;
         this.ring = ring;
         this.random = random;
@@ -46,19 +48,19 @@ public final class Placer {
     }
 
     boolean canReceive(NodeLoad host) {
-        return host.takesBuckets() && host.movesIn < movesPerNode && !host.shunned;
+        return host.takesBuckets() && host.movesIn < movesPerNode.getAsLong() && !host.shunned;
     }
 
     boolean canSend(List<NodeLoad> holders) {
-        return Plan.sender(holders).movesOut < movesPerNode;
+        return Plan.sender(holders).movesOut < movesPerNode.getAsLong();
     }
 
     /** A dead node's mates lead two thirds of its buckets. They hand some to the third replicas, so that all neighbours copy. */
     void changeSender(Placement placement, List<NodeLoad> holders) {
         NodeLoad sender = Plan.sender(holders);
         for (NodeLoad other : holders) {
-            if (sender.handingOver < movesPerNode
-                    && other.movesOut < movesPerNode
+            if (sender.handingOver < movesPerNode.getAsLong()
+                    && other.movesOut < movesPerNode.getAsLong()
                     && other.keepsBuckets()
                     && other.health() == Health.SOUND
                     && !other.equals(sender)
@@ -78,7 +80,7 @@ public final class Placer {
             inItsZone += host.sharesZone(other) ? 1 : 0;
             flaws += ring.distance(host, other) > reach ? TOO_FAR : 0;
         }
-        return flaws + zoneFlaws(inItsZone, plan.parameters().getReplicas());
+        return flaws + zoneFlaws(inItsZone, plan.replicas());
     }
 
     /** Of a replica that has so many others in its zone. */
@@ -146,7 +148,7 @@ public final class Placer {
     /** The kept hosts and then their best companions: a full set of replicas, if there are enough hosts. */
     public List<NodeLoad> complete(List<NodeLoad> kept, Predicate<NodeLoad> allowed) {
         List<NodeLoad> hosts = new ArrayList<>(kept);
-        while (hosts.size() < plan.parameters().getReplicas()) {
+        while (hosts.size() < plan.replicas()) {
             NodeLoad companion = companion(hosts, allowed);
             if (companion == null) {
                 break;
@@ -154,6 +156,24 @@ public final class Placer {
             hosts.add(companion);
         }
         return hosts;
+    }
+
+    /** At most a full set: the first, and those that go best with it. Any other choice would cost a copy later. */
+    List<NodeLoad> narrow(List<NodeLoad> holders) {
+        if (holders.size() <= plan.replicas()) {
+            return holders;
+        }
+        List<NodeLoad> rest = new ArrayList<>(holders);
+        List<NodeLoad> kept = new ArrayList<>(List.of(rest.removeFirst()));
+        Comparator<NodeLoad> bestFirst = Comparator.comparing((NodeLoad host) -> !host.live)
+                .thenComparingInt(host -> flaws(host, kept, Ring.STRETCH))
+                .thenComparing(host -> !ring.hasMates(kept) && !ring.hasMate(host, kept.subList(0, 1)))
+                .thenComparingDouble(this::load);
+        while (kept.size() < plan.replicas()) {
+            kept.add(Collections.min(rest, bestFirst));
+            rest.remove(kept.getLast());
+        }
+        return kept;
     }
 
     /** Orders a move. The leader stays if it can, as every handover costs a stall and a forward for each client. */

@@ -7,6 +7,7 @@ import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Placement;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -27,6 +28,9 @@ public final class Plan {
     private final Map<Integer, Placement> draft = new TreeMap<>();
     private final Map<Integer, Move> moves = new TreeMap<>();
     private final LongArrayList bytes = new LongArrayList();
+    /** By bucket: how many hosts it has, or is moving to. 0 if it does not exist. */
+    private final IntArrayList hostCounts = new IntArrayList();
+
     private final BitSet miscounted = new BitSet();
     private final BitSet measured = new BitSet();
     /** The buckets that were last reported by another node than their preferred leader. */
@@ -37,6 +41,7 @@ public final class Plan {
     private int indexed;
     private int bucketCount;
     private int image;
+    private int replicas;
     private int extent;
     private long version;
     private long now;
@@ -45,6 +50,7 @@ public final class Plan {
         this.layout = layout;
         this.roster = roster;
         this.image = layout.buckets();
+        this.replicas = layout.replicaCount();
     }
 
     /** Starts the next change. The last one has applied. */
@@ -78,6 +84,28 @@ public final class Plan {
 
     Parameters parameters() {
         return layout.parameters();
+    }
+
+    /** How many each bucket should have. */
+    int replicas() {
+        return replicas;
+    }
+
+    /** Returns why the buckets can't have so many replicas, or null once that is the aim. */
+    public @Nullable String resize(int wanted) {
+        int nodes = NodeLoad.onePerProcess(roster.all().stream().filter(host -> host.live && host.keepsBuckets()))
+                .size();
+        if (wanted > replicas && wanted > nodes) {
+            return "%d replicas need as many live storage nodes, but there are %d; add nodes first"
+                    .formatted(wanted, nodes);
+        } else if (wanted > replicas && roster.isShortOfRoom()) {
+            return "many disks are nearly full, and more replicas need more room; add nodes first";
+        }
+        replicas = wanted;
+        for (int bucket = 0; bucket < hostCounts.size(); bucket++) {
+            miscounted.set(bucket, hostCounts.getInt(bucket) != 0 && hostCounts.getInt(bucket) != wanted);
+        }
+        return null;
     }
 
     public long now() {
@@ -204,7 +232,11 @@ public final class Plan {
             weigh(old, before, -1);
         }
         weigh(placement, after, 1);
-        miscounted.set(bucket, after.size() != parameters().getReplicas());
+        while (hostCounts.size() <= bucket) {
+            hostCounts.add(0);
+        }
+        hostCounts.set(bucket, after.size());
+        miscounted.set(bucket, after.size() != replicas);
         extent = Math.max(extent, 1 + (placement.getSplit() ? Lh.child(bucket, placement.getLevel()) : bucket));
         for (NodeLoad host : before) {
             if (!after.contains(host)) {

@@ -67,13 +67,9 @@ public final class Repair {
             }
             return;
         }
-        int replicas = plan.parameters().getReplicas();
-        List<NodeLoad> kept = NodeLoad.onePerProcess(holders.stream()
-                        .filter(NodeLoad::keepsBuckets)
-                        .sorted(Comparator.comparing(host -> !host.live)))
-                .stream()
-                .limit(replicas)
-                .toList();
+        int replicas = plan.replicas();
+        List<NodeLoad> kept = placer.narrow(NodeLoad.onePerProcess(
+                holders.stream().filter(NodeLoad::keepsBuckets).sorted(Comparator.comparing(host -> !host.live))));
         List<NodeLoad> target = placer.complete(kept, _ -> true);
         // With too few nodes for a full set, one more copy is still better than none.
         if ((target.size() == replicas || target.size() > holders.size())
@@ -107,7 +103,7 @@ public final class Repair {
         if (overdue && NodeLoad.majorityLive(roster.get(placement.getReplicasList()))) {
             move.newcomers().forEach(host -> host.shun(plan.now() + 2 * patience));
         }
-        int replicas = plan.parameters().getReplicas();
+        int replicas = plan.replicas();
         // The old holders may still have the data, so going back to them is the cheapest way out.
         List<NodeLoad> kept = NodeLoad.onePerProcess(Stream.concat(
                         target.stream().filter(sound),

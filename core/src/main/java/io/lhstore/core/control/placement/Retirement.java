@@ -102,7 +102,7 @@ public final class Retirement {
         int left = NodeLoad.onePerProcess(rest.stream()).size();
         int storage = NodeLoad.onePerProcess(rest.stream().filter(NodeLoad::keepsBuckets))
                 .size();
-        int replicas = plan.parameters().getReplicas();
+        int replicas = plan.replicas();
         if (storage < replicas && held.stream().anyMatch(placement -> Groups.isBucket(placement.getGroup()))) {
             return "without node %d, only %d live storage nodes would be left for %d replicas; add a node first"
                     .formatted(leaving.id, storage, replicas);

@@ -23,12 +23,12 @@ public final class SystemGroups {
 
     private final Plan plan;
     private final Roster roster;
-    private final long patienceMillis;
+    private final Settings settings;
     /** For each group, since when it has been moving to its present target. */
     private final Map<Integer, Long> movingSince = new HashMap<>();
 
     public SystemGroups(Plan plan, Roster roster, Settings settings) {
-        this.patienceMillis = settings.get(Setting.MOVE_PATIENCE_MILLIS);
+        this.settings = settings;
         this.plan = plan;
         this.roster = roster;
     }
@@ -45,15 +45,17 @@ public final class SystemGroups {
      * Silent nodes count towards the size. Three hosts are chosen over five, and then a storage node over a dedicated
      * one, where only that keeps a majority out of one zone or machine.
      */
-    public static List<NodeLoad> choose(List<NodeLoad> all, List<NodeLoad> fixed, List<NodeLoad> current) {
+    public static List<NodeLoad> choose(
+            List<NodeLoad> all, List<NodeLoad> fixed, List<NodeLoad> current, int replicas) {
         List<NodeLoad> candidates =
                 new ArrayList<>(all.stream().filter(SystemGroups::mayHost).toList());
         long dedicated = NodeLoad.onePerProcess(candidates.stream().filter(SystemGroups::dedicated))
                 .size();
-        long available = dedicated >= SMALL
-                ? dedicated
-                : NodeLoad.onePerProcess(candidates.stream()).size();
-        long size = available >= LARGE ? LARGE : Math.min(SMALL, available);
+        int processes = NodeLoad.onePerProcess(candidates.stream()).size();
+        long available = dedicated >= SMALL ? dedicated : processes;
+        // No bucket is of use without them, so they bear as many failures as a bucket does.
+        int failures = (Math.min(replicas, processes) - 1) / 2;
+        long size = Math.max(available >= LARGE ? LARGE : Math.min(SMALL, available), 2L * failures + 1);
         candidates.removeIf(host -> host.sharesProcessWith(fixed) || !(current.contains(host) || host.welcoming()));
         return Collections.min(
                 List.of(
@@ -111,6 +113,7 @@ public final class SystemGroups {
         Placement placement = plan.get(group);
         List<NodeLoad> current = plan.hosts(placement);
         List<NodeLoad> holders = roster.get(placement.getReplicasList());
+        long patienceMillis = settings.get(Setting.MOVE_PATIENCE_MILLIS);
         boolean moving = placement.getTargetCount() > 0;
         if (!moving) {
             movingSince.remove(group);
@@ -132,10 +135,10 @@ public final class SystemGroups {
         if (incumbents.removeIf(host -> !holders.contains(host) && !host.welcoming())) {
             holders.stream().filter(host -> !current.contains(host)).forEach(incumbents::add);
         }
-        List<NodeLoad> chosen = choose(roster.all(), List.of(), incumbents);
+        List<NodeLoad> chosen = choose(roster.all(), List.of(), incumbents, plan.replicas());
         if (chosen.size() < Math.min(SMALL, current.size())) {
             // There is nobody to go back to, and what holds the move up may be an old member that is leaving.
-            chosen = choose(roster.all(), List.of(), current);
+            chosen = choose(roster.all(), List.of(), current, plan.replicas());
         }
         boolean same = chosen.size() == current.size() && current.containsAll(chosen);
         if ((same && (!moving || current.getFirst().health().isFit()))

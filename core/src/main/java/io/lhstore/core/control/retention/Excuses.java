@@ -22,14 +22,14 @@ public final class Excuses {
     private static final int MOST = 1024;
 
     private final Layout layout;
-    private final long windowMillis;
+    private final Settings settings;
     private final BitSet heard = new BitSet();
     private long windowBegan;
     private Excusal excusal;
 
     Excuses(Layout layout, Settings settings) {
         this.layout = layout;
-        windowMillis = Math.max(settings.get(Setting.REPAIR_MILLIS), settings.get(Setting.DOWN_MILLIS));
+        this.settings = settings;
         excusal = layout.excused().excusal();
     }
 
@@ -47,7 +47,7 @@ public final class Excuses {
 
     /** Excuses those that hold the round up and have been silent for a whole window. Returns whether there were any. */
     boolean excuseSilent(Plan plan, BitSet clean, long safe, long now) {
-        if (now - windowBegan < windowMillis) {
+        if (now - windowBegan < Math.max(settings.get(Setting.REPAIR_MILLIS), settings.get(Setting.DOWN_MILLIS))) {
             return false;
         }
         List<Excusal.Bucket> silent = new ArrayList<>();

@@ -16,7 +16,7 @@ public final class SafePoint {
 
     public final Excuses excuses;
     private final Layout layout;
-    private final long shortestRoundMillis;
+    private final Settings settings;
     /** The table's buckets, at the table's levels, that are clean at the fence or excused. They never overlap. */
     private final BitSet clean = new BitSet();
 
@@ -30,7 +30,7 @@ public final class SafePoint {
         fence = layout.fence();
         safe = layout.safePoint();
         this.layout = layout;
-        shortestRoundMillis = settings.get(Setting.FENCE_MILLIS);
+        this.settings = settings;
         excuses = new Excuses(layout, settings);
         excuses.buckets().forEach(this::mark);
     }
@@ -38,7 +38,7 @@ public final class SafePoint {
     /** A round costs every bucket a log entry, so it is only as frequent as the retention time makes worthwhile. */
     private long roundMillis() {
         long eighth = layout.parameters().getRetentionMillis() / 8;
-        long shortest = Math.max(shortestRoundMillis, layout.buckets() / BUCKETS_PER_MILLI);
+        long shortest = Math.max(settings.get(Setting.FENCE_MILLIS), layout.buckets() / BUCKETS_PER_MILLI);
         return Math.max(shortest, Math.min(eighth, LONGEST_ROUND_MILLIS));
     }
 

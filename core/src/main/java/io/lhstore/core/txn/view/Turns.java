@@ -37,14 +37,12 @@ public final class Turns {
     private final Context context;
     private final Consumer<Cell> onWanted;
     private final Consumer<Cell> onIdle;
-    private final long turnMillis;
     private final List<Cell> contended = new ArrayList<>();
 
     Turns(Context context, Consumer<Cell> onWanted, Consumer<Cell> onIdle) {
         this.onWanted = onWanted;
         this.context = context;
         this.onIdle = onIdle;
-        turnMillis = context.settings.get(Setting.TURN_MILLIS);
     }
 
     public void serve(Cell cell, Call call) {
@@ -95,7 +93,7 @@ public final class Turns {
         if (cell != null
                 && cell.turns != null
                 && cell.turns.holder == call.request().getTimestamp()) {
-            cell.turns.expiresAt = context.now() + turnMillis;
+            cell.turns.expiresAt = context.now() + turnMillis();
         }
         call.reply(Code.OK);
     }
@@ -167,12 +165,16 @@ public final class Turns {
             Waiter next = queue.waiting.pollFirstEntry().getValue();
             if (!next.call.isAnswered()) {
                 queue.holder = next.call.request().getTimestamp();
-                queue.expiresAt = context.now() + turnMillis;
+                queue.expiresAt = context.now() + turnMillis();
                 context.count(Counter.TURNS);
                 long start = next.grantMet == queue.grant ? 0 : queue.spare;
                 queue.grant = context.random.nextLong() | 1;
                 next.call.reply(Response.newBuilder().setTimestamp(start).setGrant(queue.grant));
             }
         }
+    }
+
+    private long turnMillis() {
+        return context.settings.get(Setting.TURN_MILLIS);
     }
 }

@@ -1,0 +1,111 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.AdminRequest.Configure;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.world.Disk;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Changes of the number of replicas, and of settings, on a running cluster. */
+class ResizeFaultsTest extends Script {
+    private Response order(Configure.Builder change) {
+        return await(ask(
+                leader(Groups.CONTROL),
+                Request.newBuilder().setAdmin(AdminRequest.newBuilder().setConfigure(change))));
+    }
+
+    private void configure(Configure.Builder change) {
+        assertThat(order(change).getCode()).isEqualTo(Code.OK);
+        seconds(1);
+        awaitRest();
+    }
+
+    @Test
+    void afterGrowingToFiveAnyTwoNodesMayFailEvenThoseOfTheControlGroup() {
+        controlNodes = 3;
+        start(5, 4);
+        put("a/", "old");
+        configure(Configure.newBuilder().setReplicas(5));
+
+        for (List<Host> failed :
+                List.of(cluster.hosts().subList(0, 2), cluster.hosts().subList(3, 5))) {
+            failed.forEach(Host::crash);
+            for (int bucket = 0; bucket < 4; bucket++) {
+                put(keyIn(bucket, 4, "k"), "new");
+            }
+            assertThat(get("a/")).isEqualTo("old");
+            failed.forEach(Host::start);
+            awaitRest();
+        }
+    }
+
+    @Test
+    void aDiskFromWhenItsBucketHadNoOtherReplicaAnswersNothing() {
+        replicas = 1;
+        start(3, 1);
+        put("a/", "old");
+        Host sole = leader(0);
+        Disk old = sole.disk().copy();
+        configure(Configure.newBuilder().setReplicas(3));
+        put("a/", "new");
+        long now = timestamp();
+
+        Runnable repair = isolate(sole.port());
+        sole.crash();
+        sole.replaceDisk(old);
+        sole.start();
+        seconds(3);
+
+        assertValueOrRetry(await(ask(sole, getAt("a/", now))), "new");
+        repair.run();
+        assertThat(get("a/")).isEqualTo("new");
+    }
+
+    @Test
+    void aSettingReachesANodeThatJoinsLaterAndOutlastsARestartOfAll() {
+        replicas = 1;
+        start(3, 1);
+        configure(Configure.newBuilder().putSet("lock-expiry-millis", 600_000));
+        List<Host> founders = cluster.hosts();
+        founders.forEach(_ -> cluster.add(Member.Role.ANY));
+        seconds(5);
+        founders.forEach(this::drain);
+        eventually("a newcomer has the bucket", () -> !founders.contains(leader(0)));
+        seconds(5);
+        awaitRest();
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+
+        assertThat(send(prewrite("a/", timestamp(), "a/", "never")).getCode()).isEqualTo(Code.OK);
+        seconds(20);
+        assertThat(locks()).isOne();
+
+        assertThat(order(Configure.newBuilder().addUnset("lock-expiry-millis")).getCode())
+                .isEqualTo(Code.OK);
+        world.run(5 * World.SECOND);
+        assertThat(locks()).isZero();
+    }
+
+    @Test
+    void nothingChangesBeforeTheUpgradeHasEnded() {
+        featureLevel = FeatureLevel.OLDEST;
+        start(5, 1);
+
+        assertThat(order(Configure.newBuilder().setReplicas(5)).getCode()).isEqualTo(Code.UNSUPPORTED);
+        assertThat(order(Configure.newBuilder().putSet("bulk-percent", 5)).getCode())
+                .isEqualTo(Code.UNSUPPORTED);
+        assertThat(order(Configure.newBuilder().addRevoke("1f")).getCode()).isEqualTo(Code.UNSUPPORTED);
+        assertThat(order(Configure.newBuilder().setRetentionMillis(9000)).getCode())
+                .isEqualTo(Code.OK);
+    }
+}
