@@ -31,6 +31,23 @@ Our first form waited for the table for a dead process too. In a simulated rolli
 
 A rolling restart may go on as soon as the last node is proven, as before. `node ready` and `node ok-to-stop` wait for a bench's end all the same.
 
+## A clean stop
+
+Those waits left [a gap](bugs/clean-stop-before-the-bench.md), and a node that gets SIGTERM knows what is coming. So B stays until each of its groups is in the phase that its absence needs, for 5 s at most.
+It counts the voters that it has heard since it began to leave. With a bare majority the group should be benched, and with more it should be open. Only the timing changes, and no quorum.
+
+| case | decision |
+|---|---|
+| A's process has ended | It is benched without the 3 s. |
+| A is only silent | Once the table calls it down, after 3 s and not 15. At once would turn a pause of 2 s into an outage for as long as B is away. |
+| All stop together | Each has heard the others, so nobody waits or benches. |
+| B is unproven, or a majority is gone | Nothing could commit, so it does not wait. |
+
+Benching every dead process at once would cover a crash of B too. It was not built: each quick restart would cost four entries a group, and a power loss that takes the machines a moment apart would leave pairs that need `--lost`.
+
+The first step off a bench used to wait for the leader's next heartbeat after A's first beat, or for its turn among thousands of groups, up to a second. It is now taken as the beat arrives.
+In the simulator one of the pair may die 30 ms after A resumes, which failed before. What is left is the rule's own: one commit, and the next entry's way to the other of the pair.
+
 ## What the model left out
 
 | case | decision |
@@ -73,5 +90,5 @@ We expected rest to save much more than that, and did not profile what is left. 
 
 ## What is left
 
-- A restart before the bench still waits for A. So does a power loss from which A never returns: that is `node trust --all`.
+- A crash before the bench still waits for A. So does a power loss from which A never returns: that is `node trust --all`.
 - A leader that restarts on the bench may no longer have its entries. A then needs a snapshot even of an idle bucket.

@@ -74,6 +74,7 @@ It held where it was written, and not where a second mechanism met it.
 - [A repeated deletion that was stopped left its keys on the disks](stopped-repeat-keeps-keys.md)
 - [A sweep that waited for a refill did not act on its keys](sweep-skips-refilled-keys.md)
 - [`import --resume` skipped lines that a recovery may have lost](resumed-import-skips-lost-keys.md)
+- [A clean restart just after a death stopped every commit](clean-stop-before-the-bench.md)
 
 ## Work starved, or waited in a circle
 

@@ -424,7 +424,8 @@ public final class Leader {
         return successor != null && campaignMillis == 0;
     }
 
-    private void stepBench() {
+    /** Appends the next step onto a bench or off it, if one is due. Every tick does so too. */
+    public void stepBench() {
         boolean lastIsCommitted = raft.commit() >= Math.max(firstIndex, log.reconfiguredAt());
         Configuration next = lastIsCommitted && !successorCampaigns() ? benching.next() : null;
         if (next != null) {

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is away for long enough to be benched, and then something happens to the others. */
@@ -40,6 +41,72 @@ class BenchFaultsTest extends Script {
         put("k/", "later");
         eventually("every group serves", () -> status().leaderless() == 0);
         dead.start();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "2, true", "1, false"})
+    void aNodeStopsCleanlyRightAfterAnotherIsLost(int loops, boolean reset) {
+        loopsEach = loops;
+        start(3, 8);
+        put("k/", "kept");
+        Host stopping = leader(Groups.ORACLE);
+        Host lost = followers(Groups.ORACLE).getFirst();
+        Runnable bringBack = reset ? lost::start : lost.pause();
+        if (reset) {
+            lost.kill();
+        }
+        world.run(20 * MILLI);
+
+        stop(stopping);
+        stopping.start();
+
+        assertThat(get("k/")).isEqualTo("kept");
+        eventually("every group serves", () -> status().leaderless() == 0);
+        bringBack.run();
+    }
+
+    @Test
+    void aCleanStopBenchesNobodyForAShortSilence() {
+        start(3, 8);
+        Runnable resume = cluster.host(3).pause();
+        world.run(20 * MILLI);
+        world.after(2 * SECOND, resume);
+
+        stop(cluster.host(2));
+
+        put("k/", "served");
+        assertThat(counter("benches")).isZero();
+        cluster.host(2).start();
+    }
+
+    @Test
+    void oneOfThePairStopsCleanlyAsTheBenchedNodeReturns() {
+        start(3, 8);
+        Runnable resume = cluster.host(3).pause();
+        seconds(17);
+        resume.run();
+
+        stop(cluster.host(2));
+
+        put("k/", "served");
+        eventually("every group serves", () -> status().leaderless() == 0);
+        cluster.host(2).start();
+    }
+
+    @Test
+    void oneOfThePairDiesJustAfterTheBenchedNodeHasReturned() {
+        start(3, 60);
+        Runnable resume = cluster.host(3).pause();
+        world.run(20_030 * MILLI);
+        assertThat(counter("benches")).isEqualTo(62);
+        resume.run();
+        world.run(30 * MILLI);
+
+        cluster.host(2).kill();
+
+        put("k/", "served");
+        eventually("every group serves", () -> status().leaderless() == 0);
+        cluster.host(2).start();
     }
 
     @Test
@@ -338,6 +405,11 @@ class BenchFaultsTest extends Script {
         host.kill();
         eventually("its groups have benched it", () -> status().exposed() == 0);
         return host;
+    }
+
+    private void stop(Host host) {
+        host.terminate();
+        eventually("it has stopped", () -> !host.isUp());
     }
 
     private static void restart(List<Host> hosts) {

@@ -177,15 +177,19 @@ final class Nemesis {
     /** The node stays dead, and every group must serve again with no operator. */
     private void restartBeside(int dead) {
         kill(dead);
-        Patience.await("the groups of node " + dead + " doing without it", () -> {
-            Status status = admin.status();
-            return status.exposed() == 0 ? null : status.exposed() + " groups are not ready: " + status.problems();
-        });
-        List<Integer> restarted = random.nextInt(3) == 0
+        // One clean stop sees to the bench itself.
+        boolean atOnce = random.nextBoolean();
+        if (!atOnce) {
+            Patience.await("the groups of node " + dead + " doing without it", () -> {
+                Status status = admin.status();
+                return status.exposed() == 0 ? null : status.exposed() + " groups are not ready: " + status.problems();
+            });
+        }
+        List<Integer> restarted = !atOnce && random.nextInt(3) == 0
                 ? members.stream().filter(node -> node != dead).toList()
                 : List.of(anyMemberBut(dead));
-        journal.say("  " + restarted + " restarted beside it");
-        restarted.forEach(random.nextBoolean() ? cluster::stop : cluster::kill);
+        journal.say("  " + restarted + " restarted beside it" + (atOnce ? " at once" : ""));
+        restarted.forEach(atOnce || random.nextBoolean() ? cluster::stop : cluster::kill);
         restarted.parallelStream().forEach(cluster::start);
         Patience.await("a leader for every group", () -> {
             Status status = admin.status();

@@ -2,8 +2,12 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.Bench;
+import io.lhstore.protocol.wire.Bench.Phase;
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.raft.Raft;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import org.jspecify.annotations.NullMarked;
@@ -30,20 +34,66 @@ final class Absentees {
         startedAt = context.now();
     }
 
-    /** Where all disks are trusted, no restart stops a group, and a bench has only its price. */
-    boolean isAway(int node) {
-        if (context.layout.featureLevel() < FEATURE_LEVEL
-                || context.settings.isOn(Setting.TRUST_DISK)
-                || beats.isBeating(node)) {
+    /** A voter's clean stop is the last chance for a bench, so it cuts the wait short. */
+    boolean isAway(int node, Configuration group) {
+        if (!benchesAnybody() || beats.isBeating(node)) {
             return false;
         }
+        boolean lastChance =
+                group.getVotersList().stream().anyMatch(voter -> voter != node && context.peers.isLeaving(voter));
         long silence = context.now() - Math.max(startedAt, beats.heardAt(node));
         long downMillis = context.settings.get(Setting.DOWN_MILLIS);
         // If only this node's link to it is cut, it can still take this node's place. So somebody else must miss it
         // too.
         return context.peers.isGone(node)
-                ? silence >= downMillis && (isDown(node) || context.peers.isMissedElsewhere(node))
-                : silence >= SILENCE * downMillis && isDown(node);
+                ? (lastChance || silence >= downMillis) && (isDown(node) || context.peers.isMissedElsewhere(node))
+                : silence >= (lastChance ? 1 : SILENCE) * downMillis && isDown(node);
+    }
+
+    /**
+     * Whether this node, which has been leaving since then, should stay a little for the group's next steps. With a bare
+     * majority left, only a bench lets it serve after its restart. With more, a bench would stop the others meanwhile.
+     */
+    boolean detains(Replica replica, long leavingSince) {
+        long patience = context.settings.get(Setting.DOWN_MILLIS) + 3 * context.settings.get(Setting.ELECTION_MILLIS);
+        Raft raft = replica.raft();
+        Configuration group = raft.configuration();
+        if (!benchesAnybody()
+                || context.now() - leavingSince > patience
+                || replica.machine() == null
+                || group.getSharedVotesCount() > 0
+                || !group.getVotersList().contains(context.self())) {
+            return false;
+        }
+        int running = 0;
+        int heard = 0;
+        for (int voter : group.getVotersList()) {
+            boolean self = voter == context.self();
+            running += self || (beats.isBeating(voter) && !hasEnded(voter)) ? 1 : 0;
+            heard += self || beats.heardAt(voter) > leavingSince ? 1 : 0;
+        }
+        int majority = group.getVotersCount() / 2 + 1;
+        if (running < majority || majority == group.getVotersCount() || !mayCommit(raft)) {
+            return false;
+        }
+        Phase wanted = heard > majority ? Phase.OPEN : Phase.BENCHED;
+        return raft.appliedPoint().getConfiguration().getBench().getPhase() != wanted;
+    }
+
+    private boolean mayCommit(Raft raft) {
+        Bench bench = raft.configuration().getBench();
+        return bench.getPhase() == Phase.OPEN
+                ? raft.isProven()
+                : bench.getPairList().stream().allMatch(node -> node == context.self() || beats.isBeating(node));
+    }
+
+    private boolean hasEnded(int node) {
+        return context.peers.isGone(node) && !context.peers.isLeaving(node);
+    }
+
+    /** Where all disks are trusted, no restart stops a group, and a bench has only its price. */
+    private boolean benchesAnybody() {
+        return context.layout.featureLevel() >= FEATURE_LEVEL && !context.settings.isOn(Setting.TRUST_DISK);
     }
 
     private boolean isDown(int node) {

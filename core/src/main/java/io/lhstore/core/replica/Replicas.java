@@ -73,6 +73,7 @@ public final class Replicas {
     private final Set<Replica> busy = new LinkedHashSet<>();
 
     private long routeChanges;
+    private long leavingSince;
     private long handingOverAt;
 
     public Replicas(Context context, Machine.Loader loader) {
@@ -170,7 +171,11 @@ public final class Replicas {
 
     public void receive(int from, RaftMessage message) {
         if (message.getKind() == RaftMessage.Kind.BEAT) {
+            boolean returns = !beats.isBeating(from);
             beats.receive(from, message);
+            if (returns) {
+                endBenchesOf(from);
+            }
             return;
         }
         if (message.getKind() == RaftMessage.Kind.APPENDED) {
@@ -254,15 +259,17 @@ public final class Replicas {
     /** The node is about to stop: it hands over what it leads, and is given nothing more. */
     public void leave() {
         context.peers.noteLeaving(context.self(), context.now());
+        leavingSince = context.now();
         handingOverAt = context.now();
     }
 
     /**
      * Whether, after {@link #leave}, all groups are gone that have a successor. A heartbeat must have passed since, in which
-     * the last of them elect it and the calls that waited here reach it.
+     * the last of them elect it and the calls that waited here reach it. Benches that are due to begin or end have done so.
      */
     public boolean hasLeft() {
-        return context.now() - handingOverAt > tuning.heartbeatMillis();
+        return context.now() - handingOverAt > tuning.heartbeatMillis()
+                && all.stream().noneMatch(replica -> absentees.detains(replica, leavingSince));
     }
 
     /** That node's process seems to have ended. */
@@ -276,6 +283,17 @@ public final class Replicas {
             if (replica.raft().leaderId() == node) {
                 replica.raft().lose(node);
                 replica.advance();
+            }
+        }
+    }
+
+    /** Until a bench has ended, the loss of one of the pair stops the group. So this waits for no heartbeat. */
+    private void endBenchesOf(int node) {
+        for (Replica replica : all) {
+            Leader leader = replica.raft().leading();
+            if (leader != null && leader.isBenched(node)) {
+                leader.stepBench();
+                replica.wake();
             }
         }
     }

@@ -122,6 +122,11 @@ public final class Peers {
         return state == State.LEAVING || state == State.ENDED;
     }
 
+    /** Whether it has said that its process is about to end, and that has not happened yet. */
+    public boolean isLeaving(int node) {
+        return peer(node).state == State.LEAVING;
+    }
+
     /** Whether it should be given nothing to lead just now: it has said so, or has said nothing for too long. */
     public boolean isStrained(int node, long now) {
         Peer peer = peer(node);
