@@ -1,9 +1,12 @@
 package io.lhstore.server;
 
+import java.io.File;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import picocli.CommandLine.TypeConversionException;
 
 /** The JVM options of a node. A heap is sized before the JVM starts, so the launcher script asks this program first. */
@@ -81,7 +84,17 @@ public final class NodeJvm {
         if (!budget.isSmall() && overrides.stream().noneMatch(option -> option.matches("-Xmx.*|-XX:MaxHeapSize=.*"))) {
             options.add("-Xms" + (budget.heapBytes() >> 20) + "m");
         }
+        // A small node has no room for classes that it may never need.
+        if (!budget.isSmall()) {
+            aheadOfTimeCache().ifPresent(cache -> options.add("-XX:AOTCache=" + cache));
+        }
         return options;
+    }
+
+    /** {@code bin/train} leaves it beside the program's jar. It fits any class path that begins with that. */
+    private static Optional<Path> aheadOfTimeCache() {
+        Path jar = Path.of(System.getProperty("java.class.path").split(File.pathSeparator, 2)[0]);
+        return Optional.of(jar.resolveSibling("node.aot")).filter(Files::isReadable);
     }
 
     /** Only a few megabytes are alive, so more threads would only wait for each other to get a core. */

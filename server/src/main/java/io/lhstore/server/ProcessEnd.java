@@ -18,6 +18,10 @@ final class ProcessEnd {
 
     static void now(int code) {
         NodeOutput.finish();
+        if (Boolean.getBoolean("lhstore.training")) {
+            // Only its own exit makes the JVM write an ahead-of-time cache.
+            Runtime.getRuntime().halt(code);
+        }
         try {
             EXIT.invokeExact(code);
         } catch (Throwable e) {
