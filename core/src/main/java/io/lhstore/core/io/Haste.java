@@ -44,13 +44,13 @@ public final class Haste {
         }
     }
 
-    /** For every frame from a peer. */
+    /** For every frame from a peer. What only shares an urgent frame must not make the next one urgent too. */
     public void heard(Frame frame) {
         for (int i = 0; frame.getUrgent() && i < frame.getRaftCount(); i++) {
             RaftMessage message = frame.getRaft(i);
             boolean asks =
                     message.getKind() == RaftMessage.Kind.APPEND || message.getKind() == RaftMessage.Kind.CONFIRM;
-            if (asks && !message.getUnhurried()) {
+            if (asks && message.getUrgent()) {
                 groups.put(message.getGroup(), millis.getAsLong() + ROUND_MILLIS);
             }
         }

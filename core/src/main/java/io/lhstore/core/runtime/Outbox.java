@@ -78,11 +78,13 @@ public final class Outbox {
 
     public void send(int node, RaftMessage message) {
         Draft draft = draftFor(node, message);
-        draft.frame.addRaft(message);
         if (message.getUnhurried() && draft.bytes < Limits.WORTH_SENDING_BYTES) {
+            draft.frame.addRaft(message);
             draft.dueAt = Math.min(draft.dueAt, clock.now() + patienceMillis(message));
+        } else if (haste.coversRound(message.getGroup())) {
+            leave(draft).frame.addRaft(message.toBuilder().setUrgent(true)).setUrgent(true);
         } else {
-            hurry(leave(draft).frame, haste.coversRound(message.getGroup()));
+            leave(draft).frame.addRaft(message);
         }
     }
 

@@ -1,0 +1,23 @@
+package io.lhstore.core.io;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.RaftMessage;
+import org.junit.jupiter.api.Test;
+
+class HasteTest {
+    @Test
+    void anAppendThatOnlySharesAnUrgentFrameIsAnsweredInNoHaste() {
+        Haste haste = new Haste(() -> 0);
+
+        haste.heard(Frame.newBuilder()
+                .setUrgent(true)
+                .addRaft(RaftMessage.newBuilder().setGroup(1).setUrgent(true))
+                .addRaft(RaftMessage.newBuilder().setGroup(2))
+                .build());
+
+        assertThat(haste.coversRound(1)).isTrue();
+        assertThat(haste.coversRound(2)).isFalse();
+    }
+}
