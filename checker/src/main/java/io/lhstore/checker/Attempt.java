@@ -9,6 +9,9 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Attempt implements AutoCloseable {
     private record Read(String key, @Nullable String value) {}
 
-    /** Every key under the prefix is absent, except these. */
-    private record Absence(String prefix, Set<String> except) {}
+    /** Every key under the prefix that is within the bounds is absent, except these. */
+    private record Absence(String prefix, Predicate<String> bounds, Set<String> except) {}
 
     private final History history;
     private final String name;
@@ -34,6 +37,7 @@ public final class Attempt implements AutoCloseable {
     private long start;
     private long commit;
     private boolean handedOver;
+    private boolean serializable;
     private @Nullable Fate fate;
     private long acknowledgedAt = Long.MAX_VALUE;
 
@@ -43,6 +47,13 @@ public final class Attempt implements AutoCloseable {
         this.begunAt = begunAt;
         this.newestAtBegin = newestAtBegin;
         this.start = start;
+    }
+
+    /** The client has asked for a serializable transaction. */
+    public void serializable() {
+        synchronized (history) {
+            serializable = true;
+        }
     }
 
     /** The oracle's answer arrived. */
@@ -65,6 +76,11 @@ public final class Attempt implements AutoCloseable {
 
     /** A whole listing of the keys that start with {@code prefix}, which must come in order. */
     public void listed(String prefix, List<Map.Entry<String, String>> entries) {
+        listed(prefix, _ -> true, entries);
+    }
+
+    /** The same for those of the keys that are within some bounds. */
+    public void listed(String prefix, Predicate<String> bounds, List<Map.Entry<String, String>> entries) {
         synchronized (history) {
             for (int i = 1; i < entries.size(); i++) {
                 if (entries.get(i - 1).getKey().compareTo(entries.get(i).getKey()) > 0) {
@@ -72,34 +88,34 @@ public final class Attempt implements AutoCloseable {
                             + entries.get(i).getKey());
                 }
             }
-            complete(prefix, entries);
+            complete(prefix, bounds, entries);
         }
     }
 
     /** A whole scan, in any order. Report the entries of a scan or listing that broke off as single reads. */
     public void scanned(List<Map.Entry<String, String>> entries) {
         synchronized (history) {
-            complete("", entries);
+            complete("", _ -> true, entries);
         }
     }
 
-    private void complete(String prefix, List<Map.Entry<String, String>> entries) {
+    private void complete(String prefix, Predicate<String> bounds, List<Map.Entry<String, String>> entries) {
         Set<String> seen = new HashSet<>();
         for (Map.Entry<String, String> entry : entries) {
             if (!seen.add(entry.getKey())) {
                 wrong("got " + entry.getKey() + " twice");
             }
-            if (!entry.getKey().startsWith(prefix)) {
+            if (!entry.getKey().startsWith(prefix) || !bounds.test(entry.getKey())) {
                 wrong("got " + entry.getKey() + " in a listing of " + prefix);
             }
             read(entry.getKey(), entry.getValue());
         }
         for (String own : writes.keySet()) {
-            if (own.startsWith(prefix) && seen.add(own)) {
+            if (own.startsWith(prefix) && bounds.test(own) && seen.add(own)) {
                 read(own, null);
             }
         }
-        absences.add(new Absence(prefix, seen));
+        absences.add(new Absence(prefix, bounds, seen));
     }
 
     /** A buffered put or deletion. Reads say most about unknown outcomes when no two puts of a key are equal. */
@@ -210,7 +226,7 @@ public final class Attempt implements AutoCloseable {
     int checkReads() {
         for (Absence absence : absences) {
             for (String key : history.keysUnder(absence.prefix)) {
-                if (!absence.except.contains(key)) {
+                if (absence.bounds.test(key) && !absence.except.contains(key)) {
                     reads.add(new Read(key, null));
                 }
             }
@@ -222,9 +238,24 @@ public final class Attempt implements AutoCloseable {
                 history.report(violation);
             }
         }
+        if (serializable && (writes.isEmpty() || fate != null)) {
+            history.dependencies.add(this, writes.isEmpty() ? null : fate, keysRead(), writes.keySet());
+        }
         reads.clear();
         absences.clear();
         return checked;
+    }
+
+    private Supplier<Set<String>> keysRead() {
+        List<String> got = reads.stream().map(Read::key).toList();
+        List<Absence> listings = List.copyOf(absences);
+        return () -> {
+            Set<String> keys = new TreeSet<>(got);
+            listings.forEach(listing -> history.keysUnder(listing.prefix).stream()
+                    .filter(listing.bounds)
+                    .forEach(keys::add));
+            return keys;
+        };
     }
 
     /** 0 until the oracle has answered. */

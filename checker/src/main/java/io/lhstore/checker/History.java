@@ -17,7 +17,7 @@ import java.util.TreeSet;
 
 /**
  * Checks everything that clients did to a set of keys that started out absent: snapshot isolation (write skew is
- * allowed), real-time order, atomicity, durability and timestamps. Keys and values are strings of the caller's choice,
+ * allowed, unless they are serializable), real-time order, atomicity, durability and timestamps. Keys and values are strings of the caller's choice,
  * such as {@code row + "/" + column}. Thread-safe.
  *
  * <p>The check is exact, with one exception: where a read could come from several writes whose outcomes were never
@@ -36,6 +36,7 @@ public final class History {
             new PriorityQueue<>(Comparator.comparingLong(Attempt::start).thenComparingLong(attempt -> attempt.begunAt));
     private final Deque<Abandoned> abandoned = new ArrayDeque<>();
     private final List<Violation> violations = new ArrayList<>();
+    final Dependencies dependencies = new Dependencies(this);
     private long events;
     private long newest;
     private long forgotten;
@@ -90,13 +91,17 @@ public final class History {
     /** Closes the open attempts and checks everything. A last scan before this shows whether anything was lost. */
     public synchronized List<Violation> finish() {
         List.copyOf(open).forEach(Attempt::close);
-        return check();
+        check();
+        dependencies.check();
+        return List.copyOf(violations);
     }
 
     /** Checks, and then frees what only snapshots below {@code timestamp} need, so that a long run's memory is level. */
     public synchronized void forgetBelow(long timestamp) {
         check();
+        dependencies.check();
         forgotten = Math.max(forgotten, Math.min(timestamp, settledBelow()));
+        dependencies.forgetBelow(forgotten);
         timestamps.headSet(forgotten).clear();
         keys.values().removeIf(versions -> versions.forgetBelow(forgotten));
     }

@@ -103,6 +103,17 @@ final class Versions {
                         + (due == null ? "null" : due.value + " from " + due.fate));
     }
 
+    /** A writer that surely committed between the start and the commit of that one, or null. */
+    @Nullable
+    Fate committedDuring(Fate other) {
+        for (Write write : byStart.headMap(other.earliest(), false).reversed().values()) {
+            if (write.fate != other && write.fate.mustBeVisibleAt(other.earliest())) {
+                return write.fate.mayBeVisibleAt(other.start) ? null : write.fate;
+            }
+        }
+        return null;
+    }
+
     /** Drops what no snapshot from {@code horizon} on can see. Returns whether nothing is left. */
     boolean forgetBelow(long horizon) {
         for (Write write : byStart.headMap(horizon, false).reversed().values()) {

@@ -11,7 +11,8 @@ public record Violation(Promise promise, String evidence) {
         P2("a snapshot holds exactly the earlier commits"),
         P3("concurrent writers of a key don't both commit"),
         P4("at most two forwards"),
-        P6("timestamps never repeat or go back");
+        P6("timestamps never repeat or go back"),
+        SERIALIZABLE("what a serializable transaction read is unchanged at its commit");
 
         private final String text;
 

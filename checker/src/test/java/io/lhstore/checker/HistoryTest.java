@@ -55,6 +55,71 @@ class HistoryTest {
         expect();
     }
 
+    private Attempt serializable(long start, String... keys) {
+        Attempt attempt = writer(start, keys);
+        attempt.serializable();
+        return attempt;
+    }
+
+    @Test
+    void writeSkewAmongSerializableTransactionsIsACycle() {
+        Attempt first = serializable(1, "row/x");
+        Attempt second = serializable(2, "y");
+        first.read("y", null);
+        second.listed("row/", List.of());
+        first.committed(3);
+        second.committed(4);
+        expect(Promise.SERIALIZABLE);
+        assertThat(history.check().toString()).contains("a cycle", "client@1 wrote row/x unseen by client@2");
+    }
+
+    @Test
+    void aCycleNeedsNoCommitTimestamps() {
+        Attempt first = begin(1);
+        Attempt second = serializable(2, "y");
+        first.serializable();
+        first.read("y", null);
+        second.read("x", null);
+        first.write("x", "1");
+        first.committing();
+        first.unknown();
+        second.unknown();
+        read(9, "x", "1");
+        expect();
+        read(10, "y", "2");
+        expect(Promise.SERIALIZABLE);
+    }
+
+    @Test
+    void aCycleMayGoThroughATransactionThatOnlyReads() {
+        Attempt slow = serializable(1, "x");
+        slow.read("y", null);
+        serializable(2, "y").committed(3);
+        Attempt reader = serializable(4);
+        reader.read("y", "2");
+        reader.read("x", null);
+        reader.committed(4);
+        slow.committed(5);
+        expect(Promise.SERIALIZABLE);
+        assertThat(history.check().toString()).contains("a cycle", "client@4 saw y of client@2");
+    }
+
+    @Test
+    void aReadMayChangeOnlyAfterTheCommitOrBeyondItsBounds() {
+        Attempt first = serializable(1, "x");
+        first.listed("row/", key -> key.compareTo("row/m") < 0, List.of());
+        writer(2, "row/z").committed(3);
+        Attempt later = writer(4, "row/a");
+        first.committed(5);
+        later.committed(6);
+        expect();
+        Attempt second = serializable(7, "x");
+        second.read("y", null);
+        writer(8, "y").committed(9);
+        second.committed(10);
+        expect(Promise.SERIALIZABLE);
+    }
+
     @Test
     void aWriteIsVisibleOnlyAboveItsCommit() {
         writer(1, "x").committed(5);

@@ -63,7 +63,17 @@ public interface Observers {
      * The same with a deadline for each run, its reruns included. A run that passes it has failed: its transaction is
      * rolled back unless its commit has begun, its thread is interrupted, and it no longer counts as in progress.
      */
-    Worker run(String name, int concurrency, Duration deadline, BiConsumer<Transaction, Key> function);
+    default Worker run(String name, int concurrency, Duration deadline, BiConsumer<Transaction, Key> function) {
+        return run(name, concurrency, deadline, Isolation.SNAPSHOT, function);
+    }
+
+    /** The same with another isolation for each run's transaction. */
+    Worker run(
+            String name,
+            int concurrency,
+            Duration deadline,
+            Isolation isolation,
+            BiConsumer<Transaction, Key> function);
 
     /** How many notifications are pending, those being run included. It is 0 for a name that is not defined. It waits for buckets that have just split to count theirs, and takes their estimates after half of the timeout. */
     long backlog(String name);

@@ -28,7 +28,9 @@ public interface Snapshot extends AutoCloseable {
      * The row's columns that start with the prefix, in unsigned byte order. Pages are fetched as the stream is
      * consumed, which must happen before this snapshot closes.
      */
-    Stream<Entry> list(byte[] row, byte[] columnPrefix);
+    default Stream<Entry> list(byte[] row, byte[] columnPrefix) {
+        return list(row, Columns.startingWith(columnPrefix));
+    }
 
     /** As {@link #list(byte[], byte[])}, from UTF-8. */
     default Stream<Entry> list(String row, String columnPrefix) {
@@ -36,11 +38,24 @@ public interface Snapshot extends AutoCloseable {
     }
 
     /** Goes on where a listing stopped: only the columns above {@code afterColumn}, which is a whole column. */
-    Stream<Entry> list(byte[] row, byte[] columnPrefix, byte[] afterColumn);
+    default Stream<Entry> list(byte[] row, byte[] columnPrefix, byte[] afterColumn) {
+        return list(row, Columns.startingWith(columnPrefix).after(afterColumn));
+    }
 
     /** As {@link #list(byte[], byte[], byte[])}, from UTF-8. */
     default Stream<Entry> list(String row, String columnPrefix, String afterColumn) {
         return list(Keys.utf8(row), Keys.utf8(columnPrefix), Keys.utf8(afterColumn));
+    }
+
+    /**
+     * A range of the row's columns, forwards or backwards. With a limit, the first page is asked for at once, so listings
+     * that are opened together are fetched in parallel.
+     */
+    Stream<Entry> list(byte[] row, Columns columns);
+
+    /** As {@link #list(byte[], Columns)}, from UTF-8. */
+    default Stream<Entry> list(String row, Columns columns) {
+        return list(Keys.utf8(row), columns);
     }
 
     /** Every key once, fetched as for {@link #list}. Rows come in hash order, each with its columns in order. */

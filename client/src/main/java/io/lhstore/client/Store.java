@@ -73,19 +73,34 @@ public final class Store implements AutoCloseable {
      * @return what the function returned in the run that committed
      */
     public <T extends @Nullable Object> T transact(Function<? super Transaction, ? extends T> function) {
-        return BlockingTransaction.transact(lanes.next(), function);
+        return transact(Isolation.SNAPSHOT, function);
+    }
+
+    /** As {@link #transact(Function)}, which has {@link Isolation#SNAPSHOT}. */
+    public <T extends @Nullable Object> T transact(
+            Isolation isolation, Function<? super Transaction, ? extends T> function) {
+        return BlockingTransaction.transact(lanes.next(), Objects.requireNonNull(isolation), function);
     }
 
     /** Runs {@link #transact} on the store's {@linkplain Builder#executor executor}. */
     public <T extends @Nullable Object> CompletableFuture<T> transactAsync(
             Function<? super Transaction, ? extends T> function) {
+        return transactAsync(Isolation.SNAPSHOT, function);
+    }
+
+    public <T extends @Nullable Object> CompletableFuture<T> transactAsync(
+            Isolation isolation, Function<? super Transaction, ? extends T> function) {
         Executor threads = Objects.requireNonNullElse(executor, Threads.BLOCKING);
-        return async.start(() -> AsyncCalls.supply(() -> transact(function), threads));
+        return async.start(() -> AsyncCalls.supply(() -> transact(isolation, function), threads));
     }
 
     /** A transaction on the newest snapshot, for a caller that commits it and handles conflicts itself. */
     public Transaction begin() {
-        return BlockingTransaction.begin(lanes.next());
+        return begin(Isolation.SNAPSHOT);
+    }
+
+    public Transaction begin(Isolation isolation) {
+        return BlockingTransaction.begin(lanes.next(), Objects.requireNonNull(isolation));
     }
 
     /** The newest snapshot: it holds every commit that was acknowledged before this call. */

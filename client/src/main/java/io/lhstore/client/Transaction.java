@@ -2,8 +2,8 @@ package io.lhstore.client;
 
 /**
  * A snapshot, and writes that commit together or not at all. Its reads see its own writes. Of two concurrent
- * transactions that write one key, at most one commits; keys that are only read are not checked. One thread at a time
- * may write.
+ * transactions that write one key, at most one commits; keys that are only read are checked only if it is
+ * {@linkplain Isolation#SERIALIZABLE serializable}. One thread at a time may write.
  */
 public interface Transaction extends Snapshot {
     /**

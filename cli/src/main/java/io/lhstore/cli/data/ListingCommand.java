@@ -5,6 +5,7 @@ import io.lhstore.cli.shared.ScanOptions;
 import io.lhstore.cli.shared.SnapshotOptions;
 import io.lhstore.cli.shared.Stdout;
 import io.lhstore.cli.text.JsonLinesWriter;
+import io.lhstore.client.Columns;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.util.Iterator;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -57,7 +59,11 @@ public abstract class ListingCommand implements Callable<Integer> {
     @Command(
             name = "list",
             description = "Print a row's columns in order: column, tab, value.",
-            footer = {"  lhstore list example.org/", "  lhstore list example.org/ from: --limit 10"})
+            footer = {
+                "  lhstore list example.org/",
+                "  lhstore list example.org/ from: --limit 10",
+                "  lhstore list fetches --from 2027-01 --to 2027-02 --backwards"
+            })
     public static final class Row extends ListingCommand {
         @Parameters(index = "0", paramLabel = "ROW", description = "The row.")
         String row = "";
@@ -65,9 +71,23 @@ public abstract class ListingCommand implements Callable<Integer> {
         @Parameters(index = "1", arity = "0..1", paramLabel = "PREFIX", description = "Only columns that start so.")
         String prefix = "";
 
+        @Option(names = "--from", paramLabel = "COLUMN", description = "Only this column and those above it.")
+        @Nullable
+        String from;
+
+        @Option(names = "--to", paramLabel = "COLUMN", description = "Only the columns below this one.")
+        @Nullable
+        String to;
+
+        @Option(names = "--backwards", description = "Print the highest column first. --from is still the lowest.")
+        boolean backwards;
+
         @Override
         Stream<Entry> entries(Snapshot snapshot) {
-            return snapshot.list(row, prefix);
+            Columns columns = Columns.startingWith(prefix).limit(limit);
+            columns = from == null ? columns : columns.from(from);
+            columns = to == null ? columns : columns.to(to);
+            return snapshot.list(row, backwards ? columns.backwards() : columns);
         }
 
         @Override

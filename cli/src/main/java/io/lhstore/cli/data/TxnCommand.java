@@ -10,6 +10,7 @@ import io.lhstore.cli.shared.Stdout;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Escapes;
 import io.lhstore.client.Entry;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Store;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 /** Transactions, a statement a line. Only "commit" commits, so a script that was cut short writes nothing. */
 @Command(
@@ -51,6 +53,11 @@ public final class TxnCommand implements Callable<Integer> {
 
     @Mixin
     final ClusterOptions cluster = new ClusterOptions();
+
+    @Option(
+            names = "--serializable",
+            description = "Commit only if nothing that the transaction got or listed has changed.")
+    boolean serializable;
 
     private final Stdout out = new Stdout();
     private @Nullable Transaction open;
@@ -183,7 +190,7 @@ public final class TxnCommand implements Callable<Integer> {
 
     private Transaction transaction(Store store) {
         if (open == null) {
-            open = store.begin();
+            open = store.begin(serializable ? Isolation.SERIALIZABLE : Isolation.SNAPSHOT);
         }
         return open;
     }

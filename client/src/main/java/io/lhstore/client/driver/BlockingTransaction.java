@@ -2,11 +2,14 @@ package io.lhstore.client.driver;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Change;
+import io.lhstore.client.Columns;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Cursor;
 import io.lhstore.client.Entry;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
@@ -18,8 +21,9 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
-import io.lhstore.protocol.Keys;
+import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -31,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -44,58 +49,66 @@ public final class BlockingTransaction implements Transaction {
     private final Session session;
     private final Txn txn;
     private final Writes writes = new Writes();
+    /** Present if it is serializable. */
+    private final @Nullable Reads reads;
+
     private volatile long start;
     private volatile long committed;
     private volatile boolean ended;
 
-    private BlockingTransaction(Session session, Txn txn) {
+    private BlockingTransaction(Session session, Txn txn, Isolation isolation) {
         this.session = session;
         this.txn = txn;
+        reads = isolation == Isolation.SERIALIZABLE ? writes.dependOnReads() : null;
     }
 
     /** Nothing else could close the transaction. */
-    private static BlockingTransaction of(Session session, Txn txn) {
+    private static BlockingTransaction of(Session session, Txn txn, Isolation isolation) {
         try {
-            return new BlockingTransaction(session, txn);
+            return new BlockingTransaction(session, txn, isolation);
         } catch (Error failure) {
             session.lose(failure);
             throw failure;
         }
     }
 
-    /** The start is taken now: the caller may do other things before its first read, and expects not to see them. */
     public static Transaction begin(Driver driver) {
-        return started(driver, Engine::begin);
+        return begin(driver, Isolation.SNAPSHOT);
+    }
+
+    /** The start is taken now: the caller may do other things before its first read, and expects not to see them. */
+    public static Transaction begin(Driver driver, Isolation isolation) {
+        return started(driver, Engine::begin, isolation);
     }
 
     public static Snapshot snapshot(Driver driver) {
-        return started(driver, Engine::snapshot);
+        return started(driver, Engine::snapshot, Isolation.SNAPSHOT);
     }
 
-    private static Transaction started(Driver driver, Function<Engine, Txn> kind) {
+    private static Transaction started(Driver driver, Function<Engine, Txn> kind, Isolation isolation) {
         Session session = driver.session();
-        BlockingTransaction transaction = new BlockingTransaction(session, kind.apply(session.engine));
+        BlockingTransaction transaction = new BlockingTransaction(session, kind.apply(session.engine), isolation);
         transaction.timestamp();
         return transaction;
     }
 
     public static Snapshot at(Driver driver, long timestamp) {
         Session session = driver.session();
-        return of(session, session.awaitInTime(engine -> engine.snapshotAt(timestamp)));
+        return of(session, session.awaitInTime(engine -> engine.snapshotAt(timestamp)), Isolation.SNAPSHOT);
     }
 
     public static <T extends @Nullable Object> T transact(
-            Driver driver, Function<? super Transaction, ? extends T> function) {
+            Driver driver, Isolation isolation, Function<? super Transaction, ? extends T> function) {
         Session session = driver.session();
-        return transact(session, session.engine.beginRerunnable(), function);
+        return transact(session, session.engine.beginRerunnable(), isolation, function);
     }
 
     static <T extends @Nullable Object> T transact(
-            Session session, Txn first, Function<? super Transaction, ? extends T> function) {
+            Session session, Txn first, Isolation isolation, Function<? super Transaction, ? extends T> function) {
         Txn next = first;
         while (true) {
             Txn txn = next;
-            BlockingTransaction attempt = of(session, txn);
+            BlockingTransaction attempt = of(session, txn, isolation);
             boolean passedOn = false;
             try {
                 T result = function.apply(attempt);
@@ -145,6 +158,9 @@ public final class BlockingTransaction implements Transaction {
                 unwritten.add(key.encoded());
             }
         }
+        if (reads != null) {
+            unwritten.forEach(reads::got);
+        }
         List<Optional<ByteString>> stored =
                 unwritten.isEmpty() ? List.of() : session.awaitInTime(engine -> txn.get(unwritten));
         Map<Key, byte[]> found = new LinkedHashMap<>();
@@ -160,47 +176,57 @@ public final class BlockingTransaction implements Transaction {
     }
 
     @Override
-    public Stream<Entry> list(byte[] row, byte[] columnPrefix) {
-        ByteString prefix = Key.of(row, columnPrefix).encoded();
-        return list(prefix, prefix);
+    public Stream<Entry> list(byte[] row, Columns columns) {
+        checkOpen();
+        return columns.in(row)
+                .map(span -> list(Key.of(row, columns.prefix()).encoded(), span, columns))
+                .orElseGet(Stream::empty);
     }
 
-    @Override
-    public Stream<Entry> list(byte[] row, byte[] columnPrefix, byte[] afterColumn) {
-        return list(
-                Key.of(row, columnPrefix).encoded(),
-                Scan.all().after(Key.of(row, afterColumn)).from());
+    /** Also for internal keys. */
+    Stream<Entry> list(ByteString prefix) {
+        return list(prefix, new RowSpan(prefix, ByteString.EMPTY), Columns.all());
     }
 
-    Stream<Entry> list(ByteString prefix, ByteString after) {
-        ByteString from = Keys.ORDER.compare(after, prefix) > 0 ? after : prefix;
-        Pager.Pages pages = (next, limit) -> session.submit(engine -> txn.scan(prefix, next, limit));
-        return stream(
-                from.startsWith(prefix) ? Stream.of(new Pager.Stretch(from, pages)) : Stream.empty(),
-                from,
-                key -> key.startsWith(prefix),
-                key -> true);
+    private Stream<Entry> list(ByteString prefix, RowSpan span, Columns columns) {
+        boolean backwards = columns.isBackwards();
+        RowPages pages = new RowPages(prefix, span, columns, (from, scan) -> {
+            checkOpen();
+            return session.submit(engine -> txn.scan(from, scan));
+        });
+        RowSpan listed = span.within(prefix);
+        List<Map.Entry<ByteString, Optional<ByteString>>> own =
+                own(span.from(), key -> key.startsWith(prefix) && span.contains(key), key -> true);
+        pages.open(own.size());
+        Consumer<@Nullable ByteString> trail = reads == null ? key -> {} : reads.new Trail(listed, backwards)::reached;
+        return StreamSupport.stream(new Listing(pages::next, own, backwards, columns.limit(), trail), false);
     }
 
     @Override
     public Stream<Entry> scan(Scan scan) {
-        checkOpen();
+        checkMayScan();
         UnaryOperator<Pager.Pages> notingAge =
                 pages -> (from, limit) -> pages.fetch(from, limit).whenComplete((page, failure) -> {
                     if (failure != null && Engine.cause(failure) instanceof SnapshotTooOldException) {
                         session.post(engine -> txn.noteTooOld());
                     }
                 });
-        return stream(
-                ScanPages.plain(session, timestamp(), scan, false).map(stretch -> stretch.through(notingAge)),
+        UnaryOperator<Pager.Pages> whileOpen = pages -> (next, limit) -> {
+            checkOpen();
+            return pages.fetch(next, limit);
+        };
+        Pager pager = new Pager(ScanPages.plain(session, timestamp(), scan, false)
+                .map(stretch -> stretch.through(notingAge).through(whileOpen)));
+        List<Map.Entry<ByteString, Optional<ByteString>>> own = own(
                 scan.from(),
                 key -> !ScanFilters.isBeyond(scan.filter(), key),
                 key -> ScanFilters.accepts(scan.filter(), key));
+        return StreamSupport.stream(new Listing(pager, own), false);
     }
 
     @Override
     public Stream<Change> changes(long sinceTimestamp, Scan scan) {
-        checkOpen();
+        checkMayScan();
         if (sinceTimestamp > 0
                 && sinceTimestamp <= timestamp()
                 && !session.awaitInTime(engine -> engine.owns(sinceTimestamp))) {
@@ -212,7 +238,7 @@ public final class BlockingTransaction implements Transaction {
 
     @Override
     public Stream<Change> changes(Cursor since, Scan scan) {
-        checkOpen();
+        checkMayScan();
         since.requireHistoryOf(this);
         return changesSince(since.timestamp(), scan);
     }
@@ -235,24 +261,23 @@ public final class BlockingTransaction implements Transaction {
                         entry.getCommit()));
     }
 
-    /** Own writes are copied, so the stream does not change if the caller writes while reading it. */
-    private Stream<Entry> stream(
-            Stream<Pager.Stretch> stretches,
-            ByteString from,
-            Predicate<ByteString> within,
-            Predicate<ByteString> wanted) {
-        checkOpen();
-        List<Map.Entry<ByteString, Optional<ByteString>>> own = writes.view().tailMap(from, true).entrySet().stream()
+    /** They are copied, so a stream does not change if the caller writes while reading it. */
+    private List<Map.Entry<ByteString, Optional<ByteString>>> own(
+            ByteString from, Predicate<ByteString> within, Predicate<ByteString> wanted) {
+        return writes.view().tailMap(from, true).entrySet().stream()
                 .takeWhile(write -> within.test(write.getKey()))
                 .filter(write -> wanted.test(write.getKey()))
                 .map(write -> Map.entry(write.getKey(), write.getValue()))
                 .toList();
-        UnaryOperator<Pager.Pages> whileOpen = pages -> (next, limit) -> {
-            checkOpen();
-            return pages.fetch(next, limit);
-        };
-        return StreamSupport.stream(
-                new Listing(new Pager(stretches.map(stretch -> stretch.through(whileOpen))), own), false);
+    }
+
+    private void checkMayScan() {
+        checkOpen();
+        if (reads != null) {
+            throw new RefusedException(
+                    "a serializable transaction can't scan or read changes, since its commit could not"
+                            + " check them: list rows or keep an Index, or scan a separate snapshot");
+        }
     }
 
     @Override

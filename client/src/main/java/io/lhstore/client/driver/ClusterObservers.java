@@ -3,6 +3,7 @@ package io.lhstore.client.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Observers;
@@ -148,7 +149,12 @@ public final class ClusterObservers implements Observers {
     }
 
     @Override
-    public Worker run(String name, int concurrency, Duration deadline, BiConsumer<Transaction, Key> function) {
+    public Worker run(
+            String name,
+            int concurrency,
+            Duration deadline,
+            Isolation isolation,
+            BiConsumer<Transaction, Key> function) {
         if (TimeUnit.MILLISECONDS.convert(deadline) < 1) {
             throw new IllegalArgumentException("the deadline of a run must be at least a millisecond");
         }
@@ -158,7 +164,7 @@ public final class ClusterObservers implements Observers {
         if (definitions().stream().noneMatch(definition -> definition.name().equals(name))) {
             throw new IllegalArgumentException("no observer is named " + name + ": define it first");
         }
-        return new ObserverWorker(lanes, executor, name, concurrency, deadline, function);
+        return new ObserverWorker(lanes, executor, name, concurrency, deadline, isolation, function);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -14,54 +15,87 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Spliterators;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of some pages, with a transaction's own writes merged in. */
 final class Listing extends Spliterators.AbstractSpliterator<Entry> {
-    private final Pager pages;
+    private final Supplier<@Nullable List<Response.Entry>> pages;
+    private final Comparator<ByteString> direction;
+    private final Consumer<@Nullable ByteString> trail;
+    private long left;
     private final Deque<Map.Entry<ByteString, Optional<ByteString>>> own;
     private Iterator<Response.Entry> page = Collections.emptyIterator();
     private Response.@Nullable Entry stored;
 
     /** Both are in key order. */
     Listing(Pager pages, List<Map.Entry<ByteString, Optional<ByteString>>> own) {
+        this(pages::next, own, false, Long.MAX_VALUE, key -> {});
+    }
+
+    /**
+     * @param own in key order, whatever the direction
+     * @param trail told of each key before it is shown, and of null before the end of the keys is
+     */
+    Listing(
+            Supplier<@Nullable List<Response.Entry>> pages,
+            List<Map.Entry<ByteString, Optional<ByteString>>> own,
+            boolean backwards,
+            long limit,
+            Consumer<@Nullable ByteString> trail) {
         super(Long.MAX_VALUE, ORDERED | DISTINCT | NONNULL);
         this.pages = pages;
-        this.own = new ArrayDeque<>(own);
+        this.own = new ArrayDeque<>(own.size());
+        own.forEach(backwards ? this.own::addFirst : this.own::addLast);
+        this.trail = trail;
+        direction = backwards ? Keys.ORDER.reversed() : Keys.ORDER;
+        left = limit;
     }
 
     @Override
     public boolean tryAdvance(Consumer<? super Entry> action) {
+        if (left == 0) {
+            return false;
+        }
+        Entry entry = merged();
+        trail.accept(entry == null ? null : entry.key().encoded());
+        if (entry == null) {
+            return false;
+        }
+        left--;
+        action.accept(entry);
+        return true;
+    }
+
+    private @Nullable Entry merged() {
         while (true) {
             Response.Entry next = stored != null ? stored : nextStored();
             stored = next;
             if (next == null && own.isEmpty()) {
-                return false;
+                return null;
             }
             int order = next == null
                     ? 1
                     : own.isEmpty()
                             ? -1
-                            : Keys.ORDER.compare(next.getKey(), own.element().getKey());
+                            : direction.compare(next.getKey(), own.element().getKey());
             if (order <= 0) {
                 stored = null;
             }
             if (next != null && order < 0) {
-                action.accept(new Entry(Key.decode(next.getKey()), ValueCodec.unpack(next.getValue())));
-                return true;
+                return new Entry(Key.decode(next.getKey()), ValueCodec.unpack(next.getValue()));
             }
             Map.Entry<ByteString, Optional<ByteString>> written = own.remove();
             if (written.getValue().isPresent()) {
-                action.accept(new Entry(
-                        Key.decode(written.getKey()), written.getValue().get().toByteArray()));
-                return true;
+                return new Entry(
+                        Key.decode(written.getKey()), written.getValue().get().toByteArray());
             }
         }
     }
 
     private Response.@Nullable Entry nextStored() {
         while (!page.hasNext()) {
-            List<Response.Entry> entries = pages.next();
+            List<Response.Entry> entries = pages.get();
             if (entries == null) {
                 return null;
             }

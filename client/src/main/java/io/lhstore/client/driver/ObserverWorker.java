@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Transaction;
@@ -36,6 +37,7 @@ final class ObserverWorker implements Observers.Worker {
     private final @Nullable Executor executor;
     private final String observer;
     private final BiConsumer<Transaction, Key> function;
+    private final Isolation isolation;
     private final long deadlineMillis;
     private final Strays strays;
     private final int places;
@@ -50,11 +52,13 @@ final class ObserverWorker implements Observers.Worker {
             String observer,
             int concurrency,
             Duration deadline,
+            Isolation isolation,
             BiConsumer<Transaction, Key> function) {
         this.lanes = lanes;
         this.executor = executor;
         this.observer = observer;
         this.function = function;
+        this.isolation = isolation;
         deadlineMillis = TimeUnit.MILLISECONDS.convert(deadline);
         strays = new Strays(deadlineMillis);
         places = Math.min(concurrency, executor == null ? MOST_THREADS : MOST_RUNS);
@@ -239,7 +243,7 @@ final class ObserverWorker implements Observers.Worker {
             try {
                 // A function that rolled back has no commit timestamp, and has failed.
                 Session session = lanes.next().session();
-                BlockingTransaction.transact(session, session.engine.beginRun(), this::handle)
+                BlockingTransaction.transact(session, session.engine.beginRun(), isolation, this::handle)
                         .commitTimestamp();
                 return ended.complete(true);
             } catch (Throwable failure) {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Pager {
     private static final int STRETCHES_AHEAD = 16;
     /** A caller that wants only the first few columns should not pay for a full page. */
-    private static final int FIRST_PAGE_KEYS = 256;
+    static final int FIRST_PAGE_KEYS = 256;
 
     static final int PAGE_KEYS = 4096;
 

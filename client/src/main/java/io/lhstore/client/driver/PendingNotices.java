@@ -62,8 +62,7 @@ final class PendingNotices extends Spliterators.AbstractSpliterator<ByteString> 
         listed = new HashSet<>(page.getNoticesList());
         from = page.getResume();
         if (from.isEmpty()) {
-            ledger =
-                    snapshot.list(Notices.ledger(bucketStart), ByteString.EMPTY).iterator();
+            ledger = snapshot.list(Notices.ledger(bucketStart)).iterator();
             lastBucket = Long.compareUnsigned(page.getLastPosition(), last) >= 0;
             bucketStart = page.getLastPosition() + 1;
             from = Keys.startOf(bucketStart);

@@ -27,6 +27,7 @@ final class Attempts {
     private long runningSince = NOT_YET;
     private long ranMillis;
     private int failures;
+    private int changedReads;
     private boolean admitted;
     private boolean ended;
 
@@ -65,6 +66,11 @@ final class Attempts {
     void ran(long commitDeadline) {
         ranMillis += runningSince == NOT_YET ? 0 : engine.timers.now() - runningSince;
         turns.keepUntil(commitDeadline);
+    }
+
+    /** Counts an attempt whose reads had changed. Turns make readers queue, so only one that may be starving takes them. */
+    boolean needsReadTurns() {
+        return ++changedReads > FREE_FAILURES;
     }
 
     boolean isCostly() {

@@ -8,10 +8,14 @@ import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Gates;
+import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -58,6 +62,11 @@ public final class Commit {
     private @Nullable RoomRequest room;
     private long deadline;
     private int refused = -1;
+    /** What must be unchanged at the commit timestamp. */
+    private List<RowSpan> reads = List.of();
+    /** The turn that would have kept one of those from changing. */
+    private @Nullable ByteString readTurn;
+
     private LongSupplier latest = () -> Long.MAX_VALUE;
 
     /** No key that is locked so far was read at a higher snapshot. */
@@ -137,6 +146,17 @@ public final class Commit {
         return new Handle(engine.calls.cluster(), start, key(0));
     }
 
+    /** Call before it runs. */
+    public Commit checking(List<RowSpan> reads) {
+        this.reads = reads;
+        return this;
+    }
+
+    /** If something that it had read has changed: the key whose turn would have prevented that. */
+    public @Nullable ByteString readTurn() {
+        return readTurn;
+    }
+
     /** The key whose prewrite met a conflict, if one did. */
     @Nullable
     ByteString contendedKey() {
@@ -180,7 +200,7 @@ public final class Commit {
 
     /** Like {@link #run}, but asks a node first. Without a clear answer, this becomes one more copy of the commit. */
     CompletableFuture<Long> handOver() {
-        engine.delegation.commit(start, writes, deadline, this::takeCoordinatorsAnswer);
+        engine.delegation.commit(start, writes, reads, deadline, this::takeCoordinatorsAnswer);
         return result;
     }
 
@@ -191,6 +211,9 @@ public final class Commit {
             refused = answer.getCoordinated().hasRefused()
                     ? answer.getCoordinated().getRefused()
                     : -1;
+            if (answer.getCoordinated().hasReadTurn()) {
+                readTurn = Coordinator.keyOf(answer.getCoordinated().getReadTurn());
+            }
             fail(new ConflictException(answer.getDetail(), answer.getReason()));
         } else {
             var unused = run();
@@ -328,8 +351,44 @@ public final class Commit {
             takeTimestamp();
         } else if (last.commit > latest.getAsLong()) {
             abort(writes.size(), new ConflictException("rolled back: it came too late"));
-        } else {
+        } else if (reads.isEmpty()) {
             decide(last.commit, last.grant);
+        } else {
+            new Rechecks(last).start();
+        }
+    }
+
+    /** It vouches for one timestamp only, so each copy of a shared commit makes its own. */
+    private final class Rechecks extends Batch {
+        private final Stamp chosen;
+
+        Rechecks(Stamp chosen) {
+            super(engine.calls, reads.size(), deadline);
+            this.chosen = chosen;
+            sendFor(owner.client);
+        }
+
+        @Override
+        protected Request.Builder request(int index) {
+            return Spans.recheck(reads.get(index), start, chosen.commit).setUrgent(turns.holdsAny());
+        }
+
+        @Override
+        protected @Nullable StoreException judge(int index, Response response) {
+            if (response.getCode() == Response.Code.CONFLICT) {
+                readTurn = reads.get(index).turn();
+                return Spans.conflictOn(reads.get(index));
+            }
+            return response.getCode() == Response.Code.OK ? null : Engine.failure(response);
+        }
+
+        @Override
+        protected void ended(@Nullable StoreException failure) {
+            if (failure != null) {
+                abort(writes.size(), failure);
+            } else {
+                decide(chosen.commit, chosen.grant);
+            }
         }
     }
 
@@ -368,7 +427,7 @@ public final class Commit {
 
     void succeed(long timestamp) {
         engine.renewals.stop(owner);
-        turns.used();
+        turns.committed(writes);
         if (tellsSecondaries) {
             commitSecondaries(timestamp);
         }

@@ -7,6 +7,7 @@ import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -15,8 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * One transaction's turns on the keys where it has met others, over all its attempts. Turns are advisory: they decide
@@ -89,7 +92,11 @@ public final class Turns {
 
     /** What a prewrite of this key shows. */
     long ticketFor(ByteString key) {
-        return held.containsKey(key) ? ticket : 0;
+        return holdsAny() && (held.containsKey(key) || held.containsKey(RowSpan.rowTurn(key))) ? ticket : 0;
+    }
+
+    boolean holdsAny() {
+        return !held.isEmpty();
     }
 
     /** How the key's leader names this turn, or 0. */
@@ -240,12 +247,13 @@ public final class Turns {
                 .forEach(key -> engine.calls.post(Calls.request(key, ticket).setRenew(renew), true));
     }
 
-    /** Gives up the keys that this attempt turns out not to write. */
-    void keepOnly(Writes writes) {
+    /** Gives up the keys that this attempt turns out neither to write nor to depend on. */
+    void keepOnly(Writes writes, List<RowSpan> reads) {
         if (wanted.isEmpty() && held.isEmpty()) {
             return;
         }
-        wanted.removeIf(key -> !writes.view().containsKey(key));
+        Set<ByteString> forReads = reads.stream().map(RowSpan::turn).collect(Collectors.toSet());
+        wanted.removeIf(key -> !writes.view().containsKey(key) && !forReads.contains(key));
         for (ByteString key : List.copyOf(held.keySet())) {
             if (!wanted.contains(key)) {
                 held.remove(key);
@@ -254,7 +262,15 @@ public final class Turns {
         }
     }
 
-    /** A commit ends its turns by itself, and a thin client looks after those that were taken for it. */
+    /** A commit ends by itself the turns on the keys that it writes. */
+    void committed(WriteList writes) {
+        for (int i = 0; i < writes.size() && holdsAny(); i++) {
+            held.remove(writes.key(i));
+        }
+        releaseAll();
+    }
+
+    /** A thin client looks after those that were taken for it. */
     public void used() {
         held.clear();
         keptUntil = Long.MIN_VALUE;

@@ -9,6 +9,7 @@ import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Gates;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -252,8 +253,11 @@ public final class Txn {
 
     /** One page of the keys that start with {@code prefix}. {@code from} holds at least a position. */
     public CompletableFuture<Page> scan(ByteString prefix, ByteString from, int limit) {
+        return scan(from, Request.Scan.newBuilder().setPrefix(prefix).setLimit(limit));
+    }
+
+    public CompletableFuture<Page> scan(ByteString from, Request.Scan.Builder scan) {
         long deadline = engine.deadline();
-        Request.Scan.Builder scan = Request.Scan.newBuilder().setPrefix(prefix).setLimit(limit);
         return read(
                         List.of(from),
                         deadline,
@@ -341,7 +345,8 @@ public final class Txn {
 
     private CompletableFuture<Long> write(
             long timestamp, Writes writes, long deadline, Function<Commit, CompletableFuture<Long>> steps) {
-        turns.keepOnly(writes);
+        List<RowSpan> reads = writes.readsToCheck();
+        turns.keepOnly(writes, reads);
         ByteString doomed = null;
         if (attempts != null && engine.options.turns()) {
             for (ByteString key : contended) {
@@ -353,11 +358,12 @@ public final class Txn {
         if (doomed != null) {
             return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
         }
-        var arranged = contended.isEmpty() ? Delegation.arrange(writes, primaries) : null;
+        var arranged =
+                contended.isEmpty() && engine.delegation.checks(reads) ? Delegation.arrange(writes, primaries) : null;
         Commit made = arranged == null
                 ? Commit.of(engine, timestamp, writes, turns, deadline)
                 : Commit.shared(engine, timestamp, arranged, turns, deadline);
-        commit = made;
+        commit = made.checking(reads);
         long largeBytes = LargeCommits.bytesOf(made, writes);
         // Others wait for the holder of a turn, which so keeps them apart already.
         return largeBytes == 0 || turns.ticketFor(made.primary()) != 0
@@ -399,6 +405,10 @@ public final class Txn {
         ByteString key = commit == null ? null : commit.contendedKey();
         boolean newTurn =
                 skippedPrewrites || (key != null && engine.options.turns() && turns.want(key, start.timestamp()));
+        ByteString read = commit == null ? null : commit.readTurn();
+        if (read != null && engine.options.turns() && attempts.needsReadTurns()) {
+            newTurn |= turns.want(read, start.timestamp());
+        }
         if (engine.options.turns() && failure instanceof ConflictException && attempts.isCostly()) {
             newTurn |= turns.wantAll(written == null ? Set.of() : written.view().keySet(), start.timestamp());
         }

@@ -2,10 +2,13 @@ package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.LimitExceededException;
+import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.RowSpan;
 import java.util.Collections;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -20,6 +23,17 @@ public final class Writes {
     private final NavigableMap<ByteString, Optional<ByteString>> values = new TreeMap<>(Keys.ORDER);
     private long bytes;
     private @Nullable ByteString primary;
+    private @Nullable Reads reads;
+
+    /** Makes the transaction serializable: these writes commit only if all that is noted in the result is unchanged. */
+    public Reads dependOnReads() {
+        reads = new Reads();
+        return reads;
+    }
+
+    List<RowSpan> readsToCheck() {
+        return reads == null ? List.of() : reads.toCheck(values.keySet());
+    }
 
     public void put(ByteString key, ByteString value) {
         LimitExceededException.check("a value", value.size(), Limits.VALUE_BYTES, "bytes");

@@ -28,7 +28,8 @@ enum Priority {
 
     static Priority of(Operation operation) {
         return switch (operation.stage()) {
-            case READ -> READ;
+            // The sender of a recheck holds locks.
+            case READ -> operation == Operation.RECHECK ? LOCK : READ;
             case LOCK -> LOCK;
             case FINISH -> FINISH;
             case OTHER -> operation == Operation.RECOVER || operation == Operation.RECOVERY_REPORT ? RECOVERY : OTHER;

@@ -87,8 +87,8 @@ public record Holes(List<Hole> list) {
      * @param commits gives the commit of a key's version in the query's snapshot, or 0
      */
     public void check(Rows.Query query, Rows.Page page, ToLongFunction<ByteString> commits) {
-        ByteString start = Keys.ORDER.compare(query.from(), query.prefix()) < 0 ? query.prefix() : query.from();
-        ByteString resume = page.resume();
+        ByteString start = query.lowest(page);
+        ByteString resume = query.beyond(page);
         for (Hole hole : list.subList(firstEndingAfter(start), list.size())) {
             ByteString key = hole.span().startingAt(start).from();
             if (!key.startsWith(query.prefix())

@@ -2,6 +2,7 @@ package io.lhstore.core.io;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ScrubProgress;
 import java.nio.ByteBuffer;
@@ -31,6 +32,9 @@ public interface Rows {
      * @param since 0 asks for every live key
      * @param until if not 0, a key whose version committed at this or later is left out
      * @param keysOnly values come empty, and large ones are not read
+     * @param end if not empty, only the keys below it
+     * @param backwards the highest key comes first, and the page's resume is the next one's {@code end}. Only for a
+     *     prefix with a whole row, and without {@code since}.
      */
     record Query(
             long since,
@@ -42,7 +46,51 @@ public interface Rows {
             int limit,
             int bytes,
             boolean keysOnly,
-            Predicate<ByteString> wanted) {
+            Predicate<ByteString> wanted,
+            ByteString end,
+            boolean backwards) {
+        public Query(
+                long since,
+                long until,
+                long before,
+                ByteString from,
+                ByteString prefix,
+                long lastPosition,
+                int limit,
+                int bytes,
+                boolean keysOnly,
+                Predicate<ByteString> wanted) {
+            this(
+                    since,
+                    until,
+                    before,
+                    from,
+                    prefix,
+                    lastPosition,
+                    limit,
+                    bytes,
+                    keysOnly,
+                    wanted,
+                    ByteString.EMPTY,
+                    false);
+        }
+
+        /** The lowest key that the page has passed. */
+        public ByteString lowest(Page page) {
+            if (backwards && page.resume() != null) {
+                return page.resume();
+            }
+            return Keys.ORDER.compare(from, prefix) < 0 ? prefix : from;
+        }
+
+        /** The page has passed only keys below this. Null if it went as far as the prefix and the position allow. */
+        public @Nullable ByteString beyond(Page page) {
+            if (!backwards && page.resume() != null) {
+                return page.resume();
+            }
+            return end.isEmpty() ? null : end;
+        }
+
         /** Whether a key belongs in the page, given its newest version below {@link #before}. */
         public boolean takes(long commit, boolean isDeletion) {
             return (since == 0 ? !isDeletion : commit >= since) && (until == 0 || commit < until);

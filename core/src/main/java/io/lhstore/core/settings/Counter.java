@@ -18,6 +18,10 @@ public enum Counter {
     /** Its other work for such clients: reads, pages and outcomes. */
     COORDINATED_STEPS,
     CONFLICTS,
+    /** Keys and listings that were checked for the commits of serializable transactions. */
+    RECHECKS,
+    /** The conflicts that those found. */
+    RECHECK_CONFLICTS,
     DISK_CONFLICT_CHECKS,
     DISK_OUTCOME_CHECKS,
     LOCK_WAITS,

@@ -42,6 +42,7 @@ public final class BucketService implements Service {
     private final BucketJobs jobs;
     private final Gets gets;
     private final Scans scans;
+    private final Rechecks rechecks;
     private final Prewrites prewrites;
     private final BucketAdmission admission;
     private final Primaries primaries;
@@ -70,6 +71,7 @@ public final class BucketService implements Service {
             cells.proposals.hurry();
         });
         gets = new Gets(tenure, cells, lease, marks);
+        rechecks = new Rechecks(tenure, cells, lease, marks);
         scans = new Scans(tenure, cells, lease, marks, shared.admission.bulk, bucket);
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
         loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs, admission);
@@ -105,6 +107,7 @@ public final class BucketService implements Service {
         switch (request.getOperationCase()) {
             case GET -> gets.serve(call);
             case SCAN, CHANGES -> scans.serve(call);
+            case RECHECK -> rechecks.serve(call);
             case LOAD -> loads.serve(call);
             case ASK_ROOM -> admission.askRoom(call);
             case PREWRITE -> prewrites.serve(call);

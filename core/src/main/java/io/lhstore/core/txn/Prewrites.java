@@ -105,7 +105,8 @@ final class Prewrites {
             acknowledge(call, cell.lockBatch);
         } else if (SafePoint.refuses(call, Math.max(cells.fence(), cells.oldest()), context)) {
             return;
-        } else if (conflictsInMemory(cell, request)) {
+        } else if (conflictsInMemory(cell, request)
+                || cells.turns.rowExcludes(cell.key, request.getPrewrite().getTurn())) {
             cells.want(cell);
             cells.proposals.afterApplied(cell.lastBatch, call, () -> refuse(call, context));
         } else if (read == Read.NONE && cells.mayHaveChangedSince(cell.key, start)) {

@@ -23,6 +23,7 @@ import io.lhstore.core.txn.view.Sweeping;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Request;
@@ -139,6 +140,7 @@ public final class Scans {
     private static boolean isWithin(Request scan, ByteString key) {
         return key.startsWith(scanOf(scan).getPrefix())
                 && Keys.ORDER.compare(key, scan.getKey()) >= 0
+                && RowSpan.isBelow(key, scan.getScan().getEnd())
                 && shows(scanOf(scan), key);
     }
 
@@ -253,7 +255,9 @@ public final class Scans {
                 key -> shows(scan, key)
                         && !undecided.contains(key)
                         && isBefore(key, end)
-                        && (reached.isEmpty() || isBefore(reached, key))));
+                        && (reached.isEmpty() || isBefore(reached, key)),
+                request.getScan().getEnd(),
+                request.getScan().getBackwards()));
         if (changes.getFilter().getUndo()) {
             page = Undoing.of(page, rows, changes.getSince(), bytes, hidden);
         }

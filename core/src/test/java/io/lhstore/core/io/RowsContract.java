@@ -13,6 +13,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowSpan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -315,6 +316,60 @@ public abstract class RowsContract {
                 .toList());
         rows.flush();
         assertThat(rows.sizes(List.of(Range.ALL))[0]).isZero();
+    }
+
+    @Test
+    void aListingKeepsToItsSpanInBothDirections() {
+        List<Version> live = new ArrayList<>();
+        write(version(key("other", "c50"), 5, "v"), version(key("row", "b"), 5, "v"), version(key("row", "d"), 5, "v"));
+        for (int i = 10; i < 100; i++) {
+            // Stored and newer keys alternate.
+            Version version = version(key("row", "c" + (10 + i * 7 % 90)), 2 * i, "v");
+            write(version, version(version.key(), i % 3 == 0 ? 2 * i + 1 : 1000 + i, null));
+            if (i % 3 != 0) {
+                live.add(version);
+            }
+            if (i == 50) {
+                rows.flush();
+            }
+        }
+        live.sort(Comparator.comparing(Version::key, Keys.ORDER));
+        for (int from = 10; from < 100; from += 11) {
+            for (String to : List.of("", "c", "c40", "c41", "c42", "c425", "z")) {
+                RowSpan span = new RowSpan(key("row", "c" + from), to.isEmpty() ? ByteString.EMPTY : key("row", to));
+                List<Version> within = live.stream()
+                        .filter(version -> span.contains(version.key()))
+                        .toList();
+                assertThat(list(key("row", "c"), span, 500, false)).isEqualTo(within);
+                assertThat(list(key("row", "c"), span, 500, true)).isEqualTo(within.reversed());
+            }
+        }
+        RowSpan row = new RowSpan(key("row", ""), ByteString.EMPTY);
+        assertThat(list(row.from(), row, 500, true)).hasSize(live.size() + 2);
+    }
+
+    protected final List<Version> list(ByteString prefix, RowSpan span, long before, boolean backwards) {
+        List<Version> all = new ArrayList<>();
+        while (true) {
+            Rows.Page page = rows.changes(new Rows.Query(
+                    0,
+                    0,
+                    before,
+                    span.from(),
+                    prefix,
+                    Range.ALL.last(),
+                    7,
+                    1 << 20,
+                    false,
+                    _ -> true,
+                    span.end(),
+                    backwards));
+            all.addAll(page.versions());
+            if (page.resume() == null) {
+                return all;
+            }
+            span = backwards ? new RowSpan(span.from(), page.resume()) : new RowSpan(page.resume(), span.end());
+        }
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.lhstore.protocol.request;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.KeyName;
@@ -28,7 +29,10 @@ final class CoordinateChecks {
                 yield problem != null ? problem : turns(order.getRead().getTurnsList(), order);
             }
             case PAGE -> page(order.getPage());
-            case COMMIT -> writes(order.getCommit().getWritesList());
+            case COMMIT -> {
+                String problem = writes(order.getCommit().getWritesList());
+                yield problem != null ? problem : reads(order);
+            }
             case OUTCOME -> key(order.getOutcome().getPrimary());
             case RELEASE -> turns(order.getRelease().getTurnsList(), order);
             case ASK_ROOM -> key(order.getAskRoom().getKey());
@@ -49,8 +53,26 @@ final class CoordinateChecks {
                 || page.getColumnPrefix().size() > Limits.COLUMN_BYTES) {
             return Validation.MALFORMED_KEY;
         }
+        boolean isSpan = !page.getFromColumn().isEmpty() || !page.getToColumn().isEmpty() || page.getBackwards();
+        if (isSpan && (!page.hasRow() || page.hasSince())) {
+            return "a range or a direction is for the columns of one row";
+        }
         boolean resumes = page.getResume().isEmpty() || page.getResume().size() >= Keys.POSITION_BYTES;
         return resumes && page.getLimit() >= 0 ? null : "the page's resume or limit is malformed";
+    }
+
+    private static @Nullable String reads(Coordinate order) {
+        Coordinate.Commit commit = order.getCommit();
+        if (commit.getReadsCount() > Limits.TRANSACTION_KEYS) {
+            return "a commit has at most " + Limits.TRANSACTION_KEYS + " reads";
+        }
+        for (int i = 0; i < commit.getReadsCount(); i++) {
+            KeyName key = commit.getReads(i).getKey();
+            if (key.getRow().size() > Limits.ROW_BYTES || !RowSpan.isBound(Coordinator.keyOf(key))) {
+                return Validation.MALFORMED_KEY;
+            }
+        }
+        return commit.getReadTurnsCount() == 0 ? null : turns(commit.getReadTurnsList(), order);
     }
 
     private static @Nullable String writes(List<Coordinate.Write> writes) {

@@ -1,5 +1,6 @@
 package io.lhstore.protocol.request;
 
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public enum Operation {
     GET(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::keyed),
     SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::scan),
+    LIST_SPAN(Target.BUCKET, Stage.READ, Access.CLIENT, RowSpan.FEATURE_LEVEL, Validation::listSpan),
+    RECHECK(Target.BUCKET, Stage.READ, Access.CLIENT, RowSpan.FEATURE_LEVEL, Validation::recheck),
     CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::changes),
     TURN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::keyed),
     ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askRoom),
@@ -123,7 +126,9 @@ public enum Operation {
     public static Operation of(RequestOrBuilder request) {
         return switch (request.getOperationCase()) {
             case GET -> GET;
-            case SCAN -> SCAN;
+            case SCAN ->
+                request.getScan().getEnd().isEmpty() && !request.getScan().getBackwards() ? SCAN : LIST_SPAN;
+            case RECHECK -> RECHECK;
             case CHANGES -> CHANGES;
             case PREWRITE -> PREWRITE;
             case COMMIT -> COMMIT;

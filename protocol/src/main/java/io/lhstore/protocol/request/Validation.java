@@ -7,6 +7,7 @@ import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -14,6 +15,7 @@ import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -38,6 +40,31 @@ public final class Validation {
 
     static @Nullable String scan(RequestOrBuilder request) {
         return request.getKey().size() >= Keys.POSITION_BYTES ? header(request) : MALFORMED_KEY;
+    }
+
+    static @Nullable String listSpan(RequestOrBuilder request) {
+        Request.Scan scan = request.getScan();
+        return isSpan(request.getKey(), scan.getEnd())
+                        && RowSpan.isBound(scan.getPrefix())
+                        && request.getKey().startsWith(RowSpan.rowOf(scan.getPrefix()))
+                        && !scan.hasFilter()
+                ? header(request)
+                : "an end or a direction is for the columns of one row";
+    }
+
+    static @Nullable String recheck(RequestOrBuilder request) {
+        Request.Recheck recheck = request.getRecheck();
+        if (recheck.getStart() <= 0 || recheck.getStart() >= request.getTimestamp()) {
+            return "the commit timestamp must be above the start";
+        } else if (!recheck.hasEnd()) {
+            return keyed(request);
+        }
+        return isSpan(request.getKey(), recheck.getEnd()) ? header(request) : MALFORMED_KEY;
+    }
+
+    private static boolean isSpan(ByteString from, ByteString end) {
+        return RowSpan.isBound(from)
+                && (end.isEmpty() || (end.startsWith(RowSpan.rowOf(from)) && RowSpan.isBound(end)));
     }
 
     static @Nullable String changes(RequestOrBuilder request) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.SnapshotTooOldException;
@@ -84,14 +85,15 @@ class LostEngineTest {
     }
 
     private void put(Key key) {
-        BlockingTransaction.transact(driver, tx -> {
+        BlockingTransaction.transact(driver, Isolation.SNAPSHOT, tx -> {
             tx.put(key, VALUE);
             return key;
         });
     }
 
     private boolean exists(Key key) {
-        return BlockingTransaction.transact(driver, tx -> tx.get(key).isPresent());
+        return BlockingTransaction.transact(
+                driver, Isolation.SNAPSHOT, tx -> tx.get(key).isPresent());
     }
 
     @Test

@@ -24,6 +24,7 @@ public enum Step {
     SNAPSHOT_OFFER,
     SNAPSHOT_END,
     PREWRITE,
+    RECHECK,
     PRIMARY_COMMIT,
     LOCK_CHECK,
     /** A client hands its commit to a node. */
@@ -56,6 +57,7 @@ public enum Step {
                 request(
                         frame,
                         request -> request.hasCommit() && !request.getCommit().getSecondary());
+            case RECHECK -> request(frame, Request::hasRecheck);
             case PREWRITE -> request(frame, Request::hasPrewrite);
             case COORDINATION ->
                 request(frame, request -> request.getCoordinate().hasCommit());

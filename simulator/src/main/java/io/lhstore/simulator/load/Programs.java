@@ -3,6 +3,8 @@ package io.lhstore.simulator.load;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Scenario;
 import io.lhstore.simulator.world.Dice;
@@ -29,12 +31,14 @@ public final class Programs {
     private final List<String> accounts;
     private final List<Program> writers = new ArrayList<>();
     private final List<Program> readers = new ArrayList<>();
+    private final double serializableShare;
     private int values;
     private boolean lossy;
 
     Programs(Dice dice, int rows) {
         this.dice = dice;
         this.rows = rows;
+        this.serializableShare = dice.oneOf(0, 20, 50, 100) / 100.0;
         this.accounts = IntStream.range(0, dice.between(2, 8))
                 .mapToObj(i -> "account" + i + "/")
                 .toList();
@@ -45,11 +49,14 @@ public final class Programs {
                 (client, txn) -> blind(txn, 0),
                 (client, txn) -> blind(txn, 0.5),
                 (client, txn) -> crawl(txn),
+                (client, txn) -> elect(txn),
+                (client, txn) -> skew(txn),
                 this::dawdle);
         List<Program> reading = List.of(
                 (client, txn) -> txn.get(dice.nextBoolean() ? keys(6) : HOT),
                 (client, txn) -> txn.get(accounts).thenAccept(this::checkBalance),
                 (client, txn) -> txn.list(key(), pageSize()),
+                this::span,
                 (client, txn) -> dice.chance(0.2) ? txn.scan(10 * pageSize()) : txn.get(keys(2)));
         writing.forEach(program -> weigh(writers, program));
         reading.forEach(program -> weigh(readers, program));
@@ -69,7 +76,13 @@ public final class Programs {
     }
 
     Program writer() {
-        return dice.pick(writers);
+        Program program = dice.pick(writers);
+        boolean serializable = dice.chance(serializableShare);
+        return (client, txn) -> program.run(client, serializable && hasSpans(client) ? txn.serializable() : txn);
+    }
+
+    static boolean hasSpans(Client client) {
+        return client.engine.featureLevel() >= RowSpan.FEATURE_LEVEL;
     }
 
     Program reader() {
@@ -100,6 +113,29 @@ public final class Programs {
             txn.write(page, value());
             keys(3).forEach(link -> txn.write(link, value()));
         });
+    }
+
+    /** Percolator's clustering: the first to find a row empty names itself. */
+    private CompletableFuture<?> elect(Recorded txn) {
+        String row = "copies" + dice.nextInt(2) + "/";
+        return txn.list(row, pageSize()).thenAccept(elected -> {
+            elected.forEach(entry -> txn.write(entry.getKey(), null));
+            if (elected.isEmpty()) {
+                txn.write(row + dice.nextInt(10), value());
+            }
+        });
+    }
+
+    private CompletableFuture<?> skew(Recorded txn) {
+        return txn.get(HOT).thenRun(() -> txn.write(dice.pick(HOT), value()));
+    }
+
+    private CompletableFuture<?> span(Client client, Recorded txn) {
+        ByteString from = Recorded.encode(key());
+        RowSpan span = new RowSpan(from, RowSpan.endAt(from, ByteString.copyFromUtf8(dice.pick(COLUMNS))));
+        return hasSpans(client)
+                ? txn.serializable().page(span, dice.nextBoolean(), pageSize()).thenCompose(page -> txn.get(HOT))
+                : txn.start();
     }
 
     /** Keeps its snapshot while others write, and perhaps while the safe point passes it. */

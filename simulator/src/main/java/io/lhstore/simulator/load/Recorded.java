@@ -13,7 +13,10 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
+import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.FrameText;
@@ -33,6 +36,7 @@ public final class Recorded {
     private final Txn txn;
     private final Attempt attempt;
     private final Writes writes = new Writes();
+    private @Nullable Reads reads;
     private @Nullable CompletableFuture<Long> start;
 
     /** When it was begun, unless it is at a given timestamp. */
@@ -47,6 +51,13 @@ public final class Recorded {
     public static Recorded begin(Client client, boolean rerunnable) {
         Txn txn = rerunnable ? client.engine.beginRerunnable() : client.engine.begin();
         return new Recorded(client, txn, client.history.begin(client.name())).askedAt(client.world.now());
+    }
+
+    /** Call before it reads. */
+    public Recorded serializable() {
+        reads = writes.dependOnReads();
+        attempt.serializable();
+        return this;
     }
 
     private Recorded askedAt(long time) {
@@ -106,6 +117,9 @@ public final class Recorded {
                 String key = keys.get(i);
                 values.get(i).ifPresent(value -> present.put(key, value.toStringUtf8()));
                 attempt.read(key, present.get(key));
+                if (reads != null) {
+                    reads.got(encode(key));
+                }
             }
             return present;
         });
@@ -115,8 +129,38 @@ public final class Recorded {
         return pages(encode(prefix), encode(prefix), pageSize, new ArrayList<>())
                 .thenApply(entries -> {
                     attempt.listed(prefix, entries);
+                    if (reads != null) {
+                        reads.listed(new RowSpan(encode(prefix), ByteString.EMPTY).within(encode(prefix)));
+                    }
                     return entries;
                 });
+    }
+
+    /** The first page of a span, in that direction. */
+    public CompletableFuture<List<Map.Entry<String, String>>> page(RowSpan span, boolean backwards, int limit) {
+        ByteString row = RowSpan.rowOf(span.from());
+        Request.Scan.Builder scan = Request.Scan.newBuilder()
+                .setPrefix(row)
+                .setEnd(Objects.requireNonNull(span.end()))
+                .setBackwards(backwards)
+                .setLimit(limit);
+        return afterStart(txn.scan(span.from(), scan)).thenApply(page -> {
+            RowSpan passed = page.resume().isEmpty()
+                    ? span
+                    : backwards ? new RowSpan(page.resume(), span.end()) : new RowSpan(span.from(), page.resume());
+            List<Map.Entry<String, String>> entries =
+                    page.entries().stream().map(Recorded::text).toList();
+            attempt.listed(
+                    FrameText.key(row), key -> passed.contains(encode(key)), backwards ? entries.reversed() : entries);
+            if (reads != null) {
+                reads.listed(passed);
+            }
+            return entries;
+        });
+    }
+
+    private static Map.Entry<String, String> text(Response.Entry entry) {
+        return Map.entry(FrameText.key(entry.getKey()), entry.getValue().toStringUtf8());
     }
 
     public CompletableFuture<List<Map.Entry<String, String>>> scan(int pageSize) {
@@ -137,8 +181,7 @@ public final class Recorded {
         return afterStart(txn.scan(prefix, from, pageSize)).thenCompose(page -> {
             for (Response.Entry entry : page.entries()) {
                 if (!Sweeping.owns(entry.getKey())) {
-                    entries.add(Map.entry(
-                            FrameText.key(entry.getKey()), entry.getValue().toStringUtf8()));
+                    entries.add(text(entry));
                 }
             }
             return page.resume().isEmpty()

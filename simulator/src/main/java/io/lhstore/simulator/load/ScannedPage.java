@@ -3,6 +3,7 @@ package io.lhstore.simulator.load;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -25,7 +26,10 @@ record ScannedPage(Request request, Response response, long generation) {
     private boolean covers(ByteString key) {
         return key.startsWith(request.getScan().getPrefix())
                 && Keys.ORDER.compare(key, request.getKey()) >= 0
-                && (response.getResume().isEmpty() || Keys.ORDER.compare(key, response.getResume()) < 0)
+                && RowSpan.isBelow(key, request.getScan().getEnd())
+                && (response.getResume().isEmpty()
+                        || RowSpan.isBelow(key, response.getResume())
+                                != request.getScan().getBackwards())
                 && KeyKind.of(key) == KeyKind.USER
                 && ScanFilters.accepts(request.getScan().getFilter(), key);
     }

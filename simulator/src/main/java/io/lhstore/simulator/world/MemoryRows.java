@@ -16,6 +16,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowSpan;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows in memory that drop everything a safe point allows, and lose some of their unflushed writes in a crash. */
@@ -277,10 +279,10 @@ public final class MemoryRows implements Rows {
     @Override
     public Page changes(Query query) {
         Page page = page(query);
-        ByteString end = page.resume() != null
-                ? page.resume()
-                : Span.of(new Range(0, query.lastPosition())).to();
-        Span passed = new Span(query.from(), end).startingAt(query.prefix());
+        ByteString end = query.beyond(page);
+        Span passed = new Span(
+                query.lowest(page),
+                end != null ? end : Span.of(new Range(0, query.lastPosition())).to());
         if (rot.overlaps(passed)) {
             notice(passed::overlaps);
             return changes(query);
@@ -298,13 +300,19 @@ public final class MemoryRows implements Rows {
         int visited = 0;
         ByteString prefix = query.prefix();
         ByteString first = Keys.ORDER.compare(query.from(), prefix) < 0 ? prefix : query.from();
-        for (Map.Entry<ByteString, KeyHistory> entry : keys.tailMap(first, true).entrySet()) {
+        Stream<Map.Entry<ByteString, KeyHistory>> within = Stream.iterate(
+                keys.ceilingEntry(first),
+                entry -> entry != null
+                        && entry.getKey().startsWith(prefix)
+                        && RowSpan.isBelow(entry.getKey(), query.end())
+                        && Long.compareUnsigned(Keys.position(entry.getKey()), query.lastPosition()) <= 0,
+                entry -> keys.higherEntry(entry.getKey()));
+        var entries = query.backwards() ? within.toList().reversed().iterator() : within.iterator();
+        while (entries.hasNext()) {
+            Map.Entry<ByteString, KeyHistory> entry = entries.next();
             ByteString key = entry.getKey();
-            if (!key.startsWith(prefix) || Long.compareUnsigned(Keys.position(key), query.lastPosition()) > 0) {
-                break;
-            }
             if (page.size() >= query.limit() || size >= query.bytes() || visited++ >= KEYS_PER_PAGE) {
-                return new Page(page, key);
+                return new Page(page, query.backwards() ? RowSpan.after(key) : key);
             }
             Version version = query.wanted().test(key) ? entry.getValue().read(query.before()) : null;
             if (version != null && query.takes(version.commit(), version.value() == null)) {

@@ -1,6 +1,7 @@
 package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.RowSpan;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the keys that one page of a listing passes, and finds the longest run of old deletions among them. */
@@ -37,14 +38,14 @@ final class DeadRun {
     @Nullable
     Found longest(@Nullable ByteString next) {
         if (lastDead != null) {
-            end(next != null ? next : DeadSpans.after(lastDead));
+            end(next != null ? next : RowSpan.after(lastDead));
         }
         return longest;
     }
 
     private void end(ByteString to) {
         if (keys >= (longest == null ? LEAST_KEYS : longest.keys)) {
-            longest = new Found(afterLive ? DeadSpans.after(from) : from, to, keys);
+            longest = new Found(afterLive ? RowSpan.after(from) : from, to, keys);
         }
         keys = 0;
     }

@@ -2,6 +2,7 @@ package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.storage.record.FlatKey;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -49,19 +50,15 @@ final class DeadSpans {
 
     private final Map<Long, List<Span>> byPosition = new ConcurrentHashMap<>();
 
-    static ByteString after(ByteString key) {
-        return key.concat(ByteString.copyFrom(new byte[1]));
-    }
-
-    /** The end of the confirmed span that has this key, or null. */
+    /** The confirmed span that has this key, or null. */
     @Nullable
-    ByteString endOf(ByteString key) {
+    Span around(ByteString key) {
         if (byPosition.isEmpty()) {
             return null;
         }
         for (Span span : byPosition.getOrDefault(Keys.position(key), List.of())) {
             if (span.claimant == null && span.has(key)) {
-                return span.to;
+                return span;
             }
         }
         return null;
@@ -80,7 +77,7 @@ final class DeadSpans {
                     left.add(span);
                 } else if (span.claimant == null) {
                     left.add(new Span(span.from, key, 0, null));
-                    left.add(new Span(after(key), span.to, 0, null));
+                    left.add(new Span(RowSpan.after(key), span.to, 0, null));
                 }
             }
             return bounded(left);

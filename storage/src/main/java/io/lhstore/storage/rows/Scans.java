@@ -7,6 +7,7 @@ import io.lhstore.core.io.Rows.Page;
 import io.lhstore.core.io.Rows.Query;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -14,6 +15,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -48,6 +50,9 @@ public final class Scans {
         ByteString prefix = query.prefix();
         ByteString start = Keys.ORDER.compare(query.from(), prefix) < 0 ? prefix : query.from();
         byte[] end = endOf(prefix, query.lastPosition());
+        if (!RowSpan.isBelow(UnsafeByteOperations.unsafeWrap(end), query.end())) {
+            end = query.end().toByteArray();
+        }
         ByteString endKey = UnsafeByteOperations.unsafeWrap(end);
         if (Keys.ORDER.compare(start, endKey) >= 0) {
             return new Page(List.of(), null);
@@ -80,7 +85,7 @@ public final class Scans {
         NavigableSet<ByteString> staged = stagedKeys(query.prefix(), query.before());
         Page page;
         try (StoredKeys stored = new StoredKeys(database, end, null, reader.deadSpans)) {
-            page = page(stored, start, end, staged, query, run);
+            page = page(stored, start, end, staged, query, query.backwards() ? null : run);
         }
         DeadRun.Found found = run.longest(page.resume());
         DeadSpans.Span claim = found == null ? null : reader.deadSpans.claim(found.from(), found.to(), found.keys());
@@ -166,19 +171,26 @@ public final class Scans {
             Query query,
             @Nullable DeadRun run)
             throws RocksDBException {
-        stored.seek(start);
         NavigableSet<ByteString> staged = allStaged.subSet(start, true, UnsafeByteOperations.unsafeWrap(end), false);
+        Comparator<ByteString> order = Keys.ORDER;
+        if (query.backwards()) {
+            stored.seekLast(start);
+            staged = staged.descendingSet();
+            order = order.reversed();
+        } else {
+            stored.seek(start);
+        }
         List<Stored> versions = new ArrayList<>();
         long size = 0;
         for (int seen = 0; ; seen++) {
             ByteString storedKey = stored.key();
             boolean isStaged =
-                    !staged.isEmpty() && (storedKey == null || Keys.ORDER.compare(staged.first(), storedKey) <= 0);
+                    !staged.isEmpty() && (storedKey == null || order.compare(staged.first(), storedKey) <= 0);
             ByteString key = isStaged ? staged.removeFirst() : storedKey;
             if (key == null
                     || (seen > 0
                             && (versions.size() >= query.limit() || size >= query.bytes() || seen >= KEYS_PER_PAGE))) {
-                return new Page(load(versions, query), key);
+                return new Page(load(versions, query), key != null && query.backwards() ? RowSpan.after(key) : key);
             }
             boolean wanted = query.wanted().test(key);
             Stored newest = !wanted ? null : isStaged ? reader.newest(key) : new Stored(key, stored.value());

@@ -6,6 +6,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.View;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -22,6 +23,9 @@ final class StoredKeys implements AutoCloseable {
 
     private @Nullable ByteString key;
     private int slot;
+    private final byte[] end;
+    /** Present while it goes backwards. */
+    private @Nullable ByteString lowest;
 
     /** With slots, the iterator ends before this one, where the filtered part of its last target changes. */
     private long unreachedSlot;
@@ -29,6 +33,7 @@ final class StoredKeys implements AutoCloseable {
     /** The slots are in order, and null stands for all. Spans are skipped only within one row. */
     StoredKeys(Database database, byte[] end, @Nullable LongList slots, @Nullable DeadSpans skipped) {
         this.skipped = skipped;
+        this.end = end;
         this.slots = slots;
         view = slots != null && slots.isEmpty() ? null : View.until(end, null);
         // Any other scan passes each block once, and would only push those of these out of the cache.
@@ -46,6 +51,32 @@ final class StoredKeys implements AutoCloseable {
         }
     }
 
+    /** From now on it goes backwards, down to that key. Only within one row. */
+    void seekLast(ByteString downTo) throws RocksDBException {
+        lowest = downTo;
+        seekBelow(Objects.requireNonNull(iterator), end);
+        settleBackwards(iterator, downTo);
+    }
+
+    private static void seekBelow(RocksIterator at, byte[] bound) throws RocksDBException {
+        at.seekForPrev(bound);
+        if (Database.hasEntry(at) && Arrays.equals(at.key(), bound)) {
+            at.prev();
+        }
+    }
+
+    private void settleBackwards(RocksIterator at, ByteString downTo) throws RocksDBException {
+        while (true) {
+            ByteString found = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
+            key = found == null || Keys.ORDER.compare(found, downTo) < 0 ? null : found;
+            DeadSpans.Span dead = key == null || skipped == null ? null : skipped.around(key);
+            if (dead == null) {
+                return;
+            }
+            seekBelow(at, dead.from().toByteArray());
+        }
+    }
+
     /** Null at the end. */
     @Nullable
     ByteString key() {
@@ -57,17 +88,22 @@ final class StoredKeys implements AutoCloseable {
     }
 
     void next() throws RocksDBException {
-        Objects.requireNonNull(iterator).next();
-        settle(iterator);
+        if (lowest != null) {
+            Objects.requireNonNull(iterator).prev();
+            settleBackwards(iterator, lowest);
+        } else {
+            Objects.requireNonNull(iterator).next();
+            settle(iterator);
+        }
     }
 
     /** Goes on to the first key that is in one of the slots, and is not skipped. */
     private void settle(RocksIterator at) throws RocksDBException {
         while (true) {
             key = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
-            ByteString beyond = key == null || skipped == null ? null : skipped.endOf(key);
-            if (beyond != null) {
-                jump(at, beyond);
+            DeadSpans.Span dead = key == null || skipped == null ? null : skipped.around(key);
+            if (dead != null) {
+                jump(at, dead.to());
                 continue;
             }
             if (slots == null) {

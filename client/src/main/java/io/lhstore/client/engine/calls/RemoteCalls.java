@@ -133,7 +133,8 @@ public final class RemoteCalls extends Calls {
     /** A node below an operation's level may answer OK though it has not understood it. */
     private Response believed(Response response, Call call, Frame frame) {
         int level = call.operation.featureLevel();
-        if (response.getCode() != Response.Code.OK || frame.getSupportedLevel() >= level) {
+        boolean judged = response.getCode() == Response.Code.OK || response.getCode() == Response.Code.UNSUPPORTED;
+        if (!judged || frame.getSupportedLevel() >= level) {
             return response;
         }
         // If the cluster has that level, this node is shut out of it, and another will do.

@@ -14,8 +14,10 @@ import io.lhstore.client.engine.Turns;
 import io.lhstore.client.engine.WriteList;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.HostedCalls;
+import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.wire.Coordinate;
@@ -119,6 +121,7 @@ public final class EngineCoordinator implements Coordinator {
             keys = 1
                     + order.getRead().getKeysCount()
                     + order.getRead().getTurnsCount()
+                    + order.getCommit().getReadsCount()
                     + order.getCommit().getWritesCount();
             bytes = request.getSerializedSize() + (long) KEY_OVERHEAD_BYTES * (keys - 1);
             heldKeys += keys;
@@ -290,14 +293,20 @@ public final class EngineCoordinator implements Coordinator {
         if (page.hasRow()) {
             first = Keys.encode(
                     page.getRow().toByteArray(), page.getColumnPrefix().toByteArray());
-            scan.setPrefix(first);
+            scan.setPrefix(first)
+                    .setEnd(RowSpan.endAt(first, page.getToColumn()))
+                    .setBackwards(page.getBackwards());
+            first = higher(first, RowSpan.rowOf(first).concat(page.getFromColumn()));
         } else {
             scan.getFilterBuilder().setRowPrefix(page.getRowPrefix()).setColumnPrefix(page.getColumnPrefix());
             if (page.hasLast()) {
                 scan.getFilterBuilder().setLast(page.getLast());
             }
         }
-        ByteString from = Keys.ORDER.compare(page.getResume(), first) > 0 ? page.getResume() : first;
+        if (page.getBackwards() && !page.getResume().isEmpty()) {
+            scan.setEnd(page.getResume());
+        }
+        ByteString from = page.getBackwards() ? first : higher(page.getResume(), first);
         Request.Builder request = Calls.request(from, timestamp).setClient(client);
         return engine.call(
                         page.hasSince() ? request.setChanges(scan.setSince(page.getSince())) : request.setScan(scan),
@@ -322,6 +331,10 @@ public final class EngineCoordinator implements Coordinator {
                 });
     }
 
+    private static ByteString higher(ByteString key, ByteString other) {
+        return Keys.ORDER.compare(key, other) > 0 ? key : other;
+    }
+
     private CompletableFuture<Response.Builder> outcome(KeyName primary, long start, long deadline) {
         return engine.call(Commit.settling(Coordinator.keyOf(primary), start), deadline)
                 .thenApply(verdict ->
@@ -332,7 +345,7 @@ public final class EngineCoordinator implements Coordinator {
     private @Nullable Commit commitOf(Coordinate order, long start, long deadline) {
         int count = order.getCommit().getWritesCount();
         WriteList writes = new WriteList(count);
-        List<ByteString> turns = new ArrayList<>(0);
+        List<ByteString> turns = keys(order.getCommit().getReadTurnsList());
         Set<ByteString> distinct = new HashSet<>();
         for (int i = 0; i < count; i++) {
             Coordinate.Write write = order.getCommit().getWrites(i);
@@ -345,7 +358,8 @@ public final class EngineCoordinator implements Coordinator {
         }
         return distinct.size() < count || writes.needsStandIn()
                 ? null
-                : Commit.shared(engine, start, writes, Turns.held(engine, order.getTicket(), turns), deadline);
+                : Commit.shared(engine, start, writes, Turns.held(engine, order.getTicket(), turns), deadline)
+                        .checking(Spans.readBy(order.getCommit()));
     }
 
     private static Response.Builder notCommitted(Commit commit, Throwable failure) {
@@ -354,6 +368,10 @@ public final class EngineCoordinator implements Coordinator {
         response.setCode(response.getCode() == Code.INVALID ? Code.ROLLED_BACK : response.getCode());
         if (commit.refused() >= 0) {
             response.getCoordinatedBuilder().setRefused(commit.refused());
+        }
+        ByteString readTurn = commit.readTurn();
+        if (readTurn != null) {
+            response.getCoordinatedBuilder().setReadTurn(Spans.name(readTurn));
         }
         return response;
     }

@@ -9,6 +9,8 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import java.util.ArrayDeque;
@@ -64,7 +66,7 @@ public final class Cells {
         this.recentWrites = recentWrites;
         context = tenure.context();
         proposals = new Proposals(bucket, tenure, this::shareBytes, this::tidy);
-        turns = new Turns(context, this::want, this::tidy);
+        turns = new Turns(context, this);
         inherited = bucket.newest();
         fence = bucket.fence();
         for (Command lock : bucket.locks().stream()
@@ -92,6 +94,17 @@ public final class Cells {
 
     public Collection<Cell> all() {
         return byKey.values();
+    }
+
+    public List<Cell> within(RowSpan span) {
+        if (span.end() == null) {
+            Cell cell = find(span.from());
+            return cell == null ? List.of() : List.of(cell);
+        }
+        long position = Keys.position(span.from());
+        return all().stream()
+                .filter(cell -> Keys.position(cell.key) == position && span.contains(cell.key))
+                .toList();
     }
 
     public void tidy(Cell cell) {

@@ -1,9 +1,11 @@
 package io.lhstore.core.txn.view;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -11,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,14 +36,15 @@ public final class Turns {
     }
 
     private final Context context;
-    private final Consumer<Cell> onWanted;
-    private final Consumer<Cell> onIdle;
+    private final Cells cells;
     private final List<Cell> contended = new ArrayList<>();
 
-    Turns(Context context, Consumer<Cell> onWanted, Consumer<Cell> onIdle) {
-        this.onWanted = onWanted;
+    /** How many of those stand for whole rows. */
+    private int rows;
+
+    Turns(Context context, Cells cells) {
         this.context = context;
-        this.onIdle = onIdle;
+        this.cells = cells;
     }
 
     public void serve(Cell cell, Call call) {
@@ -50,6 +52,7 @@ public final class Turns {
         if (cell.turns == null) {
             cell.turns = new Queue();
             contended.add(cell);
+            rows += RowSpan.isRowTurn(cell.key) ? 1 : 0;
         }
         Queue queue = cell.turns;
         if (queue.holder == ticket) {
@@ -67,7 +70,7 @@ public final class Turns {
                 context.hotRows.conflicts().count(cell.key);
             }
             queue.waiting.put(ticket, new Waiter(call, queue.grant));
-            onWanted.accept(cell);
+            cells.want(cell);
             refuseIfYielding(queue, ticket);
             Long overtaken = queue.waiting.higherKey(ticket);
             if (overtaken != null) {
@@ -104,6 +107,12 @@ public final class Turns {
      */
     public static boolean excludes(Cell cell, long ticket) {
         return cell.turns != null && cell.turns.holder != 0 && (ticket == 0 || ticket > cell.turns.holder);
+    }
+
+    /** The same for a turn on the key's whole row, which a serializable transaction takes if its listings keep changing. */
+    public boolean rowExcludes(ByteString key, long ticket) {
+        Cell row = rows == 0 ? null : cells.find(RowSpan.rowTurn(key));
+        return row != null && excludes(row, ticket);
     }
 
     /** Asking again keeps the place, since that goes by the ticket. */
@@ -156,7 +165,8 @@ public final class Turns {
             return false;
         }
         cell.turns = null;
-        onIdle.accept(cell);
+        rows -= RowSpan.isRowTurn(cell.key) ? 1 : 0;
+        cells.tidy(cell);
         return true;
     }
 
@@ -169,12 +179,23 @@ public final class Turns {
                 context.count(Counter.TURNS);
                 long start = next.grantMet == queue.grant ? 0 : queue.spare;
                 queue.grant = context.random.nextLong() | 1;
-                next.call.reply(Response.newBuilder().setTimestamp(start).setGrant(queue.grant));
+                if (RowSpan.isRowTurn(cell.key)) {
+                    grantRow(next.call, cells.lastLockNumber());
+                } else {
+                    next.call.reply(Response.newBuilder().setTimestamp(start).setGrant(queue.grant));
+                }
             }
         }
     }
 
-    private long turnMillis() {
-        return context.settings.get(Setting.TURN_MILLIS);
+    /** The row's writers are shut out by now. Those that got in before must end before the holder starts. */
+    private void grantRow(Call call, long lastLock) {
+        for (Cell cell : cells.within(new RowSpan(RowSpan.rowOf(call.request().getKey()), ByteString.EMPTY))) {
+            if (cell.lock != null && cell.lockNumber() <= lastLock) {
+                cells.afterUnlock(cell, call, () -> grantRow(call, lastLock));
+                return;
+            }
+        }
+        call.reply(Code.OK);
     }
 }

@@ -1,0 +1,100 @@
+package io.lhstore.client.engine.reads;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.LimitExceededException;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.RowSpan;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one attempt at a serializable transaction has read. Any thread may add to it until the commit. A read that would
+ * break a limit throws {@link LimitExceededException}, and must not be shown.
+ */
+public final class Reads {
+    /** A node checks a span in one go, so none is much longer than a page. */
+    private static final int SPAN_KEYS = 4096;
+
+    private final Set<ByteString> keys = new LinkedHashSet<>();
+    private final List<RowSpan> listed = new ArrayList<>(0);
+    private long bytes;
+
+    public synchronized void got(ByteString key) {
+        if (!keys.contains(key)) {
+            makeRoom(key);
+            keys.add(key);
+        }
+    }
+
+    /** Returns the span's index. */
+    public synchronized int listed(RowSpan span) {
+        makeRoom(span.from());
+        listed.add(span);
+        return listed.size() - 1;
+    }
+
+    private synchronized void replace(int index, RowSpan span) {
+        listed.set(index, span);
+    }
+
+    private void makeRoom(ByteString key) {
+        String what = "what a serializable transaction reads";
+        LimitExceededException.check(
+                what, keys.size() + listed.size() + 1, Limits.TRANSACTION_KEYS, "keys and listings");
+        LimitExceededException.check(what, bytes + key.size(), Limits.TRANSACTION_BYTES, "bytes of keys");
+        bytes += key.size();
+    }
+
+    /** All but the keys that it writes, whose locks vouch for them. */
+    public synchronized List<RowSpan> toCheck(Set<ByteString> written) {
+        List<RowSpan> spans = new ArrayList<>(listed);
+        for (ByteString key : keys) {
+            if (!written.contains(key)) {
+                spans.add(new RowSpan(key, null));
+            }
+        }
+        return spans;
+    }
+
+    /** Follows one listing, of which only so much counts as its caller has been shown. */
+    public final class Trail {
+        private final boolean backwards;
+        /** The part that no finished span has. */
+        private RowSpan rest;
+
+        private int index = -1;
+        private int shown;
+
+        public Trail(RowSpan whole, boolean backwards) {
+            this.rest = whole;
+            this.backwards = backwards;
+        }
+
+        /** Takes each key that is shown, and null if the caller learns that there is no more. */
+        public void reached(@Nullable ByteString key) {
+            if (key == null) {
+                extend(rest);
+                return;
+            }
+            ByteString cut = backwards ? key : RowSpan.after(key);
+            RowSpan below = new RowSpan(rest.from(), cut);
+            RowSpan above = new RowSpan(cut, rest.end());
+            extend(backwards ? above : below);
+            if (++shown % SPAN_KEYS == 0) {
+                rest = backwards ? below : above;
+                index = -1;
+            }
+        }
+
+        private void extend(RowSpan span) {
+            if (index < 0) {
+                index = listed(span);
+            } else {
+                replace(index, span);
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+package io.lhstore.core.txn;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.core.txn.view.Batch;
+import io.lhstore.core.txn.view.Cell;
+import io.lhstore.core.txn.view.Cells;
+import io.lhstore.core.txn.view.Lease;
+import io.lhstore.core.txn.view.ReadMarks;
+import io.lhstore.core.txn.view.SafePoint;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/**
+ * Tells a serializable transaction whether what it has read is unchanged at its commit timestamp. This is a read at that
+ * timestamp, through the lease and with a mark, so a writer that comes later commits above it.
+ *
+ * <p>The asker holds locks. It waits for a younger transaction's lock and gives way to an older one's, so no two wait
+ * for each other, and of two in each other's way the older commits.
+ */
+final class Rechecks {
+    private final Tenure tenure;
+    private final Context context;
+    private final Cells cells;
+    private final Lease lease;
+    private final ReadMarks marks;
+
+    Rechecks(Tenure tenure, Cells cells, Lease lease, ReadMarks marks) {
+        this.tenure = tenure;
+        this.cells = cells;
+        this.lease = lease;
+        this.marks = marks;
+        context = tenure.context();
+    }
+
+    void serve(Call call) {
+        context.count(Counter.RECHECKS);
+        Recheck recheck = new Recheck(call);
+        if (recheck.span.end() == null) {
+            marks.get(recheck.span.from(), recheck.commit);
+        } else {
+            marks.scan(recheck.span.from(), recheck.commit);
+        }
+        if (lease.covers(recheck.commit)) {
+            recheck.searchMemory();
+        } else {
+            lease.confirm(recheck::searchMemory);
+        }
+    }
+
+    private final class Recheck {
+        private final Call call;
+        private final RowSpan span;
+        private final long start;
+        private final long commit;
+        /** Later locks have come after the mark. */
+        private final long lastLock = cells.lastLockNumber();
+
+        Recheck(Call call) {
+            this.call = call;
+            Request.Recheck asked = call.request().getRecheck();
+            span = new RowSpan(call.request().getKey(), asked.hasEnd() ? asked.getEnd() : null);
+            start = asked.getStart();
+            commit = call.request().getTimestamp();
+        }
+
+        void searchMemory() {
+            Cell younger = null;
+            Batch undecided = Batch.PAST;
+            for (Cell cell : cells.within(span)) {
+                Cell.Outcome version = cell.versionBelow(commit);
+                long rival = cell.blocks(commit) && cell.lockNumber() <= lastLock
+                        ? Objects.requireNonNull(cell.lock).getStart()
+                        : start;
+                if ((version != null && version.commit > start) || rival < start) {
+                    refuse();
+                    return;
+                }
+                younger = rival > start ? cell : younger;
+                undecided = cell.decidingBatch.applied ? undecided : cell.decidingBatch;
+            }
+            if (younger != null) {
+                context.count(Counter.LOCK_WAITS);
+                cells.afterUnlock(younger, call, this::searchMemory);
+            } else if (!undecided.applied) {
+                cells.proposals.afterApplied(undecided, call, this::searchMemory);
+            } else if (span.end() != null) {
+                searchRows(span.from(), span.end());
+            } else if (cells.mayHaveChangedSince(span.from(), start)) {
+                context.count(Counter.DISK_CONFLICT_CHECKS);
+                tenure.read(call, this::hasChanged, _ -> 0, this::answer, () -> {});
+            } else {
+                answer(false);
+            }
+        }
+
+        /** The first question spares it the value of a key that has not changed. */
+        private boolean hasChanged(Rows rows) {
+            Version version = rows.conflicts(span.from(), start) ? rows.read(span.from(), commit) : null;
+            return version != null && version.commit() > start;
+        }
+
+        private void searchRows(ByteString from, ByteString end) {
+            Rows.Query query = new Rows.Query(
+                    start,
+                    0,
+                    commit,
+                    from,
+                    RowSpan.rowOf(span.from()),
+                    Keys.position(span.from()),
+                    1,
+                    1,
+                    true,
+                    _ -> true,
+                    end,
+                    false);
+            Consumer<Rows.Page> found = page -> {
+                if (page.versions().isEmpty() && page.resume() != null) {
+                    searchRows(page.resume(), end);
+                } else {
+                    answer(!page.versions().isEmpty());
+                }
+            };
+            tenure.read(call, rows -> rows.changes(query), _ -> 0, found, () -> {});
+        }
+
+        /** Clean-up may have taken a deletion that followed an old start. */
+        private void answer(boolean changed) {
+            if (changed) {
+                refuse();
+            } else if (!SafePoint.refuses(call, start, cells.oldest(), context)) {
+                call.reply(Code.OK);
+            }
+        }
+
+        private void refuse() {
+            context.count(Counter.RECHECK_CONFLICTS);
+            Prewrites.refuse(call, context);
+        }
+    }
+}

@@ -1,0 +1,212 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.engine.reads.Spans;
+import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.load.Worker;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The check of a serializable transaction's reads, where it meets locks, leaders and other copies of its commit. */
+class SerializableFaultsTest extends Script {
+    private static final String X = keyIn(0, 2, "x");
+    private static final String Y = keyIn(1, 2, "y");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ofTwoThatHoldWhatTheOtherReadTheOlderCommits(boolean listed) {
+        start(3, 2);
+        Recorded older = reading(someone, X, listed).write(Y, "older");
+        Recorded younger = reading(someone, Y, listed).write(X, "younger");
+        Hold<Request> rechecks = hold(Request.class, Request::hasRecheck);
+        CompletableFuture<Long> second = on(someone, younger::commit);
+        until("the younger has its timestamp", rechecks::hasCaught);
+        CompletableFuture<Long> first = on(someone, older::commit);
+        until("both hold their locks", () -> rechecks.caught.size() == 2);
+        long began = world.now();
+        rechecks.release();
+        await(first);
+        assertThatThrownBy(() -> await(second)).isInstanceOf(ConflictException.class);
+        assertThat(world.now() - began).isLessThan(100 * MILLI);
+    }
+
+    @Test
+    void readersOfOneKeyDoNotConflict() {
+        start(3, 2);
+        put(X, "robots");
+        List<Recorded> readers = IntStream.range(0, 8)
+                .mapToObj(i -> reading(someone, X, i % 2 == 0).write("page" + i + "/", "v"))
+                .toList();
+        readers.stream().map(txn -> on(someone, txn::commit)).toList().forEach(this::await);
+        assertThat(counter("rechecks")).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aChangeIsFoundAfterASplitAndAFailover(boolean listed) {
+        start(3, 1);
+        Recorded reader = reading(someone, Y, listed).write(X, "stale");
+        put(Y, "came");
+        put(Y, null);
+        growTo(2);
+        Host leader = leader(1);
+        leader.crash();
+        assertThatThrownBy(() -> await(on(someone, reader::commit))).isInstanceOf(ConflictException.class);
+        leader.start();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aWriterWhoseLockComesAfterTheCheckCommitsAboveIt(boolean listed) {
+        start(3, 2);
+        Recorded reader = reading(someone, X, listed).write(Y, "reader");
+        Hold<Request> lock = hold(Request.class, prewriteOf(X));
+        CompletableFuture<Long> writer = write(client(), "writer", X, Y + "other");
+        until("the writer has sent its prewrite", lock::hasCaught);
+        world.run(20 * MILLI);
+        long commit = await(on(someone, reader::commit));
+        lock.release();
+        assertThat(await(writer)).isGreaterThan(commit);
+    }
+
+    @Test
+    void aDeposedLeaderVouchesForNothing() {
+        start(3, 1);
+        long start = timestamp();
+        get(X);
+        Host deposed = leader(0);
+        Runnable resume = deposed.pause();
+        Runnable repair = isolate(deposed.port());
+        put(X, "changed");
+        Request.Builder recheck = Spans.recheck(new RowSpan(Recorded.encode(X), null), start, timestamp());
+        CompletableFuture<Response> answer = ask(deposed, recheck);
+        world.run(10 * MILLI);
+        resume.run();
+        assertThat(await(answer).getCode()).isNotEqualTo(Response.Code.OK);
+        repair.run();
+    }
+
+    @Test
+    void eachCopyOfACoordinatedCommitChecksForItsOwnTimestamp() {
+        start(3, 2);
+        Client thin = client(new Options(30_000, true, false, true, 4096, Options.Path.COORDINATED));
+        Recorded txn = begin(thin).serializable();
+        await(on(thin, () -> txn.get(List.of(X, Y))));
+        Hold<Request> order =
+                hold(Request.class, request -> request.getCoordinate().hasCommit());
+        Hold<Request> decision = hold(
+                Request.class,
+                request -> isPrimaryCommit(request) && request.getKey().equals(Recorded.encode(Y)));
+        CompletableFuture<Long> commit = on(thin, txn.write(Y, "stale")::commit);
+        until("it is handed over", order::hasCaught);
+        order.stopCatching();
+        var _ = ask(followers(1).getFirst(), order.caught.getFirst().message().toBuilder());
+        hold(Request.class, request -> request.getCoordinate().hasCommit());
+        until("the first copy has passed its check", decision::hasCaught);
+        long checked = decision.caught.getFirst().message().getCommit().getCommit();
+        decision.stopCatching();
+        hold(Request.class, request -> request.getCommit().getCommit() == checked);
+        put(X, "changed");
+        assertThatThrownBy(() -> await(commit)).hasMessageContaining("what this one has read");
+    }
+
+    @Test
+    void aDeadWorkersLockOnlyDelaysTheCheck() {
+        start(3, 2);
+        Recorded reader = reading(someone, X, true).write(Y, "reader");
+        send(prewrite(X + "new", timestamp(), X + "new", "never"));
+        await(on(someone, reader::commit));
+        assertThat(counter("locks_expired")).isEqualTo(1);
+    }
+
+    @Test
+    void aStartWhoseDeletionsMayBeGoneIsTooOld() {
+        retentionMillis = 1000;
+        start(3, 1);
+        long start = timestamp();
+        eventually("the safe point passes it", () -> leader(0).inspect().getSafePoint() > start);
+        assertThat(send(Spans.recheck(new RowSpan(Recorded.encode(X), null), start, timestamp()))
+                        .getCode())
+                .isEqualTo(Response.Code.TOO_OLD);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSlowReaderOfWhatIsAlwaysChangingDoesNotStarve(boolean listed) {
+        start(3, 2);
+        AtomicInteger runs = new AtomicInteger();
+        CompletableFuture<Long> slow = on(
+                someone,
+                () -> new Worker(someone, false)
+                        .transact(
+                                (self, txn) -> {
+                                    runs.incrementAndGet();
+                                    return read(txn.serializable(), X, listed)
+                                            .thenCompose(read -> self.sleep(200 * MILLI))
+                                            .thenRun(() -> txn.write(X + "sum", "slow"));
+                                },
+                                true));
+        List<CompletableFuture<Void>> writers = IntStream.range(0, 4)
+                .mapToObj(i -> {
+                    Client writer = client();
+                    return on(writer, () -> keepWriting(new Worker(writer, false), listed ? X + i : X, slow));
+                })
+                .toList();
+        await(slow);
+        long ended = world.now();
+        writers.forEach(this::await);
+        assertThat(runs).hasValueBetween(4, 5);
+        assertThat(world.now() - ended).as("its turn ends with it").isLessThan(700 * MILLI);
+    }
+
+    @Test
+    void beforeTheUpgradeHasEndedNothingGoesUnchecked() {
+        featureLevel = 4;
+        start(3, 2);
+        Client thin = client(new Options(30_000, true, false, true, 4096, Options.Path.COORDINATED));
+        Hold<Request> orders =
+                hold(Request.class, request -> request.getCoordinate().hasCommit());
+        Recorded txn = begin(thin).serializable();
+        await(on(thin, () -> txn.get(List.of(X, Y))));
+        assertThatThrownBy(() ->
+                        await(on(thin, () -> txn.page(new RowSpan(Recorded.encode(X), ByteString.EMPTY), true, 1))))
+                .hasMessageContaining("finish upgrading");
+        assertThatThrownBy(() -> await(on(thin, txn.write(Y, "unchecked")::commit)))
+                .hasMessageContaining("finish upgrading");
+        assertThat(orders.caught).isEmpty();
+        assertThat(get(Y)).isNull();
+    }
+
+    private CompletableFuture<Void> keepWriting(Worker worker, String key, CompletableFuture<?> until) {
+        return until.isDone()
+                ? CompletableFuture.completedFuture(null)
+                : worker.transact((self, txn) -> txn.start().thenAccept(start -> txn.write(key, "v" + start)), true)
+                        .thenCompose(commit -> keepWriting(worker, key, until));
+    }
+
+    private Recorded reading(Client client, String key, boolean listed) {
+        Recorded txn = begin(client).serializable();
+        await(on(client, () -> read(txn, key, listed)));
+        return txn;
+    }
+
+    private static CompletableFuture<Void> read(Recorded txn, String key, boolean listed) {
+        return (listed ? txn.list(key, 100) : txn.get(List.of(key))).thenRun(() -> {});
+    }
+}
