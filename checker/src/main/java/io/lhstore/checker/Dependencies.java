@@ -79,7 +79,7 @@ final class Dependencies {
                         .orElse(null);
         if (evidence != null && !reported) {
             reported = true;
-            history.report(new Violation(Promise.SERIALIZABLE, evidence));
+            history.report(new Violation(Promise.P3, evidence));
         }
     }
 

@@ -9,10 +9,9 @@ public record Violation(Promise promise, String evidence) {
     public enum Promise {
         P1("an acknowledged commit survives"),
         P2("a snapshot holds exactly the earlier commits"),
-        P3("concurrent writers of a key don't both commit"),
+        P3("concurrent writers of a key don't both commit, nor does a serializable reader of what changed"),
         P4("at most two forwards"),
-        P6("timestamps never repeat or go back"),
-        SERIALIZABLE("what a serializable transaction read is unchanged at its commit");
+        P6("timestamps never repeat or go back");
 
         private final String text;
 

@@ -69,7 +69,7 @@ class HistoryTest {
         second.listed("row/", List.of());
         first.committed(3);
         second.committed(4);
-        expect(Promise.SERIALIZABLE);
+        expect(P3);
         assertThat(history.check().toString()).contains("a cycle", "client@1 wrote row/x unseen by client@2");
     }
 
@@ -87,7 +87,7 @@ class HistoryTest {
         read(9, "x", "1");
         expect();
         read(10, "y", "2");
-        expect(Promise.SERIALIZABLE);
+        expect(P3);
     }
 
     @Test
@@ -100,7 +100,7 @@ class HistoryTest {
         reader.read("x", null);
         reader.committed(4);
         slow.committed(5);
-        expect(Promise.SERIALIZABLE);
+        expect(P3);
         assertThat(history.check().toString()).contains("a cycle", "client@4 saw y of client@2");
     }
 
@@ -117,7 +117,7 @@ class HistoryTest {
         second.read("y", null);
         writer(8, "y").committed(9);
         second.committed(10);
-        expect(Promise.SERIALIZABLE);
+        expect(P3);
     }
 
     @Test

@@ -324,8 +324,8 @@ public abstract class RowsContract {
         write(version(key("other", "c50"), 5, "v"), version(key("row", "b"), 5, "v"), version(key("row", "d"), 5, "v"));
         for (int i = 10; i < 100; i++) {
             // Stored and newer keys alternate.
-            Version version = version(key("row", "c" + (10 + i * 7 % 90)), 2 * i, "v");
-            write(version, version(version.key(), i % 3 == 0 ? 2 * i + 1 : 1000 + i, null));
+            Version version = version(key("row", "c" + (10 + i * 7 % 90)), 2L * i, "v");
+            write(version, version(version.key(), i % 3 == 0 ? 2L * i + 1 : 1000L + i, null));
             if (i % 3 != 0) {
                 live.add(version);
             }
