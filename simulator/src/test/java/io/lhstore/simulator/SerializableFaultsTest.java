@@ -105,7 +105,8 @@ class SerializableFaultsTest extends Script {
     @Test
     void eachCopyOfACoordinatedCommitChecksForItsOwnTimestamp() {
         start(3, 2);
-        Client thin = client(new Options(30_000, true, false, true, 4096, Options.Path.COORDINATED));
+        Client thin = client(
+                new Options(30_000, true, false, true, 4096, Options.Path.COORDINATED, Options.DEFAULT.client()));
         Recorded txn = begin(thin).serializable();
         await(on(thin, () -> txn.get(List.of(X, Y))));
         Hold<Request> order =
@@ -179,7 +180,8 @@ class SerializableFaultsTest extends Script {
     void beforeTheUpgradeHasEndedNothingGoesUnchecked() {
         featureLevel = 4;
         start(3, 2);
-        Client thin = client(new Options(30_000, true, false, true, 4096, Options.Path.COORDINATED));
+        Client thin = client(
+                new Options(30_000, true, false, true, 4096, Options.Path.COORDINATED, Options.DEFAULT.client()));
         Hold<Request> orders =
                 hold(Request.class, request -> request.getCoordinate().hasCommit());
         Recorded txn = begin(thin).serializable();

@@ -106,7 +106,7 @@ class OrderedRecipesTest {
             commit(tx -> queue.finish(tx, claims));
             return done.addAll(claims.stream().map(OrderedRecipesTest::number).toList());
         };
-        IntStream.range(0, 40).forEach(_ -> step.getAsBoolean());
+        IntStream.range(0, 40).forEach(_ -> assertThat(step.getAsBoolean()).isTrue());
         assertThat(done).containsAll(all.subList(0, 150));
 
         Stream.generate(() -> CompletableFuture.runAsync(

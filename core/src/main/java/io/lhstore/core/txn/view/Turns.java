@@ -47,6 +47,10 @@ public final class Turns {
         this.cells = cells;
     }
 
+    private long turnMillis() {
+        return context.settings.get(Setting.TURN_MILLIS);
+    }
+
     public void serve(Cell cell, Call call) {
         long ticket = call.request().getTimestamp();
         if (cell.turns == null) {
