@@ -103,3 +103,31 @@ def test_it_carries_long_values_for_programs_and_commands_but_not_for_an_admin(
         assert asyncio.run(asyncio.wait_for(write_and_read(), 60)) == value
         get = ("get", row, "--raw", "--cluster", secured.addresses, "--tls", agent.tls)
         agent.await_use(lambda: secured.run(*get) == value or pytest.fail("another value"))
+
+
+def test_a_limited_certificate_keeps_its_limits_behind_an_agent_until_it_is_revoked(secured: LocalCluster) -> None:
+    certs = secured.folder / "certs"
+    secured.run("certs", "--dir", certs, "--client", "admin", "--read", "page:", "--write", "score:")
+
+    def write_long_keys(tx: lhstore.Transaction) -> None:
+        """They need a stand-in for a primary."""
+        for number in range(1100):
+            tx.put(f"score:{number:4000}", "", b"1")
+
+    with (
+        Agent(certs / "client") as agent,
+        lhstore.connect(secured.addresses, tls=certs / "client-admin", link=agent.address) as store,
+    ):
+        agent.await_use(lambda: store.transact(lambda tx: tx.get("page:1", "")))
+        with pytest.raises(lhstore.RefusedError, match="may only read and write rows that begin with 'score:'"):
+            store.transact(lambda tx: tx.get("secret", ""))
+        with pytest.raises(lhstore.RefusedError, match="forbidden"):
+            store.transact(lambda tx: tx.put("page:1", "", b""))
+        store.transact(write_long_keys)
+        with store.snapshot() as snapshot:
+            assert len(list(snapshot.scan(row_prefix="score:"))) == 1100
+
+        secured.run("revoke", certs / "client-admin", "--cluster", secured.addresses, "--tls", certs / "admin")
+        with pytest.raises(lhstore.RefusedError, match="revoked"):
+            for _ in range(100_000):
+                store.transact(lambda tx: tx.get("page:1", ""))

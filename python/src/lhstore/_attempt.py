@@ -214,7 +214,7 @@ class Attempt:
                 raise ConflictError(f"others are queueing to write {doomed[0]}")
             held = turns.held
             order.ticket, request.urgent = turns.ticket, bool(held)
-        keys = self._writes.primary_first(held, self._start)
+        keys = self._writes.primary_first(held, self._start, self._cluster.certified_name)
         add = order.commit.writes.add
         room = last_put = None
         size = 0

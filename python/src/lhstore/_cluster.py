@@ -15,6 +15,7 @@ from lhstore._link import LINKED_BYTES, Agent, LinkedConnection
 from lhstore._names import Names
 from lhstore._schema import CONFLICT, OK, REFUSALS, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
 from lhstore._snapshots import REPORT_SECONDS, OpenSnapshots
+from lhstore._subjects import client_name, own_subject
 
 _PATIENCE_SECONDS = 1.5
 _SPREAD_SECONDS = 60.0
@@ -63,7 +64,6 @@ class Cluster:
         for address in addresses + ([link] if link else []):
             split_address(address)
         self.timeout = timeout
-        self._tag = tag
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
         self.generation = 0
         self.earlier_generations: set[int] = set()
@@ -78,6 +78,9 @@ class Cluster:
         self._in_use = self._addresses[0]
         self._tls_folder = tls
         self._tls = load_tls(tls) if tls else None
+        self._tag = tag
+        #: The certificate's, which nodes put in place of the one in the tag.
+        self.certified_name = (tls and client_name(own_subject(tls))) or ""
         self._connections: dict[str, Connection] = {}
         self._agent = Agent(link, tls) if link else None
         self._linked: dict[str, LinkedConnection] = {}

@@ -1,7 +1,6 @@
 """A connection to one node by way of this machine's link agent. docs/wire-format.md describes its records."""
 
 import asyncio
-import base64
 import contextlib
 import math
 import socket
@@ -16,6 +15,7 @@ import google_crc32c
 from lhstore._connection import Connection, load_tls
 from lhstore._names import Names
 from lhstore._schema import Message
+from lhstore._subjects import client_name, own_subject, subject
 
 #: A longer request goes directly.
 LINKED_BYTES = 255 << 10
@@ -28,6 +28,7 @@ _PING_TICKS = 2
 _SILENT_TICKS = 6
 _RETRY_SECONDS = 1.0
 _ALMIGHTY = [{"commonName": role, "organizationName": "lhstore"} for role in ("admin", "node")]
+_ALL_ROWS = {"commonName": "client", "organizationName": "lhstore"}
 
 
 class _Kind(IntEnum):
@@ -37,18 +38,6 @@ class _Kind(IntEnum):
     OPEN = 4
     OPENED = 5
     PING = 8
-
-
-def _subject(certificate: bytes) -> bytes:
-    """Its sixth field, as encoded. The `ssl` module decodes only the other side's certificate."""
-    start = end = 0
-    for step in range(8):
-        length_bytes = certificate[end + 1] - 0x80 if certificate[end + 1] > 0x80 else 0
-        start = end + 2 + length_bytes
-        length = int.from_bytes(certificate[end + 2 : start]) if length_bytes else certificate[end + 1]
-        # The first two are the sequences that hold the fields.
-        end = start if step < 2 else start + length
-    return certificate[start:end]
 
 
 class Agent:
@@ -67,8 +56,7 @@ class Agent:
     def load_tls(self) -> None:
         if self._tls_folder:
             self.tls = load_tls(self._tls_folder, for_agent=True)
-            first = (self._tls_folder / "tls.crt").read_bytes().split(b"CERTIFICATE-----")[1]
-            self.own_subject = _subject(base64.b64decode(first.partition(b"-")[0]))
+            self.own_subject = own_subject(self._tls_folder)
 
 
 class LinkedConnection(Connection):
@@ -117,11 +105,13 @@ class LinkedConnection(Connection):
             self.close("the agent's certificate has fewer rights than this worker's")
 
     def _is_trusted(self, transport: asyncio.Transport) -> bool:
-        """An agent could answer in a node's place. It needs this worker's own subject, or one that may do anything."""
+        """An agent could answer in a node's place. It needs this worker's own subject, or one that has all its rights."""
         if not (secured := transport.get_extra_info("ssl_object")):
             return True
         name = {kind: value for part in secured.getpeercert()["subject"] for kind, value in part}
-        return name in _ALMIGHTY or _subject(secured.getpeercert(binary_form=True)) == self._agent.own_subject
+        if name == _ALL_ROWS and client_name(self._agent.own_subject):
+            return True
+        return name in _ALMIGHTY or subject(secured.getpeercert(binary_form=True)) == self._agent.own_subject
 
     def post(self, request: Message, generation: int) -> None:
         super().post(request, generation)

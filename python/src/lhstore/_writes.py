@@ -52,11 +52,11 @@ class Writes:
         self.values[key] = value
         self._bytes = size
 
-    def primary_first(self, turns: Collection[Key], start: int) -> list[Key]:
+    def primary_first(self, turns: Collection[Key], start: int, client: str) -> list[Key]:
         """Every lock names the primary, so where that would take too much room, a short key stands in."""
         primary = min(turns or self.values, key=_length)
         if (_length(primary) + _KEY_HEADER_BYTES) * len(self.values) > _PRIMARY_COPIES_BYTES:
-            primary = _STAND_IN_PREFIX + start.to_bytes(8), b""
+            primary = _STAND_IN_PREFIX + start.to_bytes(8), crc32(client.encode()).to_bytes(4)
         others = [key for key in self.values if key != primary]
         if others and self._bytes + LOCK_BYTES * len(self.values) >= LARGE_BYTES:
             # It waits at the node of its last put, which in the program's order may be the same for all.

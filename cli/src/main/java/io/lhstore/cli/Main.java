@@ -176,6 +176,7 @@ public final class Main {
                 BackupCommands.Save.class,
                 RestoreCommand.class,
                 CertsCommand.class,
+                CertsCommand.Revoke.class,
                 BenchCommand.class,
                 ChaosCommand.class,
                 Completion.class,

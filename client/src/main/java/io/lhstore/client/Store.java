@@ -10,6 +10,7 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.feed.Feed;
 import io.lhstore.protocol.request.ClientTag;
+import io.lhstore.protocol.rights.Rights;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.nio.file.Path;
@@ -199,7 +200,7 @@ public final class Store implements AutoCloseable {
 
         /**
          * Names this program in {@code top}, {@code locks} and others' errors. The stores of one name have one share of a busy
-         * node together. The default is the name of the main class or jar.
+         * node together. The default is the name of the main class or jar. A certificate's name goes before both.
          *
          * @param name up to 64 bytes of text, with no control characters
          */
@@ -284,7 +285,10 @@ public final class Store implements AutoCloseable {
         }
 
         public Store connect() {
-            Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path, client);
+            ClientTag named = tls == null
+                    ? client
+                    : tls.rights().map(Rights::name).map(client::withName).orElse(client);
+            Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path, named);
             return new Store(
                     new Lanes(addresses, tls, agentAt(link), options), executor, new AsyncCalls(maxTransactions));
         }

@@ -2,6 +2,8 @@ package io.lhstore.protocol;
 
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.zip.CRC32;
 
 /** The rows that are the store's own. No user writes them, and no scan, list of changes or observer shows them. */
 public final class ReservedRows {
@@ -20,6 +22,23 @@ public final class ReservedRows {
                         .putLong(start)
                         .array(),
                 new byte[0]);
+    }
+
+    /** The same for a client of that name, which is the only kind that a limited certificate may write. */
+    public static ByteString standIn(long start, String client) {
+        CRC32 hash = new CRC32();
+        hash.update(client.getBytes(StandardCharsets.UTF_8));
+        return standIn(start)
+                .concat(ByteString.copyFrom(ByteBuffer.allocate(Integer.BYTES)
+                        .putInt((int) hash.getValue())
+                        .array()));
+    }
+
+    public static boolean isStandInOf(String client, ByteString key) {
+        int startAt = Keys.HEADER_BYTES + Long.BYTES;
+        return KeyKind.of(key) == KeyKind.STAND_IN
+                && key.size() > startAt + Long.BYTES
+                && key.equals(standIn(Keys.longAt(key, startAt), client));
     }
 
     public static boolean isObserversRow(ByteString row) {

@@ -1,6 +1,8 @@
 package io.lhstore.server;
 
+import io.lhstore.protocol.rights.Rights;
 import io.lhstore.server.net.Role;
+import io.lhstore.transport.Subjects;
 import io.lhstore.transport.Tls;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -85,22 +87,74 @@ public final class Certificates {
             throw new IllegalArgumentException(
                     "put " + authorityFolder + " back: the cluster would refuse a new authority's certificates");
         }
-        try {
+        return issuing(() -> {
             Files.createDirectories(folder);
             Stream.Builder<Path> made = Stream.builder();
             if (fresh) {
                 made.add(createAuthority(authorityFolder));
             }
-            Certificates issuer = new Certificates(
-                    new JcaX509CertificateConverter()
-                            .getCertificate(
-                                    read(authorityFolder.resolve(Tls.AUTHORITY_FILE), X509CertificateHolder.class)),
-                    new JcaPEMKeyConverter()
-                            .getPrivateKey(read(authorityFolder.resolve(AUTHORITY_KEY_FILE), PrivateKeyInfo.class)));
+            Certificates issuer = issuer(authorityFolder);
             for (Role role : missing) {
-                made.add(issuer.issue(folder.resolve(role.toString()), role, hosts, validity));
+                made.add(issuer.issue(folder.resolve(role.toString()), role, role.subject(), hosts, validity));
             }
             return made.build().toList();
+        });
+    }
+
+    /**
+     * Issues the folder {@code client-NAME}. The authority keeps the certificate too, so that it can always be revoked.
+     *
+     * @throws IllegalArgumentException if that folder exists, or there is no authority
+     */
+    public static Path createClient(Path folder, Rights rights, Duration validity) {
+        Path authorityFolder = folder.resolve("authority");
+        Path own = folder.resolve("client-" + rights.name());
+        if (!Files.exists(authorityFolder)) {
+            throw new IllegalArgumentException(
+                    authorityFolder + " is missing: give --dir the folder of the cluster's certificates");
+        } else if (Files.exists(own)) {
+            throw new IllegalArgumentException(own + " exists already: to issue another, move it away first");
+        }
+        return issuing(() -> {
+            issuer(authorityFolder).issue(own, Role.CLIENT, Subjects.of(rights), List.of(), validity);
+            Files.copy(
+                    own.resolve(Tls.CERTIFICATE_FILE),
+                    authorityFolder.resolve("%s-%x.crt".formatted(own.getFileName(), serialNumber(own))));
+            return own;
+        });
+    }
+
+    /**
+     * Of the certificate in that file or folder, with which to revoke it.
+     *
+     * @throws IllegalArgumentException unless it is a client's or an administrator's
+     */
+    public static BigInteger serialNumber(Path path) {
+        X509CertificateHolder certificate = issuing(() ->
+                read(Files.isDirectory(path) ? path.resolve(Tls.CERTIFICATE_FILE) : path, X509CertificateHolder.class));
+        ExtendedKeyUsage purposes = ExtendedKeyUsage.fromExtensions(certificate.getExtensions());
+        if (purposes == null || purposes.hasKeyPurposeId(KeyPurposeId.id_kp_serverAuth)) {
+            throw new IllegalArgumentException(
+                    path
+                            + " is not a client's or an administrator's certificate. If a node's has leaked, make a new authority");
+        }
+        return certificate.getSerialNumber();
+    }
+
+    private static Certificates issuer(Path folder) throws GeneralSecurityException, IOException {
+        return new Certificates(
+                new JcaX509CertificateConverter()
+                        .getCertificate(read(folder.resolve(Tls.AUTHORITY_FILE), X509CertificateHolder.class)),
+                new JcaPEMKeyConverter().getPrivateKey(read(folder.resolve(AUTHORITY_KEY_FILE), PrivateKeyInfo.class)));
+    }
+
+    private interface Work<T> {
+        T run() throws GeneralSecurityException, IOException, OperatorCreationException;
+    }
+
+    private static <T> T issuing(Work<T> work) {
+        try {
+            return work.run();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -121,11 +175,10 @@ public final class Certificates {
         return folder;
     }
 
-    private Path issue(Path folder, Role role, List<String> hosts, Duration validity)
+    private Path issue(Path folder, Role role, X500Principal subject, List<String> hosts, Duration validity)
             throws GeneralSecurityException, IOException, OperatorCreationException {
         KeyPair keys = newKeys();
-        X509v3CertificateBuilder unsigned = unsigned(
-                        authority.getSubjectX500Principal(), role.subject(), keys, validity)
+        X509v3CertificateBuilder unsigned = unsigned(authority.getSubjectX500Principal(), subject, keys, validity)
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
                 .addExtension(
                         Extension.authorityKeyIdentifier,

@@ -111,6 +111,7 @@ final class LoopServer implements AutoCloseable {
     /** All loops of a process tick together, so that their heartbeats share packets. */
     private void tick() {
         node.tick(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN), System.currentTimeMillis());
+        network.refuse(node.revoked());
         network.setMember(node.isMember());
         long period = TimeUnit.MILLISECONDS.toNanos(config.settings().get(Setting.TICK_MILLIS));
         // Only a little at a time, since the node measures its queue by how late a tick comes after the last.

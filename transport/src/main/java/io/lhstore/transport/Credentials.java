@@ -60,7 +60,7 @@ record Credentials(
             var certificate = (X509Certificate)
                     CertificateFactory.getInstance("X.509").generateCertificate(pem(texts.certificate));
             // An agent sees all that passes, and could answer in a node's place.
-            var agents = List.of(certificate.getSubjectX500Principal(), Tls.subject("admin"), Tls.subject("node"));
+            Predicate<X500Principal> agents = agent -> Subjects.includes(agent, certificate.getSubjectX500Principal());
             return new Credentials(
                     certificate,
                     build(SslContextBuilder.forClient().keyManager(pem(texts.certificate), pem(texts.key)), texts),
@@ -68,7 +68,7 @@ record Credentials(
                             SslContextBuilder.forServer(pem(texts.certificate), pem(texts.key))
                                     .clientAuth(ClientAuth.REQUIRE),
                             texts),
-                    new Linking(texts, agents::contains),
+                    new Linking(texts, agents),
                     new Linking(texts, worker -> true));
         } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(folder, String.valueOf(e.getMessage()));
@@ -112,7 +112,8 @@ record Credentials(
 
     Credentials renewed(Texts texts, Path folder) {
         Credentials renewed = parse(texts, folder);
-        if (!renewed.certificate.getSubjectX500Principal().equals(certificate.getSubjectX500Principal())) {
+        if (!Subjects.holder(renewed.certificate.getSubjectX500Principal())
+                .equals(Subjects.holder(certificate.getSubjectX500Principal()))) {
             throw unusable(folder, "they are for another role");
         }
         if (!renewed.fits(texts.key)) {

@@ -2,6 +2,7 @@ package io.lhstore.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.lhstore.protocol.rights.Rights;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -61,6 +62,11 @@ public final class Tls {
 
     public X509Certificate certificate() {
         return current().certificate();
+    }
+
+    /** Empty unless the certificate is a named client's. */
+    public Optional<Rights> rights() {
+        return Subjects.rights(certificate().getSubjectX500Principal().getName());
     }
 
     /** The end of the certificate that ends first, of those with which others have been connected in the last hour. */

@@ -1,13 +1,23 @@
 package io.lhstore.cli.admin;
 
+import com.google.protobuf.ByteString;
+import io.lhstore.cli.shared.AdminCommand;
+import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.admin.Admin;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.rights.Rights;
 import io.lhstore.server.Certificates;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** {@code lhstore certs}. */
 @Command(
@@ -16,9 +26,14 @@ import picocli.CommandLine.Option;
             "Make the TLS files of a cluster.",
             "",
             "It makes the folders authority, node, admin and client, where they are missing. Give one of the last"
-                    + " three to --tls. To renew one, move it away and run this again."
+                    + " three to --tls. To renew one, move it away and run this again.",
+            "",
+            "With --client it makes the folder client-NAME, whose holder reaches only the rows with the given prefixes."
         },
-        footer = "  lhstore certs --dir certs --hosts db1.example.com,db2.example.com,db3.example.com")
+        footer = {
+            "  lhstore certs --dir certs --hosts db1.example.com,db2.example.com,db3.example.com",
+            "  lhstore certs --client ranker --read page: --write score:"
+        })
 public final class CertsCommand implements Runnable {
     @Option(names = "--dir", paramLabel = "DIR", description = "Default: certs.")
     Path folder = Path.of("certs");
@@ -33,8 +48,22 @@ public final class CertsCommand implements Runnable {
     @Option(names = "--days", paramLabel = "N", description = "How long they are valid. Default: 1825.")
     int days = 1825;
 
+    @Option(names = "--client", paramLabel = "NAME", description = "Make a certificate for one program or team.")
+    @Nullable
+    String client;
+
+    @Option(names = "--read", paramLabel = "PREFIX", description = "It may read the rows that start so. '' is all.")
+    List<String> read = new ArrayList<>();
+
+    @Option(names = "--write", paramLabel = "PREFIX", description = "It may read and write the rows that start so.")
+    List<String> write = new ArrayList<>();
+
     @Override
     public void run() {
+        if (client == null && read.size() + write.size() > 0) {
+            throw new BadInputException("--read and --write need --client NAME");
+        }
+        Rights rights = client == null ? null : new Rights(client, prefixes(read), prefixes(write));
         if (days < 1) {
             throw new BadInputException("--days must be at least 1");
         }
@@ -44,6 +73,40 @@ public final class CertsCommand implements Runnable {
                         "'" + host + "' is not a host: give --hosts names or addresses, without ports");
             }
         }
-        Certificates.create(folder, hosts, Duration.ofDays(days)).forEach(made -> System.out.println("made " + made));
+        if (rights == null || !Files.exists(folder)) {
+            Certificates.create(folder, hosts, Duration.ofDays(days))
+                    .forEach(made -> System.out.println("made " + made));
+        }
+        if (rights != null) {
+            Path made = Certificates.createClient(folder, rights, Duration.ofDays(days));
+            System.out.printf("made %s%n%s%nserial number %x%n", made, rights, Certificates.serialNumber(made));
+        }
+    }
+
+    private static List<ByteString> prefixes(List<String> texts) {
+        return texts.stream()
+                .distinct()
+                .map(text -> ByteString.copyFrom(Keys.utf8(text)))
+                .toList();
+    }
+
+    /** {@code lhstore revoke}. */
+    @Command(
+            name = "revoke",
+            description = "End the connections of one client's or administrator's certificate, and refuse it for good.",
+            footer = "  lhstore revoke certs/client-ranker --tls certs/admin")
+    public static final class Revoke extends AdminCommand {
+        @Parameters(
+                paramLabel = "CERTIFICATE",
+                description = "Its folder, or its file. The authority's folder has those of named clients.")
+        Path certificate = Path.of("");
+
+        @Override
+        public int run(Admin admin) {
+            BigInteger serial = Certificates.serialNumber(certificate);
+            admin.revoke(serial);
+            System.out.printf("revoked the certificate with the serial number %x%n", serial);
+            return Exit.DONE;
+        }
     }
 }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.Calls;
@@ -100,7 +101,7 @@ public final class Commit {
         list.makePrimary(
                 choosePrimary(list, list.size() > UNACKNOWLEDGED_KEYS ? scattered : 0, writes.primary(), turns));
         if (list.needsStandIn()) {
-            list.addStandIn(ReservedRows.standIn(start));
+            list.addStandIn(ReservedRows.standIn(start, engine.options.client().name()));
         }
         return new Commit(engine, start, list, turns, deadline, false);
     }
@@ -215,6 +216,8 @@ public final class Commit {
                 readTurn = Coordinator.keyOf(answer.getCoordinated().getReadTurn());
             }
             fail(new ConflictException(answer.getDetail(), answer.getReason()));
+        } else if (answer.getCode() == Response.Code.FORBIDDEN) {
+            fail(new RefusedException(answer.getDetail()));
         } else {
             var unused = run();
         }

@@ -3,9 +3,10 @@ package io.lhstore.core.control;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Crew;
 import io.lhstore.protocol.wire.Enlist;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Numbers each observer's live workers, so that they can share the nodes out among themselves. It is only a hint. */
 final class Crews {
@@ -17,7 +18,9 @@ final class Crews {
         long heardAt;
     }
 
-    private final Map<String, Map<Long, Worker>> byObserver = new HashMap<>();
+    /** By the observer's name, a space, and the team's. */
+    private final NavigableMap<String, Map<Long, Worker>> byObserver = new TreeMap<>();
+
     private final long startedAt;
     private long reviewedAt;
     private int workers;
@@ -30,7 +33,8 @@ final class Crews {
         if (now - reviewedAt >= Limits.ENLIST_MILLIS / 2) {
             review(now);
         }
-        Map<Long, Worker> crew = byObserver.computeIfAbsent(enlist.getObserver(), _ -> new LinkedHashMap<>());
+        Map<Long, Worker> crew =
+                byObserver.computeIfAbsent(enlist.getObserver() + " " + enlist.getTeam(), _ -> new LinkedHashMap<>());
         Worker worker = crew.get(enlist.getWorker());
         if (worker == null) {
             worker = new Worker();
@@ -42,9 +46,15 @@ final class Crews {
         worker.heardAt = now;
         return Crew.newBuilder()
                 .setRank(worker.rank)
-                .setSize(crew.size())
+                .setSize(enlist.getWorker() != 0 ? crew.size() : inAllTeams(enlist.getObserver()))
                 .setPartial(now - startedAt < SILENCE_MILLIS)
                 .build();
+    }
+
+    private int inAllTeams(String observer) {
+        return byObserver.subMap(observer + " ", observer + "!").values().stream()
+                .mapToInt(Map::size)
+                .sum();
     }
 
     private void review(long now) {

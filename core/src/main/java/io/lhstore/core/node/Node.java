@@ -167,6 +167,11 @@ public final class Node {
         return membership.isMember();
     }
 
+    /** The serial numbers of the certificates that its process must refuse. */
+    public List<String> revoked() {
+        return context.layout.parameters().getRevokedList();
+    }
+
     /** Hands over all that this node leads, so that it can stop without being missed. */
     public void leave() {
         replicas.leave();

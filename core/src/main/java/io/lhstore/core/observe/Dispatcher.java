@@ -1,25 +1,30 @@
 package io.lhstore.core.observe;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.rights.Rights;
 import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.TakeWork;
 import io.lhstore.protocol.wire.WorkItem;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Matches the jobs of all buckets that this node leads with the workers that wait here. A ticket only keeps workers out of
@@ -38,15 +43,31 @@ public final class Dispatcher {
     /** So small that it is never held back for lack of room, unless one key is very long. */
     private static final int ANSWER_BYTES = 32 << 10;
 
-    private record Waiter(long id, Consumer<Response.Builder> answer, int limit, long until) {}
+    /** How many of other workers' jobs one look passes over. */
+    private static final int MOST_PASSED = 1024;
+
+    /** @param rows the prefixes of those whose work it takes, or none for all */
+    private record Waiter(long id, Consumer<Response.Builder> answer, int limit, long until, List<ByteString> rows) {}
 
     /** One observer's work on this node. Buckets take turns, and so do workers. */
     private static final class Market {
         final SequencedSet<JobQueue> queues = new LinkedHashSet<>();
         final SequencedMap<Long, Waiter> waiters = new LinkedHashMap<>();
 
+        /** The rows for which a look has found only others' jobs since the last review. */
+        final Set<List<ByteString>> fruitless = new HashSet<>();
+
         /** A worker has been heard from, and counts as present until then. */
         long servedUntil;
+
+        Map.@Nullable Entry<Long, Waiter> nextWaiter() {
+            for (Map.Entry<Long, Waiter> waiter : waiters.entrySet()) {
+                if (!fruitless.contains(waiter.getValue().rows)) {
+                    return waiter;
+                }
+            }
+            return null;
+        }
     }
 
     final ShelfReaders readers = new ShelfReaders();
@@ -124,7 +145,8 @@ public final class Dispatcher {
         asked.getHoldingList().forEach(this::renew);
         asked.getReleasedList().forEach(this::release);
         asked.getFailedList().forEach(this::fail);
-        Waiter waiter = new Waiter(request.getId(), answer, asked.getLimit(), context.now() + WAIT_MILLIS);
+        Waiter waiter =
+                new Waiter(request.getId(), answer, asked.getLimit(), context.now() + WAIT_MILLIS, asked.getRowsList());
         Market market = market(asked.getObserver());
         market.servedUntil = context.now() + 2 * WAIT_MILLIS;
         Waiter earlier = asked.getStop() || asked.getLimit() > 0 ? market.waiters.remove(asked.getWorker()) : null;
@@ -143,10 +165,18 @@ public final class Dispatcher {
     /** At the end of a pass of the loop, so that what became ready together goes out together. */
     public void flush() {
         for (Market market : markets.values()) {
-            while (!market.waiters.isEmpty() && !market.queues.isEmpty()) {
-                Response.Builder work = take(market, market.waiters.firstEntry().getValue().limit);
+            while (!market.queues.isEmpty()) {
+                Map.Entry<Long, Waiter> next = market.nextWaiter();
+                if (next == null) {
+                    break;
+                }
+                Response.Builder work = take(market, next.getValue());
                 if (work.getWorkCount() > 0) {
-                    answer(market.waiters.pollFirstEntry().getValue(), work);
+                    Waiter waiter = next.getValue();
+                    market.waiters.remove(next.getKey());
+                    answer(waiter, work);
+                } else if (!market.queues.isEmpty()) {
+                    market.fruitless.add(next.getValue().rows);
                 }
             }
         }
@@ -172,6 +202,7 @@ public final class Dispatcher {
             release(job.ticket);
         }
         for (Market market : markets.values()) {
+            market.fruitless.clear();
             market.queues.removeIf(queue -> queue.bucket.isOver() || queue.ready.isEmpty());
             while (!market.waiters.isEmpty() && market.waiters.firstEntry().getValue().until <= context.now()) {
                 answer(market.waiters.pollFirstEntry().getValue(), Response.newBuilder());
@@ -246,19 +277,28 @@ public final class Dispatcher {
         return markets.computeIfAbsent(observer, _ -> new Market());
     }
 
-    private Response.Builder take(Market market, int limit) {
+    private Response.Builder take(Market market, Waiter waiter) {
         Response.Builder work = Response.newBuilder();
         int bytes = 0;
-        while (work.getWorkCount() < limit && bytes < ANSWER_BYTES && !market.queues.isEmpty()) {
+        int passed = 0;
+        while (work.getWorkCount() < waiter.limit
+                && passed < MOST_PASSED
+                && bytes < ANSWER_BYTES
+                && !market.queues.isEmpty()) {
             JobQueue queue = market.queues.removeFirst();
             if (queue.bucket.isOver() || queue.ready.isEmpty()) {
                 continue;
             }
             Job job = queue.ready.removeFirst();
+            boolean isForOthers = !waiter.rows.isEmpty() && !Rights.covers(waiter.rows, job.notification.notice());
+            if (isForOthers) {
+                queue.ready.add(job);
+                passed++;
+            }
             if (!queue.ready.isEmpty()) {
                 market.queues.add(queue);
             }
-            if (queue.bucket.mayHandOut(job)) {
+            if (!isForOthers && queue.bucket.mayHandOut(job)) {
                 work.addWork(WorkItem.newBuilder().setTicket(issue(job)).setNotice(job.notification.notice()));
                 bytes += job.notification.notice().size();
             }

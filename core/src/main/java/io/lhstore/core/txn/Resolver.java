@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Counter;
@@ -28,13 +29,15 @@ final class Resolver {
     /** An operator may shorten the expiry meanwhile. */
     private static final long LONGEST_QUIET_MILLIS = 1500;
 
+    /** A start alone would not do: any client can lock its own keys with another's. */
+    private record Owner(long start, ByteString primary) {}
+
     private final Tenure tenure;
     private final PeerContext context;
     private final Cells cells;
     private final long patienceMillis;
 
-    /** By start timestamp. */
-    private final Map<Long, Set<Cell>> asking = new HashMap<>();
+    private final Map<Owner, Set<Cell>> asking = new HashMap<>();
 
     /** Until then no lock is wanted or old enough to ask about, so a sweep need not look at any. */
     private long quietUntil;
@@ -101,18 +104,20 @@ final class Resolver {
     }
 
     private void ask(Cell cell) {
-        long start = Objects.requireNonNull(cell.lock).getStart();
+        Command lock = Objects.requireNonNull(cell.lock);
+        Owner owner = new Owner(lock.getStart(), lock.getPrimary());
         cell.askedAt = context.now();
-        Set<Cell> locked = asking.computeIfAbsent(start, _ -> new LinkedHashSet<>());
+        Set<Cell> locked = asking.computeIfAbsent(owner, _ -> new LinkedHashSet<>());
         if (locked.isEmpty()) {
             boolean wait = cell.wanted && chases(cell);
-            check(cell, wait, answer -> answered(start, wait, answer));
+            check(cell, wait, answer -> answered(owner, wait, answer));
         }
         locked.add(cell);
     }
 
-    private void answered(long start, boolean waited, Response.Builder answer) {
-        for (Cell cell : Objects.requireNonNull(asking.remove(start))) {
+    private void answered(Owner owner, boolean waited, Response.Builder answer) {
+        long start = owner.start;
+        for (Cell cell : Objects.requireNonNull(asking.remove(owner))) {
             settle(cell, start, answer);
             if (waited && answer.getCode() == Code.UNDECIDED && cell.isLockedBy(start) && cell.wanted) {
                 chase(cell);

@@ -3,6 +3,7 @@ package io.lhstore.server.link;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.server.ServiceManager;
 import io.lhstore.server.monitor.AgentPages;
+import io.lhstore.server.net.Holder;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Tls;
@@ -221,9 +222,7 @@ public final class LinkAgent implements AutoCloseable {
                 AgentPages.serve(context.pipeline(), LinkAgent.this::metrics);
             } else {
                 SslHandler secured = context.pipeline().get(SslHandler.class);
-                String subject = secured == null
-                        ? ""
-                        : Tls.otherSide(secured).getSubjectX500Principal().getName();
+                String subject = secured == null ? "" : Holder.describe(Tls.otherSide(secured));
                 Socket socket = new Socket(loop);
                 var _ = socket.carry(own -> board.accept(own, Transport.remoteAddress(context.channel()), subject));
                 context.pipeline().addLast(socket).remove(ReadTimeoutHandler.class);

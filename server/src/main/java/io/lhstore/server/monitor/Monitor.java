@@ -8,6 +8,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lhstore.client.Store;
 import io.lhstore.server.monitor.HttpExchange.Answer;
+import io.lhstore.server.net.Holder;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
@@ -60,13 +61,13 @@ public final class Monitor implements AutoCloseable {
     }
 
     /** Takes over a connection. */
-    public void serve(ChannelPipeline pipeline) {
+    public void serve(ChannelPipeline pipeline, Holder holder) {
         boolean tls = pipeline.get(SslHandler.class) != null;
         pipeline.addLast(
                 new ReadTimeoutHandler(IDLE_SECONDS),
                 new HttpServerCodec(),
                 new HttpExchange(request -> tls || isMeantForUs(request)
-                        ? page(new QueryStringDecoder(request.uri()).path())
+                        ? page(new QueryStringDecoder(request.uri()).path(), holder)
                         : completedFuture(Answer.text(FORBIDDEN, "use this node's loopback address"))));
     }
 
@@ -78,9 +79,15 @@ public final class Monitor implements AutoCloseable {
                 || host.equals(listen.getHostString() + ":" + listen.getPort());
     }
 
-    private CompletableFuture<Answer> page(String path) {
+    private CompletableFuture<Answer> page(String path, Holder holder) {
+        // The console asks the cluster with the node's own certificate.
+        if (!holder.readsAll() && !path.equals("/health") && !path.equals("/metrics")) {
+            return completedFuture(Answer.text(
+                    FORBIDDEN,
+                    "the console needs a certificate that reads all rows: this one gets /health and /metrics"));
+        }
         return switch (path) {
-            case "/health" -> CompletableFuture.supplyAsync(this::health, ownPages);
+            case "/health" -> CompletableFuture.supplyAsync(() -> health(holder), ownPages);
             case "/metrics" -> CompletableFuture.supplyAsync(this::metrics, ownPages);
             case "/" -> resource("console.html", "text/html");
             case "/console.css" -> resource("console.css", "text/css");
@@ -91,12 +98,13 @@ public final class Monitor implements AutoCloseable {
         };
     }
 
-    private Answer health() {
+    private Answer health(Holder holder) {
         ProcessReadings now = readings.get();
-        List<String> problems = now.problems();
+        List<String> problems = now.problems().stream().map(holder::shown).toList();
         // A warning must not fail the check: a load balancer would drop all nodes at once, a month early.
-        String warnings =
-                now.warnings().stream().map(warning -> "\nwarning: " + warning).collect(Collectors.joining());
+        String warnings = now.warnings().stream()
+                .map(warning -> "\nwarning: " + holder.shown(warning))
+                .collect(Collectors.joining());
         return problems.isEmpty()
                 ? Answer.text(OK, "ok" + warnings)
                 : Answer.text(SERVICE_UNAVAILABLE, String.join("\n", problems) + warnings);

@@ -18,7 +18,7 @@ final class AgentConnection extends TrunkChannel {
     private final NettyNetwork network;
     private final Traffic traffic;
     private final Channel channel;
-    private final Role agentRole;
+    private final Holder agent;
     private final ObjLongConsumer<Request.OperationCase> requestNanos;
     private final Berth berth;
     private final Workers workers;
@@ -29,13 +29,13 @@ final class AgentConnection extends TrunkChannel {
             NettyNetwork network,
             Traffic traffic,
             Channel channel,
-            Role role,
+            Holder agent,
             ObjLongConsumer<Request.OperationCase> requestNanos) {
         super(network.loop(), channel);
         this.network = network;
         this.traffic = traffic;
         this.channel = channel;
-        this.agentRole = role;
+        this.agent = agent;
         this.requestNanos = requestNanos;
         berth = new Berth(network.nextNumber(), network, traffic);
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Gateway.AHEAD_BYTES);
@@ -71,11 +71,18 @@ final class AgentConnection extends TrunkChannel {
 
         @Override
         protected Client admit(Way way, String address, String subject) throws IOException {
-            Role role = agentRole.ofWorker(subject).orElseThrow(() -> new IOException("its certificate names no role"));
+            Holder holder = agent.worker(subject)
+                    .orElseThrow(() ->
+                            new IOException("its certificate names no role, or has rights that its agent's lacks"));
             if (!network.hasRoomForWorker()) {
                 throw new IOException(network.whyFull());
             }
-            Worker worker = new Worker(way, address, role);
+            Worker worker = new Worker(way, address, holder);
+            network.revocations.watch(holder, worker.revoke);
+            if (network.revocations.includes(holder)) {
+                worker.closed();
+                throw new IOException(Revocations.REASON);
+            }
             network.workers.put(worker.number, worker);
             return worker;
         }
@@ -98,21 +105,36 @@ final class AgentConnection extends TrunkChannel {
         private final AtomicLong queued = new AtomicLong();
         private final Gateway.Way way;
         private final String address;
-        private final Role role;
+        private final Holder holder;
+        private final Runnable revoke = this::revoke;
 
-        Worker(Gateway.Way way, String address, Role role) {
+        Worker(Gateway.Way way, String address, Holder holder) {
             this.way = way;
             this.address = address;
-            this.role = role;
+            this.holder = holder;
+        }
+
+        /** In a task of its own, by when the route is open. */
+        private void revoke() {
+            channel.eventLoop().execute(() -> {
+                synchronized (channel) {
+                    way.close(Revocations.REASON);
+                }
+            });
+        }
+
+        @Override
+        public Holder holder() {
+            return holder;
         }
 
         @Override
         public void arrived(Frame frame, int bytes) throws IOException {
-            if (!role.maySend(frame)) {
+            if (!holder.role.maySend(frame)) {
                 throw new IOException("it sent what only a node may send");
             }
             timer.asked(frame);
-            berth.deliver(number, role.withoutForbidden(frame, this::write), bytes);
+            berth.deliver(number, holder.admit(frame, this::write), bytes);
         }
 
         @Override
@@ -149,6 +171,7 @@ final class AgentConnection extends TrunkChannel {
         @Override
         public void closed() {
             network.workers.remove(number);
+            network.revocations.forget(revoke);
         }
 
         @Override

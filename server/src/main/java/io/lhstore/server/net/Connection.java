@@ -4,6 +4,7 @@ import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.PacedLoop;
@@ -16,6 +17,7 @@ import io.netty.channel.EventLoop;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import javax.net.ssl.SSLException;
 
@@ -34,7 +36,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     final long number;
     private final NettyNetwork network;
     private final Traffic traffic;
-    private final Role role;
+    private final Holder holder;
+    private final boolean revoked;
     private final RequestTimer timer;
     private final Resends.Meter resends;
     private final Berth berth;
@@ -64,12 +67,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
             long number,
             NettyNetwork network,
             Traffic traffic,
-            Role role,
+            Holder holder,
             ObjLongConsumer<Request.OperationCase> requestNanos) {
         this.number = number;
         this.network = network;
         this.traffic = traffic;
-        this.role = role;
+        this.holder = holder;
+        this.revoked = network.revocations.includes(holder);
         this.berth = new Berth(number, network, traffic);
         this.resends = network.resends.new Meter();
         this.timer = new RequestTimer(requestNanos);
@@ -96,6 +100,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     @Override
     public String remoteAddress() {
         return Transport.remoteAddress(channel);
+    }
+
+    @Override
+    public Holder holder() {
+        return holder;
     }
 
     @Override
@@ -193,18 +202,24 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
             return;
         }
         sweepsSinceUse = 0;
-        if (!role.maySend(frame)) {
-            refuse("it sent what only a node may send, with the " + role + " certificate");
+        if (revoked) {
+            turnAway(
+                    frame,
+                    Revocations.REASON,
+                    id -> Holder.forbidden(Revocations.REASON).setId(id));
+        } else if (!holder.role.maySend(frame)) {
+            refuse("it sent what only a node may send, with the " + holder.role + " certificate");
         } else if (!admitted && !hasDelivered && !frame.getCaller().isEmpty()) {
             network.calledBy(frame.getCaller(), this);
         } else if (!toPeer && !isAdmitted()) {
-            turnAway(frame);
+            String reason = network.whyFull();
+            turnAway(frame, reason, id -> traffic.refuse(id, new Refusal(Reason.CONNECTIONS, reason)));
         } else {
             if (!toPeer) {
                 timer.asked(frame);
                 link.asked(frame);
             }
-            deliver(role.withoutForbidden(frame, this::write));
+            deliver(holder.admit(frame, this::write));
         }
     }
 
@@ -218,11 +233,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
         return admitted;
     }
 
-    private void turnAway(Frame frame) {
-        String reason = network.whyFull();
+    private void turnAway(Frame frame, String reason, LongFunction<Response.Builder> refusal) {
         Frame.Builder refusals = Frame.newBuilder().setFromLoop(frame.getToLoop());
         for (Request request : frame.getRequestsList()) {
-            refusals.addResponses(traffic.refuse(request.getId(), new Refusal(Reason.CONNECTIONS, reason)));
+            refusals.addResponses(refusal.apply(request.getId()));
         }
         write(refusals.build());
         refuse(reason);

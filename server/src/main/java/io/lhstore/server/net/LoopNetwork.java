@@ -33,6 +33,7 @@ public final class LoopNetwork implements Network {
     private final Map<EventLoop, List<Departure>> departures = new HashMap<>();
     private Consumer<String> peerLost = address -> {};
     private volatile boolean member;
+    private List<String> revoked = List.of();
 
     LoopNetwork(NettyNetwork sockets, Traffic traffic, List<Inbox> inboxes, int index) {
         this.sockets = sockets;
@@ -52,6 +53,14 @@ public final class LoopNetwork implements Network {
     /** Until it is in a cluster, clients that name no loop are given to its siblings. */
     public void setMember(boolean member) {
         this.member = member;
+    }
+
+    /** The process refuses the certificates with these serial numbers from now on. */
+    public void refuse(List<String> serials) {
+        if (!serials.equals(revoked)) {
+            sockets.revocations.add(serials);
+        }
+        revoked = serials;
     }
 
     @Override
@@ -84,7 +93,8 @@ public final class LoopNetwork implements Network {
         }
     }
 
-    private void write(@Nullable Outlet connection, Frame frame) {
+    private void write(@Nullable Outlet connection, Frame whole) {
+        Frame frame = connection == null ? whole : connection.holder().shown(whole);
         if (connection == null || !connection.count(frame)) {
             return;
         }

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
@@ -39,6 +40,7 @@ public final class NettyNetwork {
     private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
     final Resends resends = new Resends();
+    final Revocations revocations = new Revocations();
     /** The clients behind link agents, numbered like connections. */
     final Map<Long, Outlet> workers = new ConcurrentHashMap<>();
 
@@ -96,7 +98,7 @@ public final class NettyNetwork {
 
     /** Opens the port. A connection that turns out to be HTTP is handed to {@code http}. */
     @SuppressWarnings("FutureReturnValueIgnored") // The sweep runs until the loop ends, and its failures stop the node.
-    public ChannelFuture listen(Consumer<ChannelPipeline> http) {
+    public ChannelFuture listen(BiConsumer<ChannelPipeline, Holder> http) {
         loop.scheduleWithFixedDelay(() -> loop.guard(this::sweep), 1, 1, TimeUnit.SECONDS);
         loop.scheduleWithFixedDelay(
                 () -> socketThreads.review(clients()), 0, SocketThreads.REVIEW_MILLIS, TimeUnit.MILLISECONDS);
@@ -142,7 +144,7 @@ public final class NettyNetwork {
         return figures;
     }
 
-    private void accept(Channel channel, Consumer<ChannelPipeline> http) {
+    private void accept(Channel channel, BiConsumer<ChannelPipeline, Holder> http) {
         seats.arrived(channel);
         channel.closeFuture().addListener(closed -> loop.later(() -> seats.left(channel)));
         Transport.tune(channel);
@@ -152,19 +154,20 @@ public final class NettyNetwork {
         channel.pipeline()
                 .addLast(new Reception(
                         traffic,
+                        revocations,
                         http,
-                        (pipeline, role) ->
-                                pipeline.addLast(new FrameEncoder(), new FrameDecoder(), newConnection(role)),
+                        (pipeline, holder) ->
+                                pipeline.addLast(new FrameEncoder(), new FrameDecoder(), newConnection(holder)),
                         this::serveAgent));
     }
 
     /** An agent takes one client's seat. Without one its workers come themselves, and are told why there is none. */
-    private void serveAgent(ChannelPipeline pipeline, Role role) {
+    private void serveAgent(ChannelPipeline pipeline, Holder holder) {
         Channel channel = pipeline.channel();
         if (seats.admitClient(channel)) {
             agents.add(channel);
             channel.closeFuture().addListener(closed -> agents.remove(channel));
-            pipeline.addLast(new AgentConnection(this, traffic, channel, role, requestNanos));
+            pipeline.addLast(new AgentConnection(this, traffic, channel, holder, requestNanos));
         } else {
             traffic.refused(channel.remoteAddress(), whyFull());
             var _ = channel.close();
@@ -192,7 +195,7 @@ public final class NettyNetwork {
             return;
         }
         // TLS accepts only a node's certificate from the listening side.
-        Connection connection = newConnection(Role.NODE);
+        Connection connection = newConnection(Holder.NODE);
         Transport.connect(loop, target, config.tls(), connection)
                 // If not even a socket could be made, the listener runs on another thread.
                 .addListener(dial -> loop.execute(() -> loop.guard(() -> {
@@ -309,8 +312,8 @@ public final class NettyNetwork {
         loop.later(() -> connections.remove(connection.number));
     }
 
-    private Connection newConnection(Role role) {
-        return new Connection(nextNumber(), this, traffic, role, requestNanos);
+    private Connection newConnection(Holder holder) {
+        return new Connection(nextNumber(), this, traffic, holder, requestNanos);
     }
 
     private Peer peer(String address) {

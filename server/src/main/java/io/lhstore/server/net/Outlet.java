@@ -17,6 +17,8 @@ interface Outlet {
         }
     }
 
+    Holder holder();
+
     EventLoop eventLoop();
 
     long queuedBytes();

@@ -16,7 +16,6 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
@@ -31,19 +30,22 @@ final class Reception extends ChannelInboundHandlerAdapter {
     private static final byte[] UNEXPECTED_MESSAGE = {21, 3, 3, 0, 2, 2, 10};
 
     private final Traffic traffic;
-    private final Consumer<ChannelPipeline> http;
-    private final BiConsumer<ChannelPipeline, Role> frames;
-    private final BiConsumer<ChannelPipeline, Role> agents;
+    private final Revocations revocations;
+    private final BiConsumer<ChannelPipeline, Holder> http;
+    private final BiConsumer<ChannelPipeline, Holder> frames;
+    private final BiConsumer<ChannelPipeline, Holder> agents;
 
     @SuppressWarnings("NullAway.Init") // Set when the handler joins its pipeline, before any other call.
     private Future<?> deadline;
 
     Reception(
             Traffic traffic,
-            Consumer<ChannelPipeline> http,
-            BiConsumer<ChannelPipeline, Role> frames,
-            BiConsumer<ChannelPipeline, Role> agents) {
+            Revocations revocations,
+            BiConsumer<ChannelPipeline, Holder> http,
+            BiConsumer<ChannelPipeline, Holder> frames,
+            BiConsumer<ChannelPipeline, Holder> agents) {
         this.traffic = traffic;
+        this.revocations = revocations;
         this.http = http;
         this.frames = frames;
         this.agents = agents;
@@ -61,22 +63,32 @@ final class Reception extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
     public void channelRead(ChannelHandlerContext context, Object message) {
         ByteBuf bytes = (ByteBuf) message;
-        Optional<Role> role = roleOf(context.pipeline().get(SslHandler.class));
-        if (role.isEmpty()) {
+        Optional<Holder> holder = holderOf(context.pipeline().get(SslHandler.class));
+        if (holder.isEmpty()) {
             bytes.release();
             refuse(context, "its certificate has expired, or names no role");
             return;
         }
         byte first = bytes.getByte(bytes.readerIndex());
+        Runnable end = context.channel()::close;
+        revocations.watch(holder.get(), end);
+        context.channel().closeFuture().addListener(closed -> revocations.forget(end));
         // GET or HEAD.
-        if (first == 'G' || first == 'H') {
-            http.accept(context.pipeline());
+        boolean isHttp = first == 'G' || first == 'H';
+        // A client that sends frames is first told why.
+        if ((isHttp || first == Trunk.FIRST_BYTE) && revocations.includes(holder.get())) {
+            bytes.release();
+            refuse(context, Revocations.REASON);
+            return;
+        } else if (isHttp) {
+            http.accept(context.pipeline(), holder.get());
         } else if (first == Trunk.FIRST_BYTE) {
-            agents.accept(context.pipeline(), role.get());
+            agents.accept(context.pipeline(), holder.get());
         } else {
-            frames.accept(context.pipeline(), role.get());
+            frames.accept(context.pipeline(), holder.get());
         }
         context.pipeline().remove(this);
         context.fireChannelRead(bytes);
@@ -92,12 +104,14 @@ final class Reception extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private static Optional<Role> roleOf(@Nullable SslHandler tls) {
+    private static Optional<Holder> holderOf(@Nullable SslHandler tls) {
         try {
             if (tls == null) {
-                return Optional.of(Role.NODE);
+                return Optional.of(Holder.NODE);
             }
-            return Instant.now().isAfter(Tls.expiry(tls)) ? Optional.empty() : Role.of(Tls.otherSide(tls));
+            return Instant.now().isAfter(Tls.expiry(tls))
+                    ? Optional.empty()
+                    : Holder.of(Holder.describe(Tls.otherSide(tls)));
         } catch (SSLPeerUnverifiedException e) {
             return Optional.empty();
         }

@@ -60,7 +60,7 @@ final class Endpoint implements AutoCloseable {
                             own.receiveWith((frame, connection) -> receive(index, frame, connection), lost::add);
                         })
                         .syncUninterruptibly());
-        loop.submit(() -> network.listen(http -> http.close()))
+        loop.submit(() -> network.listen((http, _) -> http.close()))
                 .syncUninterruptibly()
                 .getNow()
                 .syncUninterruptibly();

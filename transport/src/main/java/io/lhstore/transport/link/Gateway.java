@@ -20,7 +20,7 @@ public abstract class Gateway extends Trunk {
     static final int AGENT = 0;
 
     private static final int MOST_WORKERS = 1 << 14;
-    private static final int LONGEST_IDENTITY = 1024;
+    private static final int LONGEST_IDENTITY = 16 << 10;
     private static final int PIECE_BYTES = Limits.WORTH_SENDING_BYTES;
 
     /** How much of long answers may be ahead of a short one: here, and again in the kernel. */
@@ -64,6 +64,13 @@ public abstract class Gateway extends Trunk {
                 longFrames.add(ByteBuffer.wrap(frame.toByteArray()));
                 lineUp();
                 sendPieces();
+            }
+        }
+
+        /** Ends the route, so that the worker comes directly. */
+        public void close(String reason) {
+            if (!gone) {
+                turnAway(route, reason);
             }
         }
 
@@ -113,7 +120,7 @@ public abstract class Gateway extends Trunk {
      * A worker has come.
      *
      * @param address the worker's on its machine, or empty for the agent itself
-     * @param subject of the worker's certificate, or empty if the agent has seen none
+     * @param subject of the worker's certificate, with its serial number on a second line, or empty if the agent has seen none
      * @throws IOException to turn this worker away
      */
     protected abstract Client admit(Way way, String address, String subject) throws IOException;

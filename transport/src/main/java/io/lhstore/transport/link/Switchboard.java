@@ -60,7 +60,7 @@ public final class Switchboard {
                 == request.getSerializedSize();
     }
 
-    /** A worker has connected. The subject is that of its certificate, or empty without TLS. */
+    /** A worker has connected. The subject is that of its certificate, with the serial number, or empty without TLS. */
     public Trunk accept(Trunk.Socket socket, String address, String subject) {
         WorkerEnd worker = new WorkerEnd(this, socket, address + "\n" + subject);
         workers.add(worker);

@@ -5,6 +5,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.List;
@@ -159,7 +160,11 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         if (response.getCode() == Response.Code.OK && !call.waitsForOthers()) {
             lag.answered(call.id, sentAt);
         }
-        switch (response.getCode()) {
+        // If its only copy was forbidden, a commit is known to have failed, though its primary may not be asked.
+        boolean settles = response.getCode() == Response.Code.FORBIDDEN
+                && call.operation == Operation.COORDINATE_COMMIT
+                && call.retries == 0;
+        switch (settles ? Response.Code.ROLLED_BACK : response.getCode()) {
             case PREVIEW -> call.caller.answered(call, response);
             case OK, CONFLICT, ROLLED_BACK, UNDECIDED, TOO_OLD, NOT_PENDING -> {
                 cancel(call);

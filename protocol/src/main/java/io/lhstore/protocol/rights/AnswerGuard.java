@@ -1,0 +1,131 @@
+package io.lhstore.protocol.rights;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.Message;
+import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.wire.Activity;
+import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.Coordinated;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.WorkItem;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Takes other rows' names out of what a named client is sent. A field of bytes that is not listed here is left out. */
+public final class AnswerGuard {
+    /** How every text for people begins a row's name. */
+    private static final String ROW = "row \"";
+
+    private static final ByteString HIDDEN_ROW = ByteString.copyFromUtf8("(hidden)");
+    private static final ByteString HIDDEN_KEY = Keys.encode(HIDDEN_ROW.toByteArray(), new byte[0]);
+
+    private final Rights rights;
+
+    public AnswerGuard(Rights rights) {
+        this.rights = rights;
+    }
+
+    public Response shown(Response response) {
+        boolean mayNameOthers = !response.getResume().isEmpty()
+                || !response.getDetail().isEmpty()
+                || response.hasInfo()
+                || response.hasTable()
+                || response.hasBacklog()
+                || response.getWorkCount() + response.getJobsCount() + response.getGapsCount() > 0;
+        return mayNameOthers && !rights.readsAll() ? (Response) cleaned(response) : response;
+    }
+
+    /** A name may hold any character, so the text ends where one begins that the client may not read. */
+    public String shown(String text) {
+        for (int at = text.indexOf(ROW); at >= 0; at = text.indexOf(ROW, at + 1)) {
+            String name = text.substring(at + ROW.length()).split("[\"\\\\]", 2)[0];
+            if (!rights.mayReadRow(ByteString.copyFromUtf8(name))) {
+                return text.substring(0, at) + "row " + HIDDEN_ROW.toStringUtf8();
+            }
+        }
+        return text;
+    }
+
+    private Message cleaned(Message message) {
+        // The first two are what the request was allowed to ask for.
+        if (message instanceof Response.Entry
+                || message instanceof Coordinated
+                || message instanceof Placement
+                || message instanceof ObserverDefinition) {
+            return message;
+        }
+        Message.Builder cleaned = message.newBuilderForType();
+        message.getAllFields().forEach((field, value) -> {
+            if (value instanceof List<?> items) {
+                items.stream()
+                        .filter(this::isShown)
+                        .forEach(item -> cleaned.addRepeatedField(field, cleaned(field, item)));
+            } else {
+                cleaned.setField(field, cleaned(field, value));
+            }
+        });
+        return cleaned.build();
+    }
+
+    private boolean isShown(Object item) {
+        if (item instanceof NodeInfo.Lock lock) {
+            return rights.mayRead(lock.getKey());
+        } else if (item instanceof Activity.Row hot) {
+            return rights.mayReadRow(hot.getRow());
+        } else if (item instanceof WorkItem work) {
+            return rights.mayWrite(work.getNotice());
+        }
+        // A failure's message may name any row that its worker reaches.
+        return !(item instanceof BucketBacklog.Failing failing) || rights.mayWrite(failing.getNotice());
+    }
+
+    private Object cleaned(FieldDescriptor field, Object value) {
+        if (value instanceof Message message) {
+            return cleaned(message);
+        } else if (value instanceof String text) {
+            return shown(text);
+        } else if (value instanceof ByteString bytes) {
+            return switch (field.getFullName().substring("lhstore.".length())) {
+                case "Table.packed_placements", "SweepTask.column_prefix" -> bytes;
+                case "NodeInfo.Lock.key",
+                        "NodeInfo.Lock.primary",
+                        "WorkItem.notice",
+                        "BucketBacklog.Failing.notice",
+                        "KeyGap.key",
+                        "StrandedTransaction.primary",
+                        "StrandedTransaction.locked" -> rights.mayRead(bytes) ? bytes : HIDDEN_KEY;
+                case "Activity.Row.row", "SweepTask.row_prefix" -> rights.mayReadRow(bytes) ? bytes : HIDDEN_ROW;
+                case "Response.resume" -> resume(bytes);
+                default -> ByteString.EMPTY;
+            };
+        }
+        return value;
+    }
+
+    /** A page may end at any key that it has passed over. The next can as well begin at the first that it could show. */
+    private ByteString resume(ByteString key) {
+        ByteString row = Rights.rowOf(key);
+        boolean isInternal = KeyKind.of(key).isInternal();
+        if (key.size() < Keys.HEADER_BYTES || (!isInternal && rights.mayReadRow(row))) {
+            return key;
+        } else if (isInternal) {
+            return key.substring(0, Keys.HEADER_BYTES + row.size()).concat(ByteString.copyFrom(new byte[] {-1}));
+        }
+        // Rows whose hashes collide are in the order of their lengths, and then of their names.
+        int length = Keys.rowLength(key);
+        return Stream.concat(rights.read().stream(), rights.write().stream())
+                .filter(prefix -> Keys.ORDER.compare(prefix, row) > 0)
+                .min(Keys.ORDER)
+                .map(key.substring(0, Keys.HEADER_BYTES)::concat)
+                .orElseGet(() -> ByteString.copyFrom(ByteBuffer.allocate(Keys.HEADER_BYTES)
+                        .putLong(Keys.position(key))
+                        .putShort((short) (length + 1))
+                        .array()));
+    }
+}

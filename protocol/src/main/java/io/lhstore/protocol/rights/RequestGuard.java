@@ -1,0 +1,156 @@
+package io.lhstore.protocol.rights;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.request.ClientTag;
+import io.lhstore.protocol.request.Coordinator;
+import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.wire.Coordinate;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.KeyName;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Judges a named client's requests, which may be malformed. An operation that is not listed here is closed to it. */
+public final class RequestGuard {
+    private final Rights rights;
+    private final ByteString tag;
+
+    public RequestGuard(Rights rights) {
+        this.rights = rights;
+        tag = new ClientTag(rights.name(), "", false).pack();
+    }
+
+    /** The answer to a request that must go no further, or null. */
+    public Response.@Nullable Builder answer(Request request) {
+        Operation operation = Operation.of(request);
+        if (allows(operation, request)) {
+            return null;
+        }
+        // A turn keeps writers away, so a mere reader takes none. It is only advice, and the transaction goes on.
+        boolean isTurn = operation == Operation.TURN || operation == Operation.RENEW_TURN;
+        if (isTurn && rights.mayRead(request.getKey())) {
+            return Response.newBuilder();
+        }
+        boolean scans = request.hasScan()
+                || request.hasChanges()
+                || request.getCoordinate().hasPage();
+        return Response.newBuilder()
+                .setCode(Response.Code.FORBIDDEN)
+                .setDetail("forbidden: " + rights + (scans ? "; a scan needs such a prefix" : ""));
+    }
+
+    private boolean allows(Operation operation, Request request) {
+        ByteString key = request.getKey();
+        return switch (operation) {
+            case PING, TIMESTAMPS, FETCH_TABLE, CONFIRM_TABLE, INSPECT, LIST_HOLDS -> true;
+            case GET -> rights.mayRead(key);
+            case SCAN, CHANGES -> mayScan(ScanFilters.scanOf(request));
+            case PREWRITE ->
+                rights.mayWrite(key) && rights.mayWrite(request.getPrewrite().getPrimary());
+            // A check may roll back. Nodes ask about the locks that a client meets, so it needs no right to their
+            // primaries.
+            case TURN, RENEW_TURN, ASK_ROOM, COMMIT, ROLLBACK, CHECK, RENEW -> rights.mayWrite(key);
+            case COORDINATE, COORDINATE_COMMIT -> allows(request.getCoordinate());
+            case TAKE_WORK, ENLIST ->
+                !rights.write().isEmpty()
+                        || (request.hasEnlist() && request.getEnlist().getWorker() == 0);
+            case ASK_BACKLOG -> rights.readsAll() || !request.getAskBacklog().getList();
+            // A feed has one position for all rows.
+            case USE_FEED ->
+                rights.readsAll()
+                        || request.getAdmin().getFeed().getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET;
+            default -> false;
+        };
+    }
+
+    /** Its key says only where it starts. The filter counts only for users' keys, which are all that such a prefix shows. */
+    private boolean mayScan(Request.Scan scan) {
+        return KeyKind.of(scan.getPrefix()) == KeyKind.USER
+                ? rights.mayRead(scan.getPrefix())
+                        || rights.mayReadRow(scan.getFilter().getRowPrefix())
+                : rights.readsAll();
+    }
+
+    private boolean allows(Coordinate order) {
+        return switch (order.getStepCase()) {
+            case NODES -> true;
+            case READ ->
+                mayRead(order.getRead().getKeysList())
+                        && mayRead(order.getRead().getTurnsList());
+            case PAGE -> mayRead(order.getPage());
+            case COMMIT -> order.getCommit().getWritesList().stream().allMatch(write -> mayWrite(write.getKey()));
+            case OUTCOME -> mayWrite(order.getOutcome().getPrimary());
+            case ASK_ROOM -> mayWrite(order.getAskRoom().getKey());
+            case RENEW -> mayRead(order.getRenew().getTurnsList());
+            case RELEASE -> mayRead(order.getRelease().getTurnsList());
+            default -> false;
+        };
+    }
+
+    private boolean mayRead(Coordinate.Page page) {
+        KeyName first = KeyName.newBuilder()
+                .setRow(page.getRow())
+                .setColumn(page.getColumnPrefix())
+                .build();
+        return page.hasRow()
+                ? mayScan(Request.Scan.newBuilder()
+                        .setPrefix(Coordinator.keyOf(first))
+                        .build())
+                : rights.mayReadRow(page.getRowPrefix());
+    }
+
+    private boolean mayRead(List<KeyName> keys) {
+        return keys.stream().allMatch(key -> rights.mayRead(Coordinator.keyOf(key)));
+    }
+
+    private boolean mayWrite(KeyName key) {
+        return rights.mayWrite(Coordinator.keyOf(key));
+    }
+
+    /** An allowed request as it goes on: under the certificate's name, and for no turns or work beyond its rows. */
+    public Request confined(Request request) {
+        Request named = ClientTag.sameName(request.getClient(), tag)
+                        || (request.getKey().isEmpty() && request.getClient().isEmpty() && !request.hasCoordinate())
+                ? request
+                : request.toBuilder()
+                        .setClient(ClientTag.unpack(request.getClient())
+                                .withName(rights.name())
+                                .pack())
+                        .build();
+        Coordinate order = request.getCoordinate();
+        boolean hasTurns = order.getRead().getTurnsCount() > 0 || order.hasRenew() || order.hasRelease();
+        if (!hasTurns && !request.hasTakeWork() && !request.hasEnlist()) {
+            return named;
+        }
+        Request.Builder confined = named.toBuilder();
+        if (request.hasTakeWork()) {
+            confined.getTakeWorkBuilder().clearRows().addAllRows(rights.write());
+        } else if (request.hasEnlist()) {
+            confined.getEnlistBuilder().setTeam(rights.name());
+        } else if (order.hasRead()) {
+            confined.getCoordinateBuilder()
+                    .getReadBuilder()
+                    .clearTurns()
+                    .addAllTurns(writable(order.getRead().getTurnsList()));
+        } else if (order.hasRenew()) {
+            confined.getCoordinateBuilder()
+                    .getRenewBuilder()
+                    .clearTurns()
+                    .addAllTurns(writable(order.getRenew().getTurnsList()));
+        } else {
+            confined.getCoordinateBuilder()
+                    .getReleaseBuilder()
+                    .clearTurns()
+                    .addAllTurns(writable(order.getRelease().getTurnsList()));
+        }
+        return confined.build();
+    }
+
+    private List<KeyName> writable(List<KeyName> keys) {
+        return keys.stream().filter(this::mayWrite).toList();
+    }
+}

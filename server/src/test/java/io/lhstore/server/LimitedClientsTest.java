@@ -1,0 +1,255 @@
+package io.lhstore.server;
+
+import static com.google.protobuf.ByteString.copyFromUtf8;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Scan;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import io.lhstore.client.testing.Crashes;
+import io.lhstore.protocol.rights.Rights;
+import io.lhstore.server.link.LinkAgent;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.Tls;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Each test's team may write the rows that begin with its name, and read those that begin with "page:". */
+class LimitedClientsTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+    private static final byte[] VALUE = "value".getBytes(UTF_8);
+
+    private static LocalCluster cluster;
+    private static Store admin;
+
+    @BeforeAll
+    static void up(@TempDir Path folder) {
+        cluster = LocalCluster.at(folder)
+                .up(LocalCluster.Options.forTests()
+                        .nodes(1)
+                        .replicas(1)
+                        .buckets(4)
+                        .tls());
+        admin = builder(tls("admin")).connect();
+    }
+
+    @AfterAll
+    static void down() {
+        admin.close();
+        cluster.close();
+    }
+
+    private static Path tls(String role) {
+        return cluster.tlsFolder(role).orElseThrow();
+    }
+
+    private static Path team(String name) {
+        return issue(new Rights(name, List.of(copyFromUtf8("page:")), List.of(copyFromUtf8(name))));
+    }
+
+    private static Path issue(Rights rights) {
+        return Certificates.createClient(tls("admin").getParent(), rights, Duration.ofDays(365));
+    }
+
+    private static Store.Builder builder(Path tls) {
+        return cluster.builder().tls(tls).timeout(PATIENCE);
+    }
+
+    private static void put(Store store, String... rows) {
+        store.transact(tx -> {
+            Stream.of(rows).forEach(row -> tx.put(Key.of(row, ""), VALUE));
+            return true;
+        });
+    }
+
+    private static boolean has(Store store, String row) {
+        return store.transact(tx -> tx.get(Key.of(row, "")).isPresent());
+    }
+
+    private static void assertRefused(String reason, ThrowingCallable call) {
+        assertThatThrownBy(call).isInstanceOf(RefusedException.class).hasMessageContaining(reason);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTeamReachesItsRowsAndNoOthers(boolean coordinated) {
+        String own = "own-" + coordinated;
+        put(admin, "page:" + own, "secret:" + own);
+        try (Store store = builder(team(own)).coordinated(coordinated).connect()) {
+            put(store, own + 1, own + 2);
+            assertThat(has(store, "page:" + own)).isTrue();
+            assertRefused("the certificate of " + own + " may only", () -> has(store, "secret:" + own));
+            assertRefused("forbidden", () -> put(store, own + 3, "page:new-" + own));
+            assertRefused(
+                    "forbidden",
+                    () -> store.transact(tx -> {
+                        tx.delete(tx.getAll(List.of(Key.of("page:" + own, "")))
+                                .keySet()
+                                .iterator()
+                                .next());
+                        return true;
+                    }));
+
+            try (Snapshot snapshot = store.snapshot()) {
+                assertThat(snapshot.scan(Scan.all().rowPrefix(own))).hasSize(2);
+                assertThat(snapshot.changes(0, Scan.all().rowPrefix(own))).hasSize(2);
+                assertThat(snapshot.list("page:" + own, "")).hasSize(1);
+                assertRefused(
+                        "a scan needs such a prefix", () -> snapshot.scan().toList());
+                assertRefused(
+                        "forbidden", () -> snapshot.list("secret:" + own, "").toList());
+            }
+            assertRefused("admin certificate", () -> store.admin().maintenance(PATIENCE));
+        }
+    }
+
+    @Test
+    void theLongestCertificateCommitsKeysThatNeedAStandIn() {
+        List<ByteString> prefixes = IntStream.range(0, Rights.MOST_PREFIXES)
+                .mapToObj(i -> copyFromUtf8(("%0" + Rights.PREFIX_BYTES + "d").formatted(i)))
+                .toList();
+        try (Store store = builder(issue(new Rights("long", List.of(), prefixes)))
+                .name("chosen")
+                .connect()) {
+            String[] rows =
+                    IntStream.range(0, 1100).mapToObj("%04000d"::formatted).toArray(String[]::new);
+            put(store, rows);
+
+            assertThat(has(store, rows[7])).isTrue();
+        }
+    }
+
+    @Test
+    void aLockWhosePrimaryIsHiddenIsShownAndSettledButNotEnded() {
+        try (Store store = builder(team("locked")).connect();
+                Transaction stalled = admin.begin();
+                Transaction dead = admin.begin()) {
+            Stream.of("secret", "locked-long-1").forEach(row -> stalled.put(Key.of(row, ""), VALUE));
+            assertThat(Crashes.stallAtLocks(stalled, () -> {
+                        assertThat(admin.admin().locks(10_000).toString()).contains("secret");
+                        assertThat(store.admin().locks(10_000).toString())
+                                .contains("locked-long-1", "(hidden)")
+                                .doesNotContain("secret");
+                        return true;
+                    }))
+                    .isPositive();
+
+            Stream.of("secret", "locked-long-2").forEach(row -> dead.put(Key.of(row, ""), VALUE));
+            String handle = Crashes.dieAt(dead, Crashes.Stage.PRIMARY_COMMITTED);
+            assertRefused("forbidden", () -> store.outcome(handle));
+            assertThat(has(store, "locked-long-2")).isTrue();
+        }
+    }
+
+    @Test
+    void topAndThePagesNameNoOtherRow() throws Exception {
+        Path tls = team("hot");
+        try (Store store = builder(tls).connect();
+                HttpClient browser = browser(tls)) {
+            await().atMost(PATIENCE).untilAsserted(() -> {
+                IntStream.range(0, 50)
+                        .forEach(_ -> assertThat(has(admin, "hot-row") || has(admin, "secret-row"))
+                                .isFalse());
+                assertThat(admin.admin().top(100).toString()).contains("secret-row");
+                assertThat(store.admin().top(100).toString()).contains("hot-row");
+            });
+            assertThat(store.admin().top(100).toString()).doesNotContain("secret");
+            assertThat(store.admin().status().buckets()).isPositive();
+            assertThat(status(browser, "/console.json")).isEqualTo(403);
+            assertThat(status(browser, "/metrics")).isEqualTo(200);
+        }
+    }
+
+    private static HttpClient browser(Path tls) throws Exception {
+        var context = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .keyManager(
+                        tls.resolve(Tls.CERTIFICATE_FILE).toFile(),
+                        tls.resolve(Tls.KEY_FILE).toFile())
+                .trustManager(tls.resolve(Tls.AUTHORITY_FILE).toFile())
+                .build();
+        return HttpClient.newBuilder().sslContext(context.context()).build();
+    }
+
+    private static int status(HttpClient browser, String page) throws Exception {
+        return browser.send(
+                        HttpRequest.newBuilder(URI.create("https://" + cluster.addresses() + page))
+                                .build(),
+                        HttpResponse.BodyHandlers.discarding())
+                .statusCode();
+    }
+
+    @Test
+    void anObserversWorkerGetsOnlyItsOwnRowsAndTakesNoTicketForOthers() {
+        admin.observers().define("shared", "watched");
+        admin.transact(tx -> {
+            IntStream.range(0, 200)
+                    .forEach(i -> tx.put(Key.of((i % 20 == 0 ? "mine" : "page:") + i, "watched"), VALUE));
+            return true;
+        });
+        Set<Key> seen = ConcurrentHashMap.newKeySet();
+        try (Store store = builder(team("mine")).connect()) {
+            store.observers().define("shared", "watched");
+            try (var _ = store.observers().run("shared", 4, (tx, key) -> seen.add(key))) {
+                await().atMost(PATIENCE).until(() -> store.observers().backlog("shared") == 190);
+            }
+        }
+        assertThat(seen).hasSize(10).allMatch(key -> key.toString().contains("mine"));
+        assertThat(admin.admin().status().counters().get("observer_tickets")).isLessThan(100);
+    }
+
+    @Test
+    void anAgentAddsNoRightAndRevokingEndsOneCertificatesConnections() {
+        Path doomed = team("doomed");
+        try (FreePorts ports = FreePorts.claim(1);
+                LinkAgent agent = LinkAgent.start(new Address("127.0.0.1", ports.first()), Tls.load(tls("client")));
+                Store direct = builder(doomed).connect();
+                Store linked =
+                        builder(doomed).link("127.0.0.1:" + ports.first()).connect();
+                Store spared = builder(team("spared"))
+                        .link("127.0.0.1:" + ports.first())
+                        .connect()) {
+            await().atMost(PATIENCE)
+                    .until(() -> !has(linked, "doomed")
+                            && agent.metrics().get("frames_total").longValue() > 10);
+            assertRefused("forbidden", () -> has(linked, "secret"));
+            put(direct, "doomed");
+
+            admin.admin().revoke(Certificates.serialNumber(doomed));
+
+            for (Store store : List.of(direct, linked)) {
+                await().atMost(PATIENCE)
+                        .untilAsserted(() -> assertRefused("has been revoked", () -> has(store, "doomed")));
+            }
+            put(spared, "spared");
+            assertRefused("can't revoke itself", () -> admin.admin().revoke(Certificates.serialNumber(tls("admin"))));
+            assertThatThrownBy(() -> Certificates.serialNumber(tls("node"))).hasMessageContaining("new authority");
+        }
+    }
+}
