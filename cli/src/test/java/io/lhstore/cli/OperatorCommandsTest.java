@@ -65,6 +65,10 @@ class OperatorCommandsTest {
         cli.run("node", "ok-to-stop", "--zone", "nowhere").fails(2, "nowhere");
         assertThat(cli.run("configure", "--retention", "90s").ok()).contains("1m 30s", "256 MiB");
         cli.run("configure", "--bucket-size", "0").fails(2, "positive");
+        cli.run("configure", "--replicas", "7").fails(2, "7 replicas need as many live storage nodes");
+        cli.run("configure", "--set", "election-millis=900").fails(2, "election-millis can't change");
+        assertThat(cli.run("configure", "--set", "early-split-bytes=1MiB").ok()).contains("early-split-bytes=1048576");
+        await(now -> now.at("/settings/early-split-bytes").asLong() == 1 << 20);
         cli.run("maintenance", "on", "--for", "1h").ok();
         await(now -> now.get("maintenanceMillis").asLong() > 0);
         cli.run("maintenance", "off").ok();

@@ -160,7 +160,7 @@ class LimitedClientsTest {
                     }))
                     .isPositive();
 
-            Stream.of("secret", "locked-long-2").forEach(row -> dead.put(Key.of(row, ""), VALUE));
+            Stream.of("secret2", "locked-long-2").forEach(row -> dead.put(Key.of(row, ""), VALUE));
             String handle = Crashes.dieAt(dead, Crashes.Stage.PRIMARY_COMMITTED);
             assertRefused("forbidden", () -> store.outcome(handle));
             assertThat(has(store, "locked-long-2")).isTrue();

@@ -27,4 +27,16 @@ class SettingsPageTest {
                         setting -> setting.name().toLowerCase(Locale.ROOT).replace('_', '-'), Settings.DEFAULTS::get));
         assertThat(listed).as("docs/settings.md").containsExactlyInAnyOrderEntriesOf(defaults);
     }
+
+    @Test
+    void theManualMarksTheSettingsThatCanChangeAtOnce() throws IOException {
+        assertThat(Pattern.compile("(?m)^\\| `([a-z-]+)` \\| \\w+ ‡")
+                        .matcher(Files.readString(Path.of("../docs/settings.md")))
+                        .results()
+                        .map(row -> row.group(1)))
+                .containsExactlyInAnyOrderElementsOf(Arrays.stream(Setting.values())
+                        .filter(Setting::isLive)
+                        .map(Setting::label)
+                        .toList());
+    }
 }

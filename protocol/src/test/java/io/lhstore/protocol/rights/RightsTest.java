@@ -205,7 +205,7 @@ class RightsTest {
         Set<String> harmless = Set.of("value", "entries", "coordinated", "reason", "holds", "feeds");
         for (FieldDescriptor field : Response.getDescriptor().getFields()) {
             for (ByteString secret :
-                    List.of(copyFromUtf8("secret"), key("secret"), Notices.notice("o", key("secret")))) {
+                    List.of(copyFromUtf8("a row with a secret"), key("secret"), Notices.notice("o", key("secret")))) {
                 Response.Builder full = Response.newBuilder();
                 if (!harmless.contains(field.getName())) {
                     fill(full, field, secret);

@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 
 class LiveChangesTest {
     private static final long BUCKET = 256L << 20;
-    private static final int BUCKETS = 256;
-    private static final int NODES = 18;
+    private static final int BUCKETS = 128;
+    private static final int NODES = 12;
 
     private final ModelCluster cluster = new ModelCluster(
             ModelCluster.init(
