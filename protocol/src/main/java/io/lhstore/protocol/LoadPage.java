@@ -18,10 +18,12 @@ import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 
 /**
- * Goes through a page of a restore: each key and then its value, both after their length as a varint. The page stays
+ * Goes through a page of a restore or an import: each key and then its value, both after their length as a varint. The page stays
  * one string of bytes from the loader to every replica's log, and what is read from it shares its memory.
  */
 public final class LoadPage {
+    public static final int PUT_FEATURE_LEVEL = 5;
+
     private final CodedInputStream in;
     private ByteString key = ByteString.EMPTY;
     private ByteString value = ByteString.EMPTY;
@@ -45,29 +47,41 @@ public final class LoadPage {
             }
         }
         List<Response.Entry> entries = whole.subList(from, whole.size());
-        int size = 0;
+        List<ByteString> parts = new ArrayList<>(2 * entries.size());
         for (Response.Entry entry : entries) {
-            size += CodedOutputStream.computeBytesSizeNoTag(entry.getKey())
-                    + CodedOutputStream.computeBytesSizeNoTag(entry.getValue());
+            parts.add(entry.getKey());
+            parts.add(entry.getValue());
         }
-        byte[] page = new byte[size];
-        CodedOutputStream out = CodedOutputStream.newInstance(page);
-        try {
-            for (Response.Entry entry : entries) {
-                out.writeBytesNoTag(entry.getKey());
-                out.writeBytesNoTag(entry.getValue());
-            }
-        } catch (IOException e) {
-            throw new AssertionError("the array has the page's size", e);
-        }
-        Request.Load.Builder load = Request.Load.newBuilder()
-                .setRound(round)
-                .setNoticesId(noticesId)
-                .setPage(UnsafeByteOperations.unsafeWrap(page));
+        Request.Load.Builder load =
+                Request.Load.newBuilder().setRound(round).setNoticesId(noticesId).setPage(pack(parts));
         if (entries.stream().anyMatch(entry -> entry.getCommit() != 0)) {
             entries.forEach(entry -> load.addCommits(entry.getCommit()));
         }
         return Request.newBuilder().setKey(entries.get(0).getKey()).setLoad(load);
+    }
+
+    /** A request that lacks only its start. Keys and values take turns, in key order. */
+    public static Request.Builder put(List<ByteString> parts) {
+        return Request.newBuilder()
+                .setKey(parts.get(0))
+                .setPutPage(Request.PutPage.newBuilder().setPage(pack(parts)));
+    }
+
+    private static ByteString pack(List<ByteString> parts) {
+        int size = 0;
+        for (ByteString part : parts) {
+            size += CodedOutputStream.computeBytesSizeNoTag(part);
+        }
+        byte[] page = new byte[size];
+        CodedOutputStream out = CodedOutputStream.newInstance(page);
+        try {
+            for (ByteString part : parts) {
+                out.writeBytesNoTag(part);
+            }
+        } catch (IOException e) {
+            throw new AssertionError("the array has the page's size", e);
+        }
+        return UnsafeByteOperations.unsafeWrap(page);
     }
 
     /** The index at which to go on after a bucket's answer to the entries from {@code from} on. */
@@ -137,7 +151,17 @@ public final class LoadPage {
         return key;
     }
 
-    /** Empty for a pending notification. */
+    /** A copy of it, which does not keep the page in memory. */
+    public ByteString ownKey() {
+        return UnsafeByteOperations.unsafeWrap(key.toByteArray());
+    }
+
+    /** The offset of the next entry. */
+    public int end() {
+        return in.getTotalBytesRead();
+    }
+
+    /** Empty for a restore's pending notification, and for an import's deletion. */
     public ByteString value() {
         return value;
     }

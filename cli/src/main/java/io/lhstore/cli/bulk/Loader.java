@@ -1,5 +1,19 @@
 package io.lhstore.cli.bulk;
 
+import io.lhstore.client.bulk.WriteRun;
+import java.util.Arrays;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.Keys;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
@@ -9,24 +23,43 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** Writes a stream of keys in many transactions at once. Of two values for one key, the later stays. */
+/** Writes a stream of keys in many batches at once. Of two values for one key, the later stays. */
 final class Loader implements AutoCloseable {
-    private static final int BATCH_KEYS = 1000;
+    /** Batches grow from this size, so that a short or slow input is not kept waiting. */
+    private static final int TRANSACTION_KEYS = 1000;
+
+    private static final int BATCH_KEYS = 16_000;
     private static final int BATCH_BYTES = 1 << 20;
     private static final int BATCHES_AT_ONCE = 8;
 
     private static final class Batch {
-        final Map<Key, Cell> values = new HashMap<>();
-        long cells;
+        final WriteRun cells = new WriteRun();
+        final List<Cell> additions = new ArrayList<>();
+        final LongArrayList hashes = new LongArrayList();
+
         long bytes;
         Bookmark.Place last = Bookmark.Place.START;
+
+        /** Once both have sorted their hashes. */
+        boolean mayShareKeyWith(Batch other) {
+            for (int own = 0, theirs = 0; own < hashes.size() && theirs < other.hashes.size(); ) {
+                int order = Long.compare(hashes.getLong(own), other.hashes.getLong(theirs));
+                if (order == 0) {
+                    return true;
+                }
+                own += order >>> 31;
+                theirs += -order >>> 31;
+            }
+            return false;
+        }
     }
 
     private final Store store;
     private final Progress progress;
     private final Bookmark bookmark;
     private final Pipeline<Batch> commits = new Pipeline<>(BATCHES_AT_ONCE, this::committed);
-    private final Set<Key> committing = new HashSet<>();
+    private final Queue<Batch> committing = new ArrayDeque<>();
+    private int batchKeys = TRANSACTION_KEYS;
     private Batch filling = new Batch();
 
     Loader(Store store, Progress progress, Bookmark bookmark) {
@@ -36,22 +69,22 @@ final class Loader implements AutoCloseable {
     }
 
     void add(Cell cell, Bookmark.Place place) throws IOException {
-        // Batches in flight commit in any order, so two of them must not share a key.
-        if (committing.contains(cell.key())) {
-            commits.drain();
+        if (CombinerQueues.isRecord(cell.key().encoded())) {
+            filling.additions.add(cell);
+        } else {
+            filling.cells.add(cell.key(), cell.value());
         }
-        filling.values.put(cell.key(), cell);
-        filling.cells++;
+        filling.hashes.add(Keys.hashOfRow(cell.key().encoded().toByteArray()));
         filling.bytes += cell.bytes();
         filling.last = place;
-        if (filling.values.size() >= BATCH_KEYS || filling.bytes >= BATCH_BYTES) {
+        if (filling.hashes.size() >= batchKeys || filling.bytes >= BATCH_BYTES) {
             send();
         }
     }
 
     /** Returns once everything that was added has committed. */
     void finish() throws IOException {
-        if (filling.cells > 0) {
+        if (!filling.hashes.isEmpty()) {
             send();
         }
         commits.drain();
@@ -65,16 +98,31 @@ final class Loader implements AutoCloseable {
     private void send() throws IOException {
         Batch batch = filling;
         filling = new Batch();
-        committing.addAll(batch.values.keySet());
-        commits.submit(() -> store.transact(tx -> {
-            batch.values.values().forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
-            return batch;
-        }));
+        batchKeys = Math.min(BATCH_KEYS, batchKeys + batchKeys / 8);
+        Arrays.sort(batch.hashes.elements(), 0, batch.hashes.size());
+        // Batches in flight commit in any order, so two of them must not share a key.
+        if (committing.stream().anyMatch(batch::mayShareKeyWith)) {
+            commits.drain();
+        }
+        committing.add(batch);
+        commits.submit(() -> write(batch));
+    }
+
+    private Batch write(Batch batch) {
+        Stream<Cell> left = Arrays.stream(store.admin().pages().write(batch.cells))
+                .mapToObj(write -> new Cell(batch.cells.key(write), batch.cells.value(write)));
+        Stream.concat(left, batch.additions.stream())
+                .gather(Gatherers.windowFixed(TRANSACTION_KEYS))
+                .forEachOrdered(writes -> store.transact(tx -> {
+                    writes.forEach(write -> ImportedAdditions.write(tx, write.key(), write.value()));
+                    return batch;
+                }));
+        return batch;
     }
 
     private void committed(Batch batch) {
-        batch.values.keySet().forEach(committing::remove);
+        committing.remove(batch);
         bookmark.advance(batch.last);
-        progress.add(batch.cells, batch.bytes);
+        progress.add(batch.hashes.size(), batch.bytes);
     }
 }

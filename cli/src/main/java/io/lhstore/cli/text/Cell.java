@@ -1,5 +1,7 @@
 package io.lhstore.cli.text;
 
+import io.lhstore.protocol.Keys;
+import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.client.Key;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +9,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
 public record Cell(Key key, byte @Nullable [] value) {
     public long bytes() {
-        return (long) key.row().length + key.column().length + (value == null ? 0 : value.length);
+        return (long) key.encoded().size() - Keys.HEADER_BYTES + (value == null ? 0 : value.length);
     }
 }

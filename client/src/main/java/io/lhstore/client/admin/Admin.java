@@ -1,5 +1,6 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
@@ -176,6 +177,11 @@ public final class Admin {
 
     public Backups backups() {
         return new Backups(copying()::direct);
+    }
+
+    /** For {@code import}. It needs no admin certificate. */
+    public PageWriter pages() {
+        return new PageWriter(driver);
     }
 
     public Sweeps sweeps() {

@@ -21,7 +21,8 @@ public abstract class Claim implements Call {
             bytes = request.getKey().size()
                     + request.getPrewrite().getPrimary().size()
                     + request.getPrewrite().getValue().size()
-                    + request.getLoad().getPage().size();
+                    + request.getLoad().getPage().size()
+ + request.getPutPage().getPage().size();
         } else if (priority == Priority.READ || operation.target() == Operation.Target.BUCKET) {
             bytes = Math.max(0, request.getSerializedSize() - SHORT_REQUEST_BYTES);
         } else {

@@ -37,6 +37,9 @@ public sealed interface BucketCommand {
     /** A page of a backup. Its keys had no locks and notify no observer, and its notices become pending. */
     record Fill(long commit, ByteString page, long noticesId) implements BucketCommand {}
 
+    /** A page of an import. Its keys have no locks, and notify observers as any commit does. */
+    record Put(long start, long commit, ByteString page, long millis) implements BucketCommand {}
+
     /** A page of a standby. Its keys had no locks and notify no observer. */
     record Copy(CopyPage page) implements BucketCommand {}
 
@@ -84,6 +87,7 @@ public sealed interface BucketCommand {
                 new Load(new RowChange.Version(
                         command.getKey(), command.getStart(), command.getCommit(), command.getValue()));
             case FILL -> new Fill(command.getCommit(), command.getValue(), command.getLock());
+            case PUT -> new Put(command.getStart(), command.getCommit(), command.getValue(), command.getMillis());
             case COPY -> new Copy(Messages.parseCopy(CopyPage.parser(), command.getValue()));
             case STEP -> new Step(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
             case SPARING_STEP -> new SparingStep(Messages.parseCopy(RestoreStep.parser(), command.getValue()));
@@ -146,6 +150,8 @@ public sealed interface BucketCommand {
                         .setValue(page)
                         .setLock(noticesId)
                         .build();
+            case Put(long start, long commit, ByteString page, long millis) ->
+ of(Kind.PUT).setStart(start).setCommit(commit).setValue(page).setMillis(millis).build();
             case Copy(CopyPage page) ->
                 of(Kind.COPY).setValue(page.toByteString()).build();
             case Step(RestoreStep step) ->

@@ -1,6 +1,7 @@
 package io.lhstore.protocol.request;
 
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -23,6 +24,7 @@ public enum Operation {
     ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askRoom),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::prewrite),
     LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, Validation::load),
+    PUT_PAGE(Target.BUCKET, Stage.LOCK, Access.CLIENT, LoadPage.PUT_FEATURE_LEVEL, Validation::putPage),
     COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::commit),
     ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::keyed),
     CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, Validation::keyed),
@@ -144,6 +146,7 @@ public enum Operation {
             case ENLIST -> ENLIST;
             case ASK_BACKLOG -> ASK_BACKLOG;
             case LOAD -> LOAD;
+            case PUT_PAGE -> PUT_PAGE;
             case COORDINATE -> request.getCoordinate().hasCommit() ? COORDINATE_COMMIT : COORDINATE;
             case ADMIN -> of(request.getAdmin());
             case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;

@@ -1,5 +1,6 @@
 package io.lhstore.protocol.request;
 
+import java.util.function.BiPredicate;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
@@ -178,7 +179,18 @@ public final class Validation {
     }
 
     public static @Nullable String load(RequestOrBuilder request) {
-        LoadPage page = new LoadPage(request.getLoad().getPage());
+        return page(request, request.getLoad().getPage(), (key, value) -> value.isEmpty() == KeyKind.of(key).isInternal());
+    }
+
+    static @Nullable String putPage(RequestOrBuilder request) {
+        ByteString page = request.getPutPage().getPage();
+        String problem = page.size() > Limits.PUT_PAGE_BYTES ? "the page is too long" : header(request);
+        return problem != null ? problem : page(request, page, (key, value) -> KeyKind.of(key) == KeyKind.USER);
+    }
+
+    private static @Nullable String page(
+            RequestOrBuilder request, ByteString entries, BiPredicate<ByteString, ByteString> mayHaveValue) {
+        LoadPage page = new LoadPage(entries);
         try {
             if (!page.next() || !page.key().equals(request.getKey())) {
                 return "a load starts with the key of its request";
@@ -187,7 +199,7 @@ public final class Validation {
             do {
                 if (!Keys.isValid(page.key()) || Keys.ORDER.compare(previous, page.key()) >= 0) {
                     return "a key of the load is malformed or out of order";
-                } else if (page.value().isEmpty() != KeyKind.of(page.key()).isInternal()
+                } else if (!mayHaveValue.test(page.key(), page.value())
                         || page.value().size() > Limits.STORED_VALUE_BYTES) {
                     return "a value of the load is malformed or too long";
                 }

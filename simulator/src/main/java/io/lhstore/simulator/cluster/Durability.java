@@ -60,7 +60,7 @@ final class Durability {
         for (Command command : commands.getCommandsList()) {
             if (command.getKind() == Command.Kind.LOCK) {
                 synced(node, new Write(command.getKey(), command.getStart()));
-            } else if (command.getKind() == Command.Kind.COMMIT) {
+            } else if (command.getKind() == Command.Kind.COMMIT || command.getKind() == Command.Kind.PUT) {
                 synced(node, new Write(ByteString.EMPTY, command.getCommit()));
             }
         }
@@ -89,6 +89,7 @@ final class Durability {
 
     private void asks(Port client, Request request) {
         if (request.hasPrewrite()
+ || request.hasPutPage()
                 || request.getCoordinate().hasCommit()
                 || (request.hasCommit() && !request.getCommit().getSecondary())) {
             asked.put(new Asked(client.number(), request.getId()), request);

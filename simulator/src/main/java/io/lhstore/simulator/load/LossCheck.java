@@ -1,5 +1,6 @@
 package io.lhstore.simulator.load;
 
+import io.lhstore.protocol.LoadPage;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Groups;
@@ -125,7 +126,7 @@ public final class LossCheck {
 
     private void asks(Port client, Request request) {
         boolean decides = request.hasCommit() && !request.getCommit().getSecondary();
-        if (request.hasGet() || request.hasScan() || request.hasCheck() || request.hasCoordinate() || decides) {
+        if (request.hasGet() || request.hasScan() || request.hasCheck() || request.hasCoordinate() || decides || request.hasPutPage()) {
             asked.put(new Asked(client.number(), request.getId()), request);
         }
         if (request.hasPrewrite()) {
@@ -141,6 +142,13 @@ public final class LossCheck {
                 writer.writes.put(
                         write.getKey().getEncoded(),
                         write.hasValue() ? Optional.of(write.getValue()) : Optional.empty());
+            }
+        } else if (request.hasPutPage() && !of(request).handedOver) {
+            Transaction writer = of(request);
+            writer.handedOver = true;
+            writer.commitSentAt = cluster.world.now();
+            for (LoadPage entry = new LoadPage(request.getPutPage().getPage()); entry.next(); ) {
+                writer.writes.put(entry.key(), Optional.of(entry.value()).filter(value -> !value.isEmpty()));
             }
         } else if (request.hasRollback()) {
             of(request).aborted = true;
@@ -168,7 +176,8 @@ public final class LossCheck {
                 }
             }
         } else if (response.getCode() == Response.Code.ROLLED_BACK || response.getCode() == Response.Code.CONFLICT) {
-            of(request).aborted = true;
+            // A page's refusal says nothing of an earlier copy.
+            of(request).aborted |= !request.hasPutPage();
         } else if (response.getCode() == Response.Code.OK && request.hasGet()) {
             Optional<ByteString> value = response.hasValue() ? Optional.of(response.getValue()) : Optional.empty();
             reads.add(new Read(request.getKey(), request.getTimestamp(), value, generation));

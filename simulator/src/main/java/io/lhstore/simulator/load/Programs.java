@@ -107,6 +107,10 @@ public final class Programs {
         return txn.start();
     }
 
+    CompletableFuture<?> importOne(Recorded txn) {
+        return txn.putInOnePhase(dice.chance(0.3) ? dice.pick(HOT) : key(), dice.chance(0.2) ? null : value());
+    }
+
     private CompletableFuture<?> crawl(Recorded txn) {
         String page = "row" + dice.nextInt(rows) + "/";
         return txn.list(page, pageSize()).thenRun(() -> {

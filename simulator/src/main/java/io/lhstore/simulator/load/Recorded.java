@@ -1,5 +1,7 @@
 package io.lhstore.simulator.load;
 
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.LoadPage;
 import static io.lhstore.simulator.world.World.MILLI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -216,6 +218,25 @@ public final class Recorded {
                                 : Engine.cause(failure).toString());
             });
         });
+    }
+
+    /** As an import does. One key, since after a lost answer nobody could tell which of several were written. */
+    public CompletableFuture<?> putInOnePhase(String key, @Nullable String value) {
+        attempt.write(key, value);
+        Request.Builder page =
+                LoadPage.put(List.of(encode(key), value == null ? ByteString.EMPTY : ByteString.copyFromUtf8(value)));
+        return start().thenCompose(started -> {
+                    attempt.committing();
+                    attempt.handedOver();
+                    return client.engine.call(page.setTimestamp(started), client.engine.deadline());
+                })
+                .thenAccept(answer -> {
+                    // A refusal says nothing of an earlier copy.
+                    if (answer.getCode() == Response.Code.OK) {
+                        attempt.committed(answer.getTimestamp());
+                    }
+                })
+                .whenComplete((done, failure) -> close());
     }
 
     public CompletableFuture<Long> dieAt(CommitStage stage) {

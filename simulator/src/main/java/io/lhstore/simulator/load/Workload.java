@@ -1,5 +1,6 @@
 package io.lhstore.simulator.load;
 
+import io.lhstore.protocol.LoadPage;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
@@ -42,6 +43,7 @@ public final class Workload {
     private final List<Long> timestamps = new ArrayList<>();
     private final double readShare;
     private final double abandonShare;
+    private final double importShare;
     private BooleanSupplier mayWrite = () -> true;
     private @Nullable Worker follower;
     private int names;
@@ -57,6 +59,7 @@ public final class Workload {
         this.programs = new Programs(dice, scenario.rows());
         this.restorer = new Restorer(cluster, history);
         this.readShare = dice.oneOf(20, 40, 70) / 100.0;
+        this.importShare = dice.oneOf(0, 0, 3, 20) / 100.0;
         this.abandonShare = scenario.faults().contains(Fault.WORKER_DEATH) ? dice.oneOf(1, 3, 10) / 100.0 : 0;
     }
 
@@ -139,6 +142,9 @@ public final class Workload {
         }
         if (dice.chance(abandonShare)) {
             return worker.abandon(programs.writer(), dice.pick(List.of(CommitStage.values())));
+        }
+        if (dice.chance(importShare) && worker.client.engine.featureLevel() >= LoadPage.PUT_FEATURE_LEVEL) {
+            return programs.importOne(Recorded.begin(worker.client, false));
         }
         if (!dice.chance(readShare)) {
             return worker.transact(programs.writer(), dice.chance(0.7)).thenAccept(timestamps::add);

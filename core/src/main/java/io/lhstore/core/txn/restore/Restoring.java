@@ -76,7 +76,7 @@ public final class Restoring {
         if (unloading != null) {
             return unload(unloading);
         }
-        if (gate.isLeftEmpty() && cells.all().isEmpty()) {
+        if (gate.isLeftEmpty() && cells.isIdle()) {
             cells.proposals.add(
                     new BucketCommand.Step(
                             availability.step().toBuilder().setLost(true).build()),
@@ -200,7 +200,7 @@ public final class Restoring {
             return null;
         } else if (availability.isClosed()) {
             return Kind.CLOSED;
-        } else if (!searching && cells.all().isEmpty()) {
+        } else if (!searching && cells.isIdle()) {
             searching = true;
             search(Keys.startOf(bucket.range().first()));
         }

@@ -59,7 +59,7 @@ public final class Gate {
                 : Operation.of(request).stage() == Operation.Stage.READ;
         // A writer that is shut out here may hold a lock elsewhere, which a restore waits for. So its locks must
         // expire.
-        if (closed && (reads || request.hasPrewrite() || request.hasRenew())) {
+        if (closed && (reads || request.hasPrewrite() || request.hasPutPage() || request.hasRenew())) {
             call.reply(Code.RETRY, Groups.name(bucket.number()) + reason());
             return true;
         }

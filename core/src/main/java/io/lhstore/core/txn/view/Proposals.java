@@ -1,5 +1,6 @@
 package io.lhstore.core.txn.view;
 
+import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
@@ -88,6 +89,17 @@ public final class Proposals {
         });
     }
 
+    /** The same for an action that must run even if its call has been answered, and a batch that is not waiting for a call. */
+    void whenWritten(Batch batch, Runnable action) {
+        if (batch.written) {
+            action.run();
+            return;
+        } else if (batch.whenWritten.isEmpty()) {
+            batch.whenWritten = new ArrayList<>();
+        }
+        batch.whenWritten.add(action);
+    }
+
     /** The rows show the batches up to this number. */
     long written() {
         return written;
@@ -129,6 +141,8 @@ public final class Proposals {
             batch.cells.forEach(onWritten);
             batch.cells = List.of();
             batch.untilWritten.release();
+            batch.whenWritten.forEach(Runnable::run);
+            batch.whenWritten = List.of();
         });
         if (wasDecoded) {
             batch.cells.forEach(onDecoded);
