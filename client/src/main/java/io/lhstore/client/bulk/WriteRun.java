@@ -77,7 +77,7 @@ public final class WriteRun {
             }
         }
         return IntStream.range(0, size)
-                .filter(i -> i + 1 == size || compare(sorted[i], sorted[i + 1]) != 0)
+                .filter(i -> i + 1 == size || order[i] >> Integer.SIZE != order[i + 1] >> Integer.SIZE || compare(sorted[i], sorted[i + 1]) != 0)
                 .map(i -> sorted[i]);
     }
 
