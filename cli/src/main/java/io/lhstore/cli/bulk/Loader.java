@@ -29,8 +29,8 @@ final class Loader implements AutoCloseable {
     private static final int TRANSACTION_KEYS = 1000;
 
     private static final int BATCH_KEYS = 16_000;
-    private static final int BATCH_BYTES = 1 << 20;
-    private static final int BATCHES_AT_ONCE = 8;
+    private static final int BATCH_BYTES = 2 << 20;
+    private static final int BATCHES_AT_ONCE = 6;
 
     private static final class Batch {
         final WriteRun cells = new WriteRun();
