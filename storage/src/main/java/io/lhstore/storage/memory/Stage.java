@@ -109,7 +109,7 @@ public final class Stage implements Unflushed.Keys {
     public long touch(FlatKey[] keys, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            sum += byKey[(int) keys[i].hash & (byKey.length - 1)] + byPosition[slotOf(keys[i].position)];
+            sum += byKey[homeOf(keys[i])] + byPosition[slotOf(keys[i].position)];
         }
         return sum;
     }
@@ -118,7 +118,7 @@ public final class Stage implements Unflushed.Keys {
     public long touchLast(FlatKey[] keys, int count) {
         long sum = 0;
         for (int i = 0; i < count; i++) {
-            long entry = byKey[(int) keys[i].hash & (byKey.length - 1)];
+            long entry = byKey[homeOf(keys[i])];
             int record = ((entry ^ keys[i].hash) & HIGH_HALF) == 0 ? (int) entry : 0;
             sum += records.get(record) + records.get(record + CACHE_LINE);
         }
@@ -267,6 +267,11 @@ public final class Stage implements Unflushed.Keys {
         }
     }
 
+    /** Where the buffers that a {@link Sink} gets begin in memory. */
+    public long address() {
+        return memory.address();
+    }
+
     /** Gives all records by key, and a key's oldest first. Nothing may be added any more. */
     public void drainTo(Sink sink) throws RocksDBException {
         sort();
@@ -343,13 +348,18 @@ public final class Stage implements Unflushed.Keys {
 
     /** The key's slot, or the free one that it would take. */
     private int slotOf(FlatKey key) {
-        for (int slot = (int) key.hash; ; slot++) {
+        for (int slot = homeOf(key); ; slot++) {
             slot &= byKey.length - 1;
             long entry = (long) LONGS.getAcquire(byKey, slot);
             if (entry == 0 || matches(entry, key)) {
                 return slot;
             }
         }
+    }
+
+    /** By the top of the hash, so that {@link #forEachHash} fills a filter in order. */
+    private int homeOf(FlatKey key) {
+        return (int) Math.unsignedMultiplyHigh(key.hash, byKey.length);
     }
 
     private boolean matches(long entry, FlatKey key) {

@@ -1,5 +1,6 @@
 package io.lhstore.storage.rocks;
 
+import org.rocksdb.WriteBatch;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -121,6 +122,15 @@ public final class NativeLibrary {
         throw new RocksDBException(message);
     }
 
+    /** Of the default column family, from native memory. Java's own way spends half of its time on finding the buffers. */
+    public static void put(WriteBatch batch, long key, int keyBytes, long value, int valueBytes) {
+        try {
+            Functions.PUT.invokeExact(batch.getNativeHandle(), key, (long) keyBytes, value, (long) valueBytes);
+        } catch (Throwable e) {
+            throw new IllegalStateException("Cannot call RocksDB", e);
+        }
+    }
+
     /** Frees a string that RocksDB returned. */
     static @Nullable String take(MemorySegment text) throws Throwable {
         if (text.equals(MemorySegment.NULL)) {
@@ -143,6 +153,8 @@ public final class NativeLibrary {
                 FunctionDescriptor.ofVoid(ADDRESS, ADDRESS, ADDRESS, JAVA_LONG, ADDRESS));
         static final MethodHandle FLOOR = function(
                 "rocksdb_get_full_history_ts_low", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS));
+        /** The C interface's batch is the object that Java points to. */
+        static final MethodHandle PUT = function("rocksdb_writebatch_put", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
         static final MethodHandle FREE = function("rocksdb_free", FunctionDescriptor.ofVoid(ADDRESS));
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.storage.rows;
 
+import io.lhstore.storage.rocks.NativeLibrary;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.protocol.Keys;
@@ -193,7 +194,7 @@ public final class Staging implements AutoCloseable {
                         changes.add(position, Stored.commitAt(value, value.position()));
                     }
                     longestKey = Math.max(longestKey, key.remaining());
-                    add(isNote, key, value);
+                    add(isNote, stage.address(), key, value);
                 }
             });
             changes.finish();
@@ -223,13 +224,13 @@ public final class Staging implements AutoCloseable {
      * The versions are the default column family because a batch takes that one's keys as they are, which is the only
      * way to give a key its timestamp from Java.
      */
-    private void add(boolean isNote, ByteBuffer key, ByteBuffer value) throws RocksDBException {
+    private void add(boolean isNote, long base, ByteBuffer key, ByteBuffer value) throws RocksDBException {
         if (isNote && value.hasRemaining()) {
             batch.put(database.notes, key, value);
         } else if (isNote) {
             batch.delete(database.notes, key);
         } else if (value.hasRemaining()) {
-            batch.put(key, value);
+            NativeLibrary.put(batch, base + key.position(), key.remaining(), base + value.position(), value.remaining());
         } else {
             batch.delete(key);
         }
