@@ -24,8 +24,12 @@ public final class Census {
     private static final int RECOUNT_SHARE = 32;
     private static final long MIN_CHANGE_BYTES = 1 << 20;
 
-    /** A range, and how many bytes of files there are in it for each live byte. */
-    record Candidate(Range range, double ratio) {}
+    /** A range, its live bytes, and how many bytes of files there are for each of those. */
+    record Candidate(Range range, long liveBytes, double ratio) {
+ Candidate(Range range, long liveBytes, long fileBytes) {
+ this(range, liveBytes, fileBytes / (liveBytes + 1.0));
+}
+}
 
     private final ValueLog values;
     private final SizeSample sample;
@@ -50,7 +54,7 @@ public final class Census {
         LargeSizes live = sample.largeSizes();
         values.divide(Shards.of(live::bytesIn));
         ranking = fileBytes.entrySet().stream()
-                .map(range -> new Candidate(range.getKey(), range.getValue() / (live.bytesIn(range.getKey()) + 1.0)))
+                .map(range -> new Candidate(range.getKey(), live.bytesIn(range.getKey()), (long) range.getValue()))
                 .sorted(Comparator.comparingDouble(Candidate::ratio).reversed())
                 .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
         dueAt = changed + live.bytesIn(Range.ALL) / RECOUNT_SHARE + MIN_CHANGE_BYTES;

@@ -1,5 +1,8 @@
 package io.lhstore.storage.gc;
 
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.FlatKey;
@@ -25,9 +28,14 @@ import org.rocksdb.RocksDBException;
  * them, and the file is freed then.
  *
  * <p>A {@link Survey} of the range says which values are alive. A key is looked up only if it was written since, or if the
- * range is too wide for its files to be worth a survey, as for the files of format 1.
+ * range has too many other keys to be worth a survey. A survey passes all their versions too.
  */
 final class Evacuation {
+    /** While the tables are in memory, looking up each live value costs as much as surveying so many times their bytes. */
+    private static final int SURVEYED_PER_LIVE_BYTE = 1;
+
+    private static final int REMEMBERED_KEY_OVERHEAD = 80;
+
     private final ValueLog values;
     private final VersionReader reader;
     private final RowWriter writer;
@@ -36,10 +44,16 @@ final class Evacuation {
     private final Rewrites rewrites;
     private final @Nullable Survey survey;
 
+    /** Keys that were looked up, with the address of their newest value, or 0. No other record of theirs comes alive again. */
+    private final Object2LongMap<ByteString> known = new Object2LongOpenHashMap<>();
+
+    private long roomForKnown;
+
     /** Of the first file, once it has been begun. */
     private @Nullable Records records;
 
     private long garbageBytes;
+    private long lookups;
 
     Evacuation(
             Database database,
@@ -47,6 +61,7 @@ final class Evacuation {
             VersionReader reader,
             RowWriter writer,
             List<ValueFile> files,
+            long liveBytes,
             LongAdder bytesMoved) {
         this.values = values;
         this.reader = reader;
@@ -56,7 +71,10 @@ final class Evacuation {
         Range range = files.getFirst().range;
         rewrites = writer.sealAndWatch(range, files);
         garbageBytes = ValueFile.bytesOf(files);
-        survey = Survey.ifWorthwhile(database, files);
+        roomForKnown = database.tuning.stageBytes / 16;
+        boolean hasFewKeys = database.tableBytesIn(range) > SURVEYED_PER_LIVE_BYTE * liveBytes
+                && database.tableBytesIn(Range.ALL) < database.tuning.memoryBytes;
+        survey = hasFewKeys && liveBytes > 0 ? null : Survey.ifWorthwhile(database, files);
     }
 
     boolean isDone() {
@@ -98,24 +116,32 @@ final class Evacuation {
     private long moveSome(Records from) throws IOException, RocksDBException {
         int offset = from.offset();
         List<ValueFile.Entry> some = from.next(from.file.length);
+        long lookupsBefore = lookups;
         for (ValueFile.Entry record : some) {
             moveIfAlive(record);
         }
-        return from.offset() - offset + (survey == null ? (long) Survey.LOOKUP_BYTES * some.size() : 0);
+        return from.offset() - offset + (survey == null ? Survey.LOOKUP_BYTES * (lookups - lookupsBefore) : 0);
     }
 
     private void moveIfAlive(ValueFile.Entry record) throws RocksDBException {
-        FlatKey key = new FlatKey(record.key());
-        Version alive = survey == null || rewrites.mayHave(key) ? lookUp(record) : survey.versionOf(record);
+        Version alive = survey == null || rewrites.mayHave(new FlatKey(record.key())) ? lookUp(record) : survey.versionOf(record);
         if (alive != null) {
-            int moved = writer.move(key, alive, record.address());
+            int moved = writer.move(new FlatKey(record.key()), alive, record.address());
             bytesMoved.add(moved);
             garbageBytes -= moved;
         }
     }
 
     private @Nullable Version lookUp(ValueFile.Entry record) throws RocksDBException {
+        if (known.getOrDefault(record.key(), record.address()) != record.address()) {
+            return null;
+        }
         Stored newest = reader.peek(record.key());
+        lookups++;
+        roomForKnown -= record.key().size() + REMEMBERED_KEY_OVERHEAD;
+        if (roomForKnown > 0) {
+            known.put(ByteString.copyFrom(record.key().asReadOnlyByteBuffer()), newest != null && newest.isLarge() ? newest.address() : 0);
+        }
         return newest != null && newest.pointsTo(record.address())
                 ? new Version(record.key(), newest.start(), newest.commit(), record.value())
                 : null;

@@ -149,7 +149,7 @@ public final class ValueCleaner {
             ranking.remove();
             if (!oldest.isEmpty()) {
                 isPartial = ValueFile.bytesOf(oldest) >= FILES_AT_ONCE * values.fileBytes();
-                return new Evacuation(database, values, reader, writer, oldest, bytesMoved);
+                return new Evacuation(database, values, reader, writer, oldest, best.liveBytes(), bytesMoved);
             }
         }
         if (isPressed) {

@@ -82,6 +82,7 @@ public final class Tuning implements AutoCloseable {
     final ColumnFamilyOptions small;
     final Cache cache;
     final long cacheBytes;
+    public final long memoryBytes;
     public final int stageBytes;
     public final long newestCacheBytes;
     public final long keyFilterBytes;
@@ -91,6 +92,7 @@ public final class Tuning implements AutoCloseable {
 
     /** @param storedBytes the size of the tables so far, which decides whether filters over all keys can fit */
     Tuning(long memoryBytes, long diskBytes, long storedBytes) throws RocksDBException {
+        this.memoryBytes = memoryBytes;
         int stage = Math.clamp(memoryBytes / 18, (int) Math.min(memoryBytes / 12, SMALL_STAGE_BYTES), MAX_STAGE_BYTES);
         stageBytes = Math.clamp(diskBytes / STAGES_OF_DISK, MIN_STAGE_BYTES, stage);
         long rest = memoryBytes - (long) STAGES_OF_MEMORY * stageBytes;
