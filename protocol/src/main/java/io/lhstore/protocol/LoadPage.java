@@ -52,8 +52,10 @@ public final class LoadPage {
             parts.add(entry.getKey());
             parts.add(entry.getValue());
         }
-        Request.Load.Builder load =
-                Request.Load.newBuilder().setRound(round).setNoticesId(noticesId).setPage(pack(parts));
+        Request.Load.Builder load = Request.Load.newBuilder()
+                .setRound(round)
+                .setNoticesId(noticesId)
+                .setPage(pack(parts));
         if (entries.stream().anyMatch(entry -> entry.getCommit() != 0)) {
             entries.forEach(entry -> load.addCommits(entry.getCommit()));
         }

@@ -95,13 +95,15 @@ class ImportFaultsTest extends Script {
         long later = timestamp();
         CompletableFuture<Response> copy = ask(leader(0), page);
         CompletableFuture<Response> read = ask(leader(0), getAt(A, later));
-        CompletableFuture<Response> listing =
-                ask(leader(0), request(ROW, later).setScan(Request.Scan.newBuilder().setPrefix(Recorded.encode(ROW))));
+        CompletableFuture<Response> listing = ask(
+                leader(0), request(ROW, later).setScan(Request.Scan.newBuilder().setPrefix(Recorded.encode(ROW))));
         CompletableFuture<Response> lock = ask(leader(0), prewrite(B, earlier, B, "lost update"));
         world.run(10 * MILLI);
         entries.release();
 
-        assertThat(await(copy).getTimestamp()).isEqualTo(await(put).getTimestamp()).isBetween(earlier, later);
+        assertThat(await(copy).getTimestamp())
+                .isEqualTo(await(put).getTimestamp())
+                .isBetween(earlier, later);
         assertThat(await(read).getValue().toStringUtf8()).isEqualTo("imported");
         assertThat(await(listing).getEntriesCount()).isEqualTo(2);
         assertThat(await(lock).getCode()).isEqualTo(Code.CONFLICT);

@@ -1,27 +1,19 @@
 package io.lhstore.cli.bulk;
 
+import io.lhstore.cli.text.Cell;
+import io.lhstore.client.Store;
 import io.lhstore.client.bulk.WriteRun;
-import java.util.Arrays;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
-import io.lhstore.cli.text.Cell;
-import io.lhstore.client.Key;
-import io.lhstore.client.Store;
-import java.io.IOException;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
-import java.util.Set;
 
 /** Writes a stream of keys in many batches at once. Of two values for one key, the later stays. */
 final class Loader implements AutoCloseable {

@@ -1,8 +1,7 @@
 package io.lhstore.cli.text;
 
-import io.lhstore.protocol.Keys;
-import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.client.Key;
+import io.lhstore.protocol.Keys;
 import org.jspecify.annotations.Nullable;
 
 /** A key and its value, which is null for a deletion. */

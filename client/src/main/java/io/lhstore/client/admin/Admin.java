@@ -1,6 +1,5 @@
 package io.lhstore.client.admin;
 
-import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
@@ -9,6 +8,7 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
+import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.feed.Feeds;

@@ -1,15 +1,8 @@
 package io.lhstore.client.bulk;
 
-import java.util.function.IntUnaryOperator;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
-import io.lhstore.client.Key;
 import io.lhstore.client.driver.Driver;
-import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.client.engine.Engine;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.LoadPage;
@@ -18,10 +11,11 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Writes keys in pages, each of which one bucket commits by itself, with no locks. If an answer is lost with its leader,
@@ -85,14 +79,17 @@ public final class PageWriter {
     }
 
     private void send(WriteRun run, List<int[]> pages, IntConsumer unwritten) {
-        List<CompletableFuture<Response>> answers = pages.stream().map(page -> send(run, page)).toList();
+        List<CompletableFuture<Response>> answers =
+                pages.stream().map(page -> send(run, page)).toList();
         for (int i = 0; i < pages.size(); i++) {
             int[] page = pages.get(i);
             Response answer = Driver.join(answers.get(i));
             ByteString resume = answer.getCode() == Response.Code.OK ? answer.getResume() : run.encodedKey(page[0]);
             answer.getLeftOutList().forEach(index -> unwritten.accept(page[index]));
             if (!resume.isEmpty()) {
-                Arrays.stream(page).dropWhile(write -> !run.encodedKey(write).equals(resume)).forEach(unwritten);
+                Arrays.stream(page)
+                        .dropWhile(write -> !run.encodedKey(write).equals(resume))
+                        .forEach(unwritten);
             }
         }
     }

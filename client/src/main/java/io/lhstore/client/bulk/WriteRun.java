@@ -40,7 +40,9 @@ public final class WriteRun {
     }
 
     public byte @Nullable [] value(int write) {
-        return isDeletion(write) ? null : slice(valueAt(write) + 1, keyAt(write + 1)).toByteArray();
+        return isDeletion(write)
+                ? null
+                : slice(valueAt(write) + 1, keyAt(write + 1)).toByteArray();
     }
 
     ByteString encodedKey(int write) {
@@ -72,12 +74,18 @@ public final class WriteRun {
                 to++;
             }
             if (to - from > 1) {
-                int[] row = Arrays.stream(sorted, from, to).boxed().sorted(this::compare).mapToInt(write -> write).toArray();
+                int[] row = Arrays.stream(sorted, from, to)
+                        .boxed()
+                        .sorted(this::compare)
+                        .mapToInt(write -> write)
+                        .toArray();
                 System.arraycopy(row, 0, sorted, from, row.length);
             }
         }
         return IntStream.range(0, size)
-                .filter(i -> i + 1 == size || order[i] >> Integer.SIZE != order[i + 1] >> Integer.SIZE || compare(sorted[i], sorted[i + 1]) != 0)
+                .filter(i -> i + 1 == size
+                        || order[i] >> Integer.SIZE != order[i + 1] >> Integer.SIZE
+                        || compare(sorted[i], sorted[i + 1]) != 0)
                 .map(i -> sorted[i]);
     }
 

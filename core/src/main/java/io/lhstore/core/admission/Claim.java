@@ -22,7 +22,7 @@ public abstract class Claim implements Call {
                     + request.getPrewrite().getPrimary().size()
                     + request.getPrewrite().getValue().size()
                     + request.getLoad().getPage().size()
- + request.getPutPage().getPage().size();
+                    + request.getPutPage().getPage().size();
         } else if (priority == Priority.READ || operation.target() == Operation.Target.BUCKET) {
             bytes = Math.max(0, request.getSerializedSize() - SHORT_REQUEST_BYTES);
         } else {

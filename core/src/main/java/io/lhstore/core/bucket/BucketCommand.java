@@ -151,7 +151,12 @@ public sealed interface BucketCommand {
                         .setLock(noticesId)
                         .build();
             case Put(long start, long commit, ByteString page, long millis) ->
- of(Kind.PUT).setStart(start).setCommit(commit).setValue(page).setMillis(millis).build();
+                of(Kind.PUT)
+                        .setStart(start)
+                        .setCommit(commit)
+                        .setValue(page)
+                        .setMillis(millis)
+                        .build();
             case Copy(CopyPage page) ->
                 of(Kind.COPY).setValue(page.toByteString()).build();
             case Step(RestoreStep step) ->

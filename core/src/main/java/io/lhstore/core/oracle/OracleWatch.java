@@ -1,8 +1,8 @@
 package io.lhstore.core.oracle;
 
-import io.lhstore.protocol.Limits;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;

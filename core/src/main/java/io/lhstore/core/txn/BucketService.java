@@ -101,8 +101,8 @@ public final class BucketService implements Service {
             return;
         }
         if (!cells.pages.isEmpty() && awaitsPage(call)) {
- return;
- }
+            return;
+        }
         if (request.hasCommit() && commits.putsOff(call, () -> serve(call))) {
             return;
         }
@@ -146,7 +146,8 @@ public final class BucketService implements Service {
     private boolean awaitsPage(Call call) {
         Request request = call.request();
         Batch page = Operation.of(request).stage() == Operation.Stage.READ
-                ? cells.pages.unwrittenFor(request.hasGet() || request.hasTurn() ? request.getKey() : null, request.getTimestamp())
+                ? cells.pages.unwrittenFor(
+                        request.hasGet() || request.hasTurn() ? request.getKey() : null, request.getTimestamp())
                 : null;
         if (page != null) {
             cells.proposals.afterWritten(page, call, () -> serve(call));

@@ -120,7 +120,11 @@ final class PagePuts {
         Batch batch = cells.proposals.add(
                 new BucketCommand.Put(start, commit, ByteString.copyFrom(runs), context.clock.witnessed()), null);
         Page page = new Page(
-                start, new IntOpenHashSet(taken), batch, answer.setResume(entry.ownKey()).build(), context.now());
+                start,
+                new IntOpenHashSet(taken),
+                batch,
+                answer.setResume(entry.ownKey()).build(),
+                context.now());
         cells.pages.add(page);
         cells.proposals.hurry();
         answer(call, page);

@@ -1,6 +1,5 @@
 package io.lhstore.protocol.request;
 
-import java.util.function.BiPredicate;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
@@ -21,6 +20,7 @@ import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of each {@link Operation}. Each says what is wrong with a request, or returns null. */
@@ -179,7 +179,10 @@ public final class Validation {
     }
 
     public static @Nullable String load(RequestOrBuilder request) {
-        return page(request, request.getLoad().getPage(), (key, value) -> value.isEmpty() == KeyKind.of(key).isInternal());
+        return page(
+                request,
+                request.getLoad().getPage(),
+                (key, value) -> value.isEmpty() == KeyKind.of(key).isInternal());
     }
 
     static @Nullable String putPage(RequestOrBuilder request) {

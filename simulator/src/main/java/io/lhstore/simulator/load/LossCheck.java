@@ -1,11 +1,11 @@
 package io.lhstore.simulator.load;
 
-import io.lhstore.protocol.LoadPage;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -126,7 +126,12 @@ public final class LossCheck {
 
     private void asks(Port client, Request request) {
         boolean decides = request.hasCommit() && !request.getCommit().getSecondary();
-        if (request.hasGet() || request.hasScan() || request.hasCheck() || request.hasCoordinate() || decides || request.hasPutPage()) {
+        if (request.hasGet()
+                || request.hasScan()
+                || request.hasCheck()
+                || request.hasCoordinate()
+                || decides
+                || request.hasPutPage()) {
             asked.put(new Asked(client.number(), request.getId()), request);
         }
         if (request.hasPrewrite()) {

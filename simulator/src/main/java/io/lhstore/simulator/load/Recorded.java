@@ -1,7 +1,5 @@
 package io.lhstore.simulator.load;
 
-import io.lhstore.protocol.wire.Request;
-import io.lhstore.protocol.LoadPage;
 import static io.lhstore.simulator.world.World.MILLI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -18,6 +16,7 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Client;

@@ -1,6 +1,5 @@
 package io.lhstore.simulator.load;
 
-import io.lhstore.protocol.LoadPage;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
@@ -9,6 +8,7 @@ import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;

@@ -26,10 +26,10 @@ public final class Census {
 
     /** A range, its live bytes, and how many bytes of files there are for each of those. */
     record Candidate(Range range, long liveBytes, double ratio) {
- Candidate(Range range, long liveBytes, long fileBytes) {
- this(range, liveBytes, fileBytes / (liveBytes + 1.0));
-}
-}
+        Candidate(Range range, long liveBytes, long fileBytes) {
+            this(range, liveBytes, fileBytes / (liveBytes + 1.0));
+        }
+    }
 
     private final ValueLog values;
     private final SizeSample sample;

@@ -1,7 +1,5 @@
 package io.lhstore.storage.gc;
 
-import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.protocol.Range;
@@ -14,6 +12,8 @@ import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.values.Records;
 import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -124,7 +124,9 @@ final class Evacuation {
     }
 
     private void moveIfAlive(ValueFile.Entry record) throws RocksDBException {
-        Version alive = survey == null || rewrites.mayHave(new FlatKey(record.key())) ? lookUp(record) : survey.versionOf(record);
+        Version alive = survey == null || rewrites.mayHave(new FlatKey(record.key()))
+                ? lookUp(record)
+                : survey.versionOf(record);
         if (alive != null) {
             int moved = writer.move(new FlatKey(record.key()), alive, record.address());
             bytesMoved.add(moved);
@@ -140,7 +142,9 @@ final class Evacuation {
         lookups++;
         roomForKnown -= record.key().size() + REMEMBERED_KEY_OVERHEAD;
         if (roomForKnown > 0) {
-            known.put(ByteString.copyFrom(record.key().asReadOnlyByteBuffer()), newest != null && newest.isLarge() ? newest.address() : 0);
+            known.put(
+                    ByteString.copyFrom(record.key().asReadOnlyByteBuffer()),
+                    newest != null && newest.isLarge() ? newest.address() : 0);
         }
         return newest != null && newest.pointsTo(record.address())
                 ? new Version(record.key(), newest.start(), newest.commit(), record.value())

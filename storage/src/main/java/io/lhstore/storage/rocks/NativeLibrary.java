@@ -1,6 +1,5 @@
 package io.lhstore.storage.rocks;
 
-import org.rocksdb.WriteBatch;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -21,6 +20,7 @@ import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.WriteBatch;
 
 /** RocksDB's shared library, and the functions of it that only its C interface offers. */
 public final class NativeLibrary {
@@ -154,7 +154,10 @@ public final class NativeLibrary {
         static final MethodHandle FLOOR = function(
                 "rocksdb_get_full_history_ts_low", FunctionDescriptor.of(ADDRESS, ADDRESS, ADDRESS, ADDRESS, ADDRESS));
         /** The C interface's batch is the object that Java points to. */
-        static final MethodHandle PUT = function("rocksdb_writebatch_put", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+        static final MethodHandle PUT = function(
+                "rocksdb_writebatch_put",
+                FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+
         static final MethodHandle FREE = function("rocksdb_free", FunctionDescriptor.ofVoid(ADDRESS));
     }
 

@@ -1,6 +1,5 @@
 package io.lhstore.storage.rows;
 
-import io.lhstore.storage.rocks.NativeLibrary;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
 import io.lhstore.protocol.Keys;
@@ -10,6 +9,7 @@ import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.NativeLibrary;
 import io.lhstore.storage.rocks.State;
 import io.lhstore.storage.values.ValueLog;
 import java.lang.foreign.Arena;
@@ -230,7 +230,8 @@ public final class Staging implements AutoCloseable {
         } else if (isNote) {
             batch.delete(database.notes, key);
         } else if (value.hasRemaining()) {
-            NativeLibrary.put(batch, base + key.position(), key.remaining(), base + value.position(), value.remaining());
+            NativeLibrary.put(
+                    batch, base + key.position(), key.remaining(), base + value.position(), value.remaining());
         } else {
             batch.delete(key);
         }

@@ -1,6 +1,5 @@
 package io.lhstore.core.txn.view;
 
-import java.util.ArrayList;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
@@ -10,6 +9,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -61,7 +61,9 @@ public final class RecentPages {
             return null;
         }
         for (Page page : pages) {
-            if (!page.batch.written && page.commit() < snapshot && (key == null || page.keys.contains(key.hashCode()))) {
+            if (!page.batch.written
+                    && page.commit() < snapshot
+                    && (key == null || page.keys.contains(key.hashCode()))) {
                 return page.batch;
             }
         }
