@@ -1,7 +1,7 @@
 package io.lhstore.protocol.request;
 
-import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.LoadPage;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.StandbyPlans;
