@@ -60,6 +60,6 @@ In the last run four nodes were over 70%, as many as it has appointed relays. Th
 
 ## Open
 
-- A row that a share of all transactions read still has one leader.
+- A row that a share of all transactions read had only its leader, until [shared reads](shared-reads.md).
 - The control group's leader still reads every report, and a hub an eighth of them. Only their frames and the table's changes are bounded.
 - Every client holds the whole table, and state for each node.

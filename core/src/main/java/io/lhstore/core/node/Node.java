@@ -91,7 +91,7 @@ public final class Node {
         bucketServices = new BucketServices(context, admission, oracleWatch, dispatcher, highWater::covers);
         compatibility = new Compatibility(context, self);
         directory = new Directory(context, replicas);
-        router = new Router(context, replicas, directory, admission);
+        router = new Router(context, replicas, directory, admission, environment.workers());
         coordination = new Coordination(context, router, directory, admission);
         sweeper = new Sweeper(context, replicas, coordination, admission);
         membership = new Membership(self, seeds, context, replicas);

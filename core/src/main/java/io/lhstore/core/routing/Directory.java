@@ -217,7 +217,7 @@ public final class Directory {
         return reachable != 0 ? reachable : fallback;
     }
 
-    private boolean isUsable(int node) {
+    boolean isUsable(int node) {
         Member member = context.layout.member(node);
         return member != null && member.getState() != Member.State.DOWN && isReachable(node);
     }

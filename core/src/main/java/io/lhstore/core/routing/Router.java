@@ -1,6 +1,8 @@
 package io.lhstore.core.routing;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.Admission;
+import io.lhstore.core.io.Workers;
 import io.lhstore.core.oracle.Relay;
 import io.lhstore.core.relay.Uplinks;
 import io.lhstore.core.replica.Replica;
@@ -19,6 +21,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.ReadRelays;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -43,6 +46,8 @@ public final class Router {
     private final Directory directory;
     private final Admission admission;
     private final Relay relay;
+    private final ReadRelays readRelays;
+    private final SharedReads sharedReads;
     private final long waitMillis;
     private final long silenceMillis;
 
@@ -53,12 +58,18 @@ public final class Router {
     private long lastForwardId;
     private long routeChangesSeen;
 
-    public Router(Context context, Replicas replicas, Directory directory, Admission admission) {
+    public Router(Context context, Replicas replicas, Directory directory, Admission admission, Workers workers) {
         this.context = context;
         this.replicas = replicas;
         this.directory = directory;
         this.admission = admission;
         relay = new Relay(context);
+        readRelays = new ReadRelays(context.layout);
+        sharedReads = new SharedReads(
+                context,
+                workers,
+                readRelays,
+                (question, asker) -> fromCoordinator(question, answer -> asker.accept(answer.response())));
         waitMillis = context.settings.get(Setting.WAIT_MILLIS);
         silenceMillis = context.settings.get(Setting.ELECTION_MILLIS) / 2;
         // An answer to an earlier boot must match no request of this one.
@@ -268,6 +279,11 @@ public final class Router {
     private void route(RoutedCall call) {
         call.group = directory.groupOf(call.request());
         Replica replica = directory.replica(call.group);
+        if (call.request().getGet().getRelays() != 0
+                && (replica == null || replica.service() == null)
+                && relays(call)) {
+            return;
+        }
         call.via = replica;
         if (replica != null) {
             call.viaEpoch = replica.epoch();
@@ -299,6 +315,25 @@ public final class Router {
         } else if (leader != context.self()) {
             forward(call, leader, call.request());
         }
+    }
+
+    /** For the read of a hot key. Returns false if this node has yet to learn that leaders understand a relay. */
+    private boolean relays(RoutedCall call) {
+        if (context.layout.featureLevel() < ReadRelays.FEATURE_LEVEL) {
+            return false;
+        }
+        ByteString key = call.request().getKey();
+        int wanted = call.request().getGet().getRelays();
+        int self = context.self();
+        boolean isRelay = call.source != Source.COORDINATOR || readRelays.pick(key, wanted, 0, id -> id == self) != 0;
+        int other = isRelay ? 0 : readRelays.pick(key, wanted, self, directory::isUsable);
+        call.via = null;
+        if (other == 0) {
+            sharedReads.serve(call);
+        } else {
+            forward(call, other, call.request());
+        }
+        return true;
     }
 
     /** Returns false if the oracle itself is to be asked. */

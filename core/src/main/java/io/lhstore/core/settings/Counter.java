@@ -6,6 +6,9 @@ public enum Counter {
     SCANS,
     /** Reads and scans that needed no confirmation round. */
     LEASED_READS,
+    /** Reads of hot keys that this node took for their leaders, and the questions that it put to those. */
+    RELAYED_READS,
+    RELAYED_READ_QUESTIONS,
     /** Prewrites that waited for an earlier leader's lease to end. */
     LEASE_WAITS,
     /** Times that the oracle stepped ahead to end such a lease. */

@@ -28,6 +28,8 @@ public enum Setting {
     WAIT_MILLIS(1000, 1, Most.HOUR),
     /** How far above an issued timestamp a leader answers reads with no round. Of use only above three heartbeats. */
     LEASE_MILLIS(400, 0, Most.HOUR),
+    /** A crowd that reads one key more often than this goes through relays, one for each so many reads. */
+    HOT_READS_PER_SECOND(4000, 1, 1000 * Most.MILLION),
     /** How far ahead of use the oracle commits its ceiling. */
     CEILING_MILLIS(3000, 1, Most.HOUR),
     /** Open snapshots hold the safe point back at most this long. */

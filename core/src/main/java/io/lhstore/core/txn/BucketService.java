@@ -71,8 +71,8 @@ public final class BucketService implements Service {
             cells.proposals.add(command, null);
             cells.proposals.hurry();
         });
-        gets = new Gets(tenure, cells, lease, marks);
         rechecks = new Rechecks(tenure, cells, lease, marks);
+        gets = new Gets(tenure, cells, lease, marks, shared.readRates);
         scans = new Scans(tenure, cells, lease, marks, shared.admission.bulk, bucket);
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
         loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs, admission);

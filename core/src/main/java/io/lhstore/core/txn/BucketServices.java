@@ -20,6 +20,8 @@ public final class BucketServices {
     /** The highest snapshot at which each key was read, and each row listed. */
     final KeyBounds reads;
 
+    final ReadRates readRates;
+
     public final CopySlots copySlots;
 
     final OracleWatch oracle;
@@ -37,6 +39,7 @@ public final class BucketServices {
         int slots = context.settings.getInt(Setting.RECENT_WRITE_SLOTS);
         writes = new KeyBounds(slots);
         reads = new KeyBounds(slots);
+        readRates = new ReadRates(context);
         this.oracle = oracle;
         this.admission = admission;
     }

@@ -14,7 +14,9 @@ import io.lhstore.core.txn.view.Lease;
 import io.lhstore.core.txn.view.ReadMarks;
 import io.lhstore.core.txn.view.SafePoint;
 import io.lhstore.core.txn.view.Turns;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Response;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -26,17 +28,21 @@ import org.jspecify.annotations.Nullable;
  * every lock that was acknowledged before the snapshot was taken.
  */
 final class Gets {
+    private static final int MOST_READS_COUNTED = 1024;
+
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
     private final Lease lease;
     private final ReadMarks marks;
+    private final ReadRates rates;
     /** A round may hang for a second, and the values that wait for it are on the heap. */
     private final long earlyLimit;
 
     private long earlyBytes;
 
-    Gets(Tenure tenure, Cells cells, Lease lease, ReadMarks marks) {
+    Gets(Tenure tenure, Cells cells, Lease lease, ReadMarks marks, ReadRates rates) {
+        this.rates = rates;
         this.tenure = tenure;
         this.cells = cells;
         this.lease = lease;
@@ -46,9 +52,13 @@ final class Gets {
     }
 
     void serve(Call call) {
-        context.count(Counter.READS);
-        context.hotRows.reads().count(call.request().getKey());
         Get get = new Get(call);
+        int reads = Math.clamp(call.request().getGet().getReads(), 1, MOST_READS_COUNTED);
+        context.counters.add(Counter.READS, reads);
+        for (int i = 0; i < reads; i++) {
+            context.hotRows.reads().count(get.key);
+        }
+        get.relays = rates.relaysAfter(get.key, reads);
         marks.get(get.key, get.snapshot);
         if (lease.covers(get.snapshot)) {
             get.confirmed();
@@ -63,7 +73,12 @@ final class Gets {
     private final class Get {
         private final Call call;
         private final ByteString key;
-        private final long snapshot;
+        /** It is a relay's, and may answer for lower snapshots. A standby's rows hold only some of those. */
+        private final boolean isForMany;
+
+        private long snapshot;
+        private int relays;
+        private long sameFrom;
         private boolean confirmed;
         private boolean searching;
         private boolean contended;
@@ -73,6 +88,7 @@ final class Gets {
             this.call = call;
             key = call.request().getKey();
             snapshot = call.request().getTimestamp();
+            isForMany = call.request().getGet().getReads() != 0 && StandbyPlans.running(context.layout.jobs()) == null;
         }
 
         void confirmed() {
@@ -91,11 +107,14 @@ final class Gets {
             Cell cell = cells.find(key);
             if (cell == null) {
                 readRows();
-            } else if (cell.blocks(snapshot)) {
+            } else if (!cell.blocks(snapshot)) {
+                awaitDecision(cell);
+            } else if (isForMany && !cell.blocks(call.request().getGet().getLowest())) {
+                snapshot = Objects.requireNonNull(cell.lock).getStart();
+                awaitDecision(cell);
+            } else {
                 context.count(Counter.LOCK_WAITS);
                 cells.afterUnlock(cell, call, () -> awaitDecision(cell));
-            } else {
-                awaitDecision(cell);
             }
         }
 
@@ -105,7 +124,7 @@ final class Gets {
                 contended = Turns.isContended(cell);
                 Cell.Outcome version = cell.versionBelow(snapshot);
                 if (version != null) {
-                    found(version.value);
+                    found(version.value, version.commit);
                 } else {
                     readRows();
                 }
@@ -115,24 +134,30 @@ final class Gets {
         private void readRows() {
             Rows.Answer answer = context.rows.readAtOnce(key, snapshot);
             if (answer != null) {
-                found(shown(answer.version()));
+                found(answer.version());
                 return;
             }
             tenure.read(
                     call,
                     rows -> Optional.ofNullable(rows.read(key, snapshot)),
                     version -> version.map(Version::bytes).orElse(0L),
-                    version -> found(shown(version.orElse(null))),
+                    version -> found(version.orElse(null)),
                     () -> {});
         }
 
-        private @Nullable ByteString shown(@Nullable Version version) {
-            return version == null || cells.hidden().test(version) ? null : version.value();
+        private void found(@Nullable Version version) {
+            if (version == null) {
+                found(null, 0);
+            } else {
+                found(cells.hidden().test(version) ? null : version.value(), version.commit());
+            }
         }
 
-        private void found(@Nullable ByteString value) {
+        private void found(@Nullable ByteString value, long commit) {
             searching = false;
-            Response.Builder response = Response.newBuilder().setContended(contended);
+            Response.Builder response =
+                    Response.newBuilder().setContended(contended).setRelays(relays);
+            sameFrom = commit + 1;
             if (value != null) {
                 response.setValue(value);
             }
@@ -145,9 +170,13 @@ final class Gets {
         }
 
         private void reply(Response.Builder response) {
-            if (!SafePoint.refuses(call, cells.oldest(), context)) {
-                call.reply(response);
+            if (SafePoint.refuses(call, cells.oldest(), context)) {
+                return;
             }
+            if (call.request().getGet().getReads() != 0) {
+                response.setTimestamp(snapshot).setSameFrom(isForMany ? Math.max(sameFrom, cells.oldest()) : snapshot);
+            }
+            call.reply(response);
         }
     }
 }

@@ -227,6 +227,10 @@ public record Scenario(
         if (dice.chance(0.3)) {
             settings = settings.with(Setting.PAPER_FORWARDING, 1);
         }
+        // In a third of the seeds, by a draw that has been made anyway, so that the others' stay as they are.
+        if (Long.numberOfTrailingZeros(settings.get(Setting.RECENT_WRITE_SLOTS)) % 3 == 1) {
+            settings = settings.with(Setting.HOT_READS_PER_SECOND, election / heartbeat - 2);
+        }
         boolean disksKeepAll = Collections.disjoint(faults, DiskLoss.FAULTS);
         return disksKeepAll && dice.chance(0.1) ? settings.with(Setting.TRUST_DISK, 1) : settings;
     }

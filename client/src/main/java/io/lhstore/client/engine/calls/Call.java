@@ -74,6 +74,8 @@ public final class Call extends Chain.Link<Call> {
     long wayEnd;
     int bytes;
     int retries;
+    /** If not 0, this copy is the read of a hot key, and goes to one of so many relays. */
+    int relays;
     /** How many nodes have been no help, which picks the next one to try. */
     public int rotation;
     /** It goes by its rotation alone, and not to the remembered leader. */

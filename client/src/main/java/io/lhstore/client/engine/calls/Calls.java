@@ -5,6 +5,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.request.HotKeys;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -33,6 +34,7 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     public final Urgency urgency = new Urgency();
     final Timers timers;
     final Pending pending = new Pending();
+    private final HotKeys hotKeys = new HotKeys();
     private final Lag lag;
     private final Backoff backoff;
     private final Tally tally;
@@ -95,8 +97,16 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         call.id = nextId++;
         call.request.setId(call.id);
         urgency.mark(call.request);
+        spread(call, hotKeys.relaysFor(call.request));
         pending.add(call);
         sendWithRoom(call);
+    }
+
+    private static void spread(Call call, int relays) {
+        if (relays != call.relays && call.request.hasGet()) {
+            call.request.setGet(Request.Get.newBuilder().setRelays(relays));
+        }
+        call.relays = relays;
     }
 
     /** Whatever ends the wait for room, the value is then sent, and so gets an answer of its own. */
@@ -160,6 +170,7 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         if (response.getCode() == Response.Code.OK && !call.waitsForOthers()) {
             lag.answered(call.id, sentAt);
         }
+        hotKeys.learn(call.request, response);
         // If its only copy was forbidden, a commit is known to have failed, though its primary may not be asked.
         boolean settles = response.getCode() == Response.Code.FORBIDDEN
                 && call.operation == Operation.COORDINATE_COMMIT
@@ -201,6 +212,8 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         detach(call);
         tally.retries++;
         call.retries++;
+        // The relay may be what is wrong.
+        spread(call, 0);
         Runnable resend = () -> {
             if (call.isPending()) {
                 sendWithRoom(call);

@@ -7,6 +7,7 @@ import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.table.ReadRelays;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
@@ -46,6 +47,7 @@ public final class Router {
     private final BitSet returning = new BitSet();
 
     private final Layout layout = new Layout();
+    private final ReadRelays readRelays = new ReadRelays(layout);
     private int image = 1;
     private int recordedLevel;
     private boolean frozen;
@@ -109,6 +111,12 @@ public final class Router {
                 || (call.request.hasCoordinate() && !call.request.getKey().isEmpty())) {
             int bucket = Lh.address(Keys.hash(call.request.getKey()), image);
             call.request.setBucket(bucket);
+            Peer relay = call.relays == 0
+                    ? null
+                    : member(readRelays.pick(call.request.getKey(), call.relays, spread, this::isUsable));
+            if (relay != null) {
+                return relay;
+            }
             peer = call.doubtsLeader
                     ? firstUsable(layout.replicas(bucket), call.rotation)
                     : inGroup(bucket, call.rotation);
@@ -235,6 +243,11 @@ public final class Router {
         return addresses.stream().filter(address -> peers.at(address).foreign).count();
     }
 
+    private boolean isUsable(int id) {
+        Peer peer = member(id);
+        return peer != null && peers.usable(peer);
+    }
+
     private @Nullable Peer member(int id) {
         return id >= 0 && id < byId.length ? byId[id] : null;
     }
@@ -279,7 +292,7 @@ public final class Router {
         if (call.isKeyed() && response.hasRoute()) {
             setLeader(route.getGroup(), route.getLeader());
             adjust(route.getAdjustedImage());
-        } else if (call.isKeyed() && response.getCode() == Response.Code.OK) {
+        } else if (call.isKeyed() && call.relays == 0 && response.getCode() == Response.Code.OK) {
             setLeader(call.request.getBucket(), from);
         } else if (call.request.hasTimestamps() && response.hasRoute()) {
             setLeader(Groups.ORACLE, route.getLeader());

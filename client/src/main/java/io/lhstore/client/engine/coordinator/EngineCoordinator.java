@@ -245,6 +245,7 @@ public final class EngineCoordinator implements Coordinator {
     private final class Values extends Gets<Response.Builder> {
         private final Coordinated.Found[] found;
         private int missing;
+        private int relays;
         private long bytes;
 
         Values(List<ByteString> keys, ByteString client, long timestamp, long deadline) {
@@ -266,11 +267,15 @@ public final class EngineCoordinator implements Coordinator {
             for (Coordinated.Found one : found) {
                 all.addFound(one);
             }
-            return Response.newBuilder().setTimestamp(timestamp).setCoordinated(all);
+            return Response.newBuilder()
+                    .setTimestamp(timestamp)
+                    .setRelays(relays)
+                    .setCoordinated(all);
         }
 
         @Override
         protected @Nullable StoreException judge(int index, Response response) {
+            relays = index == 0 ? response.getRelays() : relays;
             int size = response.getValue().size();
             boolean fits = --missing == 0 || (bytes + size <= Limits.FRAME_TARGET_BYTES && heldBytes <= roomBytes);
             Coordinated.Found.Builder one = Coordinated.Found.newBuilder().setContended(response.getContended());
