@@ -85,6 +85,7 @@ final class NodeServer {
             if (fits) {
                 new MemoryMark(config.data()).write(config.memory());
             }
+            folders.forEach(DataFolder::guardTables);
             new NodeServer(config, folders).serve();
         }
     }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A node's folder, held against any second user until it is closed. The layout is in docs/disk-format.md. */
 public final class DataFolder implements AutoCloseable {
@@ -49,7 +50,7 @@ public final class DataFolder implements AutoCloseable {
     private final Disk disk;
     private final SegmentedLog log;
     private final RocksRows rows;
-    private final ParityKeeper parityKeeper;
+    private final List<ParityKeeper> parityKeepers = new CopyOnWriteArrayList<>();
 
     private DataFolder(Lock lock, long memoryBytes, long reserveBytes, int sharers) throws IOException {
         this.lock = lock;
@@ -76,7 +77,7 @@ public final class DataFolder implements AutoCloseable {
         parity.repair(CHECKED_AT_START_BYTES);
         rows = RocksRows.open(current, memoryBytes, disk);
         Tuning.startThreads(sharers);
-        parityKeeper = new ParityKeeper(parity, rows::vitalFiles);
+        parityKeepers.add(new ParityKeeper(() -> parity.cover(rows.vitalFiles())));
     }
 
     /**
@@ -139,6 +140,11 @@ public final class DataFolder implements AutoCloseable {
         DamagedData.label(lock.folder.resolve(CURRENT), generation);
     }
 
+    /** From now on its tables get parities. Damage to one that has none becomes a hole. */
+    public void guardTables() {
+        parityKeepers.add(new ParityKeeper(rows::coverTables));
+    }
+
     public Log log() {
         return log;
     }
@@ -164,7 +170,7 @@ public final class DataFolder implements AutoCloseable {
     @Override
     public void close() {
         disk.stopWaiting();
-        parityKeeper.close();
+        parityKeepers.forEach(ParityKeeper::close);
         try (lock;
                 log) {
             rows.close();

@@ -436,6 +436,10 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     /** Those that a start needs, and that hold nothing which a peer could supply. */
+    void coverTables() throws IOException {
+        tables.cover(database);
+    }
+
     List<Path> vitalFiles() {
         return database.call(() -> Stream.concat(VitalFiles.of(database).stream(), staging.checkpoints.paths().stream())
                 .toList());

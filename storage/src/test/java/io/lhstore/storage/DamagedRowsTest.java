@@ -26,6 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -211,6 +212,57 @@ class DamagedRowsTest {
                 Files.write(file.getKey(), file.getValue());
             }
         }
+    }
+
+    @Test
+    void aParityRepairsFlippedBitsAndALostPageWithNoOtherReplica() throws IOException {
+        Path table = writeTwoTables();
+        folder.reopen(path).guardTables();
+        restart();
+        for (int flip = 1; flip < 6; flip++) {
+            FaultyDisk.flipBit(table, 10_000 * flip, flip);
+        }
+        assertWhole();
+
+        folder.close();
+        byte[] bytes = Files.readAllBytes(table);
+        Arrays.fill(bytes, (bytes.length - 1) / 4096 * 4096, bytes.length, (byte) 0);
+        Files.write(table, bytes);
+        restart();
+        assertWhole();
+    }
+
+    @Test
+    void aParityNeverOutlastsABlockThatWasGivenUp() throws IOException {
+        Path table = writeTwoTables();
+        folder.reopen(path).guardTables();
+        restart();
+        assertThat(files(table.getFileName() + ".parity")).hasSize(1);
+        // These two cancel out.
+        FaultyDisk.flipBit(table, 10_000, 0);
+        FaultyDisk.flipBit(table, 10_000 + 4 * 4096, 0);
+
+        assertThat(refusedKeys()).isNotEmpty();
+        assertThat(files(table.getFileName() + ".parity")).isEmpty();
+        mend();
+        assertWhole();
+    }
+
+    @Test
+    void paritiesComeAndGoWithTheirTablesAndACompactionLosesNothing() throws Exception {
+        DataFolder guarded = folder.reopen(path);
+        guarded.guardTables();
+        rows = guarded.rows();
+        Path table = writeTwoTables();
+        Path parity = path.resolve("current/parities/" + table.getFileName() + ".parity");
+        collectUntil(5, () -> Files.exists(parity));
+        FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
+        for (int round = 3; Files.exists(parity); round++) {
+            write(List.of(version(keyOf(round % KEYS), 10L * round, "later")));
+            rows.flush();
+            Thread.sleep(round < 10 ? 0 : 200);
+        }
+        assertWhole();
     }
 
     @Test

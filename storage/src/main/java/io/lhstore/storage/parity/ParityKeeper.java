@@ -2,29 +2,28 @@ package io.lhstore.storage.parity;
 
 import io.lhstore.storage.os.ThreadPriority;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a {@link ParityFile} up with files that come and go, on a thread of its own, so that no write waits for it. */
+/** Keeps parities up with files that come and go, on a thread of its own, so that no write waits for it. */
 public final class ParityKeeper implements AutoCloseable {
+    public interface Step {
+        void run() throws IOException;
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(ParityKeeper.class);
     private static final long EVERY_MILLIS = 250;
 
-    private final ParityFile parity;
-    private final Supplier<List<Path>> files;
+    private final Step step;
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.BACKGROUND.threads("rows-parity"));
 
     @SuppressWarnings("FutureReturnValueIgnored") // It goes on until the closing, and does not fail.
-    public ParityKeeper(ParityFile parity, Supplier<List<Path>> files) {
-        this.parity = parity;
-        this.files = files;
+    public ParityKeeper(Step step) {
+        this.step = step;
         // The name of a file that the start has deleted may be used again.
         catchUp();
         thread.scheduleWithFixedDelay(this::catchUp, EVERY_MILLIS, EVERY_MILLIS, TimeUnit.MILLISECONDS);
@@ -32,7 +31,7 @@ public final class ParityKeeper implements AutoCloseable {
 
     private void catchUp() {
         try {
-            parity.cover(files.get());
+            step.run();
         } catch (IOException | RuntimeException e) {
             // As on a full disk. A failure that matters also fails writes.
             LOG.debug("The parity is put off", e);

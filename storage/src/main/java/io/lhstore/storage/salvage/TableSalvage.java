@@ -6,6 +6,7 @@ import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.parity.TableParities;
 import io.lhstore.storage.rocks.ClosedTables;
 import io.lhstore.storage.rocks.Damage;
 import io.lhstore.storage.rocks.Database;
@@ -22,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a damaged table usable again. Each bad block is {@linkplain BadBlock#blank blanked}, and the keys between its
+ * Makes a damaged table usable again. Unless its parity repairs it, each bad block is {@linkplain BadBlock#blank blanked}, and the keys between its
  * neighbours become a hole. A table that does not even open is rewritten from what the running RocksDB has in memory of it,
  * or dropped at a start, which makes all its keys a hole. See journal/mending.md.
  */
@@ -32,6 +33,10 @@ public final class TableSalvage {
     private final Path folder;
     private final HoleLedger ledger;
     private final LostKeys file;
+    private final TableParities parities;
+
+    /** RocksDB's count of changes to its list of tables, when all last had their parities. */
+    private long coveredVersion = -1;
 
     /** What the file has. */
     private List<Span> unflushed;
@@ -41,6 +46,7 @@ public final class TableSalvage {
         this.ledger = ledger;
         this.folder = folder;
         file = new LostKeys(folder.resolveSibling("lost_keys"), disk);
+        parities = new TableParities(folder);
         unflushed = file.read();
         unflushed.forEach(ledger::add);
     }
@@ -62,7 +68,7 @@ public final class TableSalvage {
             }
             TableSalvage salvage =
                     new TableSalvage(folder, disk, new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0)));
-            if (!salvage.blankBadBlocks(table, refusal.getMessage())) {
+            if (!salvage.parities.repair(table.path()) && !salvage.blankBadBlocks(table, refusal.getMessage())) {
                 LOG.warn("{} is damaged, and is given up: {}", table.path(), refusal.getMessage());
                 salvage.file.write(salvage.unflushedAnd(keysOf(table)));
                 ClosedTables.drop(folder, table);
@@ -79,6 +85,19 @@ public final class TableSalvage {
             return false;
         } catch (RocksDBException e) {
             return Damage.isProvenBy(e);
+        }
+    }
+
+    /** Gives new tables their parities. One thread calls it, again and again. */
+    public void cover(Database database) throws IOException {
+        long version =
+                database.call(() -> database.rocks.getAggregatedLongProperty("rocksdb.current-super-version-number"));
+        if (version != coveredVersion) {
+            List<Path> tables = database.call(() -> Table.list(database.rocks, folder)).stream()
+                    .filter(table -> !table.hasState())
+                    .map(Table::path)
+                    .toList();
+            coveredVersion = parities.cover(tables) ? version : coveredVersion;
         }
     }
 
@@ -108,6 +127,9 @@ public final class TableSalvage {
             throw new DamagedException(path + " is damaged: " + report, null);
         }
         try {
+            if (parities.repair(path)) {
+                return true;
+            }
             database.lookups.leaveToRocksDb(path);
             return blankBadBlocks(table, report) || database.rewrite(table);
         } catch (RocksDBException e) {
