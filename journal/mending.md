@@ -92,6 +92,20 @@ What failed on the way:
 I flipped one bit in each of the last 3,000 bytes of a table but the format's version, once before a start and once under a running node. No read was wrong, and a mend made the rows whole each time.
 About 1,450 of those bytes cost the whole table at a start. `-Dstep=1` makes `DamagedRowsTest` do that again.
 
+## Tables repair themselves
+
+A block's hole is wider than what was lost, so two replicas' holes could overlap, and one that was behind could not help. No exchange between replicas settles that: a key that one has and the other lacks
+was either in the block, or deleted and collected.
+
+| option | verdict |
+|---|---|
+| Ask the table's filter whether the key was there | Wrong for about one deleted key in a hundred. |
+| Compare the table's count of entries with the candidates | A block may have several versions of one key, and tombstones. |
+| **A parity page for each MiB, and a checksum for each page** | Chosen, and the only one built. It takes 0.5% of the tables' room, needs no peer, and knows no format, so it also saves a table whose footer is lost. |
+
+A thread reads each new table once, from the page cache. Tables that have none at a start get theirs at 32 MiB a second at most. Neither cost was timed.
+The trap is a parity that outlasts a blanked block: it would bring back keys that a mend has left deleted. So it is deleted first, durably.
+
 ## Measured
 
 All on a machine that others kept overloaded.
@@ -116,10 +130,11 @@ Writes were 3 to 8% dearer in each pair. These runs are too short and too noisy 
 
 ## Limits
 
+- What follows of tables applies only to damage that is beyond the parity, or that comes before it is made.
 - A hole is wider than what was lost. A block of a table in level 0 spans many keys of other tables, and two replicas' holes that overlap can't mend each other there.
   Three ways out were weighed, and none was built. The union of both is right only if no entry was in both blocks, which neither can know. Holes with a first timestamp would show that for blocks of different ages,
   but a table's stamps don't bound its commits from below. Trying each bit against the block's 32-bit checksum repairs one flip in place, but would pass about one in 100,000 otherwise damaged blocks of 4 KiB as sound, unless tables get a second checksum.
-- A stretch with no sound copy stays until the cluster is restored elsewhere. Sweeps and the shelf of its bucket do not get past it, and sweeps do not get past a single lost key either.
+- A stretch with no sound copy stays until the cluster is restored elsewhere. Sweeps and the shelf of its bucket do not get past it, and a rewind does not get past a single lost key either, since it can't know the old value. [Other sweeps do](bugs/sweep-stops-at-lost-value.md).
 - A replica that is so far behind that it needs a snapshot is no donor for a table's hole, or for over 2,048 values of one file: nothing shows that it has all that was lost. If the bucket needs it for a majority, the bucket waits. Nor is one that a recovery passes over.
 - A mend carries up to 10.7 MiB of one key's history. Older versions stay a hole until the safe point has passed them.
 - A node of the last release does not answer, so during an upgrade a mend waits for a second new replica. Below level 5, a replica that has missed a split does not ask before it gives up its rows.

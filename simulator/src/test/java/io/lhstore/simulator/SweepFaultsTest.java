@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -13,6 +14,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.SweepPlan.Stage;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,6 +46,19 @@ class SweepFaultsTest extends SweepScript {
         assertThat(end(job).getProgress().getKeys()).isEqualTo(2999);
         assertThat(values(keys)).containsOnly(ABSENT, "new").containsOnlyOnce("new");
         assertThat(values(List.of(rewritten, "other/"))).containsExactly("new", "old");
+    }
+
+    @Test
+    void aDeletionTakesAKeyWhoseValueNoReplicaHas() {
+        retentionMillis = 5000;
+        start(3, 1);
+        List<String> keys = keys("site", 30);
+        store("old", keys);
+        awaitRest();
+        cluster.hosts().forEach(host -> host.disk().rows().rot(Span.of(Recorded.encode(keys.get(7))), 1));
+
+        assertThat(end(submit(task(Action.DELETE))).getProgress().getKeys()).isEqualTo(30);
+        assertThat(values(keys)).containsOnly(ABSENT);
     }
 
     @Test

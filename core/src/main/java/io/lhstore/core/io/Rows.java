@@ -91,6 +91,12 @@ public interface Rows {
             return end.isEmpty() ? null : end;
         }
 
+        public Query without(Predicate<ByteString> keys) {
+            Predicate<ByteString> rest = wanted.and(keys.negate());
+            return new Query(
+                    since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, rest, end, backwards);
+        }
+
         /** Whether a key belongs in the page, given its newest version below {@link #before}. */
         public boolean takes(long commit, boolean isDeletion) {
             return (since == 0 ? !isDeletion : commit >= since) && (until == 0 || commit < until);

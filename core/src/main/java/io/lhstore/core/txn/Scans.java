@@ -5,6 +5,7 @@ import static io.lhstore.protocol.ScanFilters.scanOf;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.BulkQueue;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
@@ -29,6 +30,7 @@ import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.ScanFilter;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -71,8 +73,15 @@ public final class Scans {
             Call call, Range range, long applied, Context context, UnaryOperator<Consumer<Response.Builder>> guard) {
         int bytes = context.settings.getInt(Setting.BATCH_BYTES);
         context.rows.inBulk(
-                (Rows rows) ->
-                        page(rows, call.request(), range, bytes, Set.of(), ByteString.EMPTY, Sweeping.NONE_HIDDEN),
+                (Rows rows) -> page(
+                        rows,
+                        call.request(),
+                        range,
+                        bytes,
+                        Set.of(),
+                        ByteString.EMPTY,
+                        Sweeping.NONE_HIDDEN,
+                        List.of()),
                 guard.apply(answer(call, applied, context::safePoint, context)),
                 hole -> context.rows.refuse(call, hole));
     }
@@ -164,13 +173,15 @@ public final class Scans {
         long swept = bucket.sweeps().keys(filter.getJob(), filter.getPass());
         Predicate<Version> hidden = filter.getUnhidden() || filter.getDigest() ? Sweeping.NONE_HIDDEN : cells.hidden();
         Range lost = filter.getSkipUndecided() && filter.getJob() == 0 ? leaveOutLost(call.request(), undecided) : null;
+        List<Hole> valueless =
+                filter.getJob() != 0 && call.request().getChanges().getKeysOnly() ? lostValues() : List.of();
         Function<Rows, Response.Builder> read = rows -> {
             if (lost != null && lost.contains(Keys.position(call.request().getKey()))) {
                 KeyGap.Builder gap = KeyGap.newBuilder().setFirst(lost.first()).setLast(lost.last());
                 return resumeAfter(lost, scan, Response.newBuilder().addGaps(gap));
             }
             Range readable = lost == null ? range : new Range(range.first(), lost.first() - 1);
-            Response.Builder page = page(rows, call.request(), readable, bytes, undecided, reached, hidden);
+            Response.Builder page = page(rows, call.request(), readable, bytes, undecided, reached, hidden, valueless);
             boolean last = page.getResume().isEmpty() || !range.contains(Keys.position(page.getResume()));
             return filter.getJob() != 0 && last ? page.setSwept(swept) : page;
         };
@@ -208,6 +219,12 @@ public final class Scans {
         return null;
     }
 
+    private List<Hole> lostValues() {
+        return context.rows.holes().within(Span.of(range)).stream()
+                .filter(hole -> hole.span().isOneKey() && context.rows.mending().isLost(hole.span()))
+                .toList();
+    }
+
     /** If true, the call has been answered. Below the horizon, the rows were replaced with no record of it. */
     private boolean lacksHistory(Call call) {
         long since = call.request().getChanges().getSince();
@@ -235,29 +252,33 @@ public final class Scans {
             int bytes,
             Set<ByteString> undecided,
             ByteString reached,
-            Predicate<Version> hidden) {
+            Predicate<Version> hidden,
+            List<Hole> valueless) {
         Request.Scan scan = scanOf(request);
         ScanFilter filter = scan.getFilter();
         long last = ScanFilters.last(filter, range.last());
         int limit = scan.getLimit() > 0 ? scan.getLimit() : DEFAULT_LIMIT;
         Request.Scan changes = request.getChanges();
         ByteString end = firstBeyond(undecided, bytes);
-        Rows.Page page = rows.changes(new Rows.Query(
-                changes.getSince(),
-                changes.getFilter().getWrittenBefore(),
-                request.getTimestamp(),
-                request.getKey(),
-                scan.getPrefix(),
-                last,
-                limit,
-                bytes,
-                changes.getKeysOnly(),
-                key -> shows(scan, key)
-                        && !undecided.contains(key)
-                        && isBefore(key, end)
-                        && (reached.isEmpty() || isBefore(reached, key)),
-                request.getScan().getEnd(),
-                request.getScan().getBackwards()));
+        Rows.Page page = Sweeping.changes(
+                rows,
+                valueless,
+                new Rows.Query(
+                        changes.getSince(),
+                        changes.getFilter().getWrittenBefore(),
+                        request.getTimestamp(),
+                        request.getKey(),
+                        scan.getPrefix(),
+                        last,
+                        limit,
+                        bytes,
+                        changes.getKeysOnly(),
+                        key -> shows(scan, key)
+                                && !undecided.contains(key)
+                                && isBefore(key, end)
+                                && (reached.isEmpty() || isBefore(reached, key)),
+                        request.getScan().getEnd(),
+                        request.getScan().getBackwards()));
         if (changes.getFilter().getUndo()) {
             page = Undoing.of(page, rows, changes.getSince(), bytes, hidden);
         }

@@ -3,7 +3,10 @@ package io.lhstore.core.txn.view;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Availability;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.HoleException;
+import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
@@ -15,8 +18,12 @@ import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.SweepPlan;
+import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 
 /** What sweeps, running or over, mean for a bucket's reads. */
@@ -43,6 +50,34 @@ public final class Sweeping {
                 : version -> version.value() != null
                         && deletions.stream()
                                 .anyMatch(deletion -> Deletions.took(deletion, version.key(), version.commit()));
+    }
+
+    /** A sweep needs only a key and its commit. The hole of a lost value has both, so it stands in for that version. */
+    public static Rows.Page changes(Rows rows, List<Hole> lostValues, Rows.Query query) {
+        if (lostValues.isEmpty()) {
+            return rows.changes(query);
+        }
+        NavigableMap<ByteString, Version> lost = new TreeMap<>(Keys.ORDER);
+        for (Hole hole : lostValues) {
+            ByteString key = hole.span().from();
+            try {
+                rows.read(key, query.before());
+            } catch (HoleException notWrittenSince) {
+                lost.put(key, new Version(key, 0, hole.through(), ByteString.EMPTY));
+            }
+        }
+        Rows.Page page = rows.changes(query.without(lost::containsKey));
+        ByteString resume = page.resume();
+        Stream<Version> passed = lost.tailMap(query.from()).values().stream()
+                .filter(version -> (resume == null || Keys.ORDER.compare(version.key(), resume) < 0)
+                        && Long.compareUnsigned(Keys.position(version.key()), query.lastPosition()) <= 0
+                        && query.wanted().test(version.key())
+                        && query.takes(version.commit(), false));
+        return new Rows.Page(
+                Stream.concat(page.versions().stream(), passed)
+                        .sorted(Comparator.comparing(Version::key, Keys.ORDER))
+                        .toList(),
+                resume);
     }
 
     /** Whether the lock of that key may yet change the ledger on which a sweep's page is based. */
