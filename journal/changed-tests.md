@@ -223,3 +223,14 @@ No second reader has judged these.
 |---|---|
 | `LoopsTest` | A new folder's default is one loop for each eight cores. |
 | `FeedTest` | Its readers give `--ack` and `--part 1/1`, since nothing is acknowledged unasked any more. |
+
+## A folder's loops start with less memory
+
+`LoopsTest.aFolderGetsMoreLoopsAndNeverFewer` expected the refusal that [was the bug](bugs/loops-refuse-less-memory.md). It now expects it for a further loop, and reads all keys from two loops in 512 MiB.
+
+## Checks that began or passed too soon
+
+The simulator now waits for the sweeps' own writer before it checks observers. About one seed in 600 [had failed](loops.md) for a late write. `bin/power-loss` now fails if the crawl's audit did not finish.
+
+`LostEngineTest` hung once, and left no trace. One of its cases pauses a node and then waits for good until a commit blocks. But `LocalCluster.pause` returned once the signal was sent, and on a busy machine the node can
+serve that commit first. It now waits until the node has stopped. That this was the hang is a guess: 17 runs of the whole class before the change all passed.

@@ -145,7 +145,7 @@ public final class LocalCluster implements AutoCloseable {
             long bytes = Objects.requireNonNullElse(memory, launch.memory());
             int count = Objects.requireNonNullElse(loops, launch.loops());
             // Checked now, or the cluster would remember what its nodes can't start with.
-            if (loops != null || count > 0) {
+            if (loops != null && (count != launch.loops() || count == 0)) {
                 new MemoryBudget(bytes).requireRoomFor(count);
             }
             if (count < launch.loops()) {
@@ -303,7 +303,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void pause(int node) {
-        process(node).signal("STOP");
+        process(node).pause();
     }
 
     public void resume(int node) {

@@ -52,7 +52,7 @@ final class LoopServer implements AutoCloseable {
         this.folder = folder;
         this.loop = loop;
         this.network = network;
-        workers = new ThreadWorkers(loop, config.memory().readThreads(), metrics::workTook);
+        workers = new ThreadWorkers(loop, config.memory().readThreads(config.loops()), metrics::workTook);
         damagedData = new DamagedDataWatch(folder, config.settings().get(Setting.ERASE_MILLIS));
         process = new LiveProcess(metrics, network, index == 0);
     }

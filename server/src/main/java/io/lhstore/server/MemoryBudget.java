@@ -60,8 +60,8 @@ public record MemoryBudget(long bytes) {
     }
 
     /** Beyond memory each waits for the disk, so this is the depth of its queue. */
-    int readThreads() {
-        return isSmall() ? 8 : 16;
+    int readThreads(int loops) {
+        return isCrampedBy(loops) ? Math.max(2, 8 / loops) : isSmall() ? 8 : 16;
     }
 
     /** Each loop needs the heap of a node with the least memory. */
@@ -69,6 +69,12 @@ public record MemoryBudget(long bytes) {
         return loops <= 1 ? MINIMUM : (loops + 1L) * MINIMUM;
     }
 
+    /** A folder keeps its loops, whatever memory it is given later. They then share what one would have at the least. */
+    private boolean isCrampedBy(int loops) {
+        return bytes < leastFor(loops);
+    }
+
+    /** For loops that are to be added. */
     void requireRoomFor(int loops) {
         if (loops < 1 || loops > Loops.MOST) {
             throw new IllegalArgumentException("--loops must be from 1 to " + Loops.MOST);
@@ -92,7 +98,8 @@ public record MemoryBudget(long bytes) {
         settings = settings.atMost(Setting.TAIL_DISK_BYTES, heap * 32);
         settings = settings.atMost(Setting.NOTIFICATION_BYTES, heap / 24);
         settings = settings.atMost(Setting.BACKLOG_BYTES, heap / 12);
-        settings = settings.atMost(Setting.LOCK_BYTES, Math.max(72 * MIB, heap / 4));
+        settings = settings.atMost(Setting.LOCK_BYTES, Math.max(Math.min(72 * MIB, heap * 72 / 208), heap / 4));
+        settings = settings.atMost(Setting.RECENT_WRITE_SLOTS, Long.highestOneBit(heap / 512));
         settings = settings.atMost(Setting.CHECKPOINT_BYTES, heap / 2);
         return settings.atMost(Setting.REQUEST_LIMIT, heap / (16 << 10));
     }

@@ -195,7 +195,9 @@ public final class NodeCommand implements Callable<Integer> {
                             + " node, and start it on an empty folder")
                     .formatted(folders.root(), had, count));
         }
-        budget.requireRoomFor(count);
+        if (count != had || had == 0) {
+            budget.requireRoomFor(count);
+        }
         return count;
     }
 

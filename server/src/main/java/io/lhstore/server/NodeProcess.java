@@ -129,6 +129,17 @@ final class NodeProcess {
         }
     }
 
+    /** Its other threads run on until the one that takes the signal has got a core. */
+    void pause() {
+        signal("STOP");
+        await(
+                "pause",
+                EXIT_PATIENCE,
+                () -> running()
+                        .map(process -> read(proc(process).resolve("status")).contains("State:\tT"))
+                        .orElse(true));
+    }
+
     /** A zombie that nobody collects counts as gone, but only once its last other thread has let go of its files. */
     private void awaitExit(ProcessHandle process) {
         await("stop", EXIT_PATIENCE, () -> {

@@ -104,8 +104,14 @@ class LoopsTest {
                 .isThrownBy(() -> config(data, "--loops=1"))
                 .withMessageContaining("has 2 loops, and can't have fewer");
         assertThatIllegalArgumentException()
-                .isThrownBy(() -> config(data, "--memory=1GiB"))
-                .withMessage("2 loops need --memory 1536MiB or more");
+                .isThrownBy(() -> config(data, "--memory=1GiB", "--loops=3"))
+                .withMessage("3 loops need --memory 2048MiB or more");
+
+        cluster.up(small(2).memory(MemoryBudget.MINIMUM));
+        try (Store store = cluster.builder().timeout(PATIENCE).connect()) {
+            assertAllAreThere(store);
+        }
+        cluster.stop(1);
 
         Files.move(cluster.data(1).resolve("loop-1"), folder.resolve("lost"));
         Path plan = folder.resolve("cluster.json");

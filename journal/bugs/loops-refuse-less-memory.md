@@ -1,0 +1,12 @@
+# A folder's loops refuse less memory
+
+**Found by** reading: loops brought back a node that never starts again with less memory.
+
+**Cause.** A folder keeps its loops, and each asked for the 512 MiB of the smallest node.
+
+**Fix.** Only new loops need that. Those that a folder has divide the least memory for locks, the reading threads and the slots of recent writes. The rows keep 16 MiB for each loop.
+Merging the loops' folders was not tried: each is a member with votes of its own.
+
+**Measured.** One node with eight loops and 5 GiB was killed, and started with 512 MiB on two cores. It served 509 crawl transactions a second for 30 s with no wrong answer, and its resident memory peaked at 395 MiB. One run.
+
+**Test.** `LoopsTest.aFolderGetsMoreLoopsAndNeverFewer`.
