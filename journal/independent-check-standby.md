@@ -12,7 +12,7 @@ A model that had written none of them used them for about fifteen minutes, with 
 | `changes --feed` into a pipe that nobody reads | [Lines were lost](bugs/feed-acknowledges-piped-lines.md). Fixed. |
 | Values of 8 MiB, and a standby with 512 MiB a node | [All its nodes died](bugs/standby-pages-exhaust-heap.md). Fixed. A promotion right after such a burst then took 7.4 s, and all 80 values equalled the source's at its snapshot. |
 | `import --resume` after a recovery | [Lines were skipped](bugs/resumed-import-skips-lost-keys.md). Fixed. |
-| Four Java threads read the standby's changes from cursor to cursor, while that observer changed. | Many calls failed with two errors, which are [known issues](../docs/known-issues.md#feeds-and-the-standby). |
+| Four Java threads read the standby's changes from cursor to cursor, while that observer changed. | Many calls failed with two errors, [fixed since](bugs/standby-snapshots-go-back.md). |
 
 The causes of those errors are from the code alone. A client numbers a batch of timestamps from the standby's snapshot on, so a later snapshot can have a lower number than a cursor.
 And a change of observers gives up a round, after which a node with an old table still offers a snapshot that the buckets refuse.

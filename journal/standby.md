@@ -39,7 +39,21 @@ what a run leaves anyway. Clean-up removes them, and a promotion finds exactly t
 
 ## Promotion
 
-Each bucket overwrites what it has of later rounds with the values at S, and then makes the notifications pending. Hiding the later versions instead would take no time, but every read of the cluster would pay for it from then on.
+Each bucket overwrites what it has of later rounds with the values at S, and then makes the notifications pending. At first it opened only after that, which took as long as there was to take back.
+
+| option | verdict |
+|---|---|
+| Write each key's old value above its new one while copying | It only moves the work to the end of the round, where a promotion can come too. |
+| Hide the later versions | Every kind of read would have to know, and clean-up would drop the version that it falls back to. |
+| **Open at once, and settle a call's own keys before it is served** | Chosen, and the only one built. Those are the same writes in another order, so nothing behind the bucket's door changes. The job lasts until all have settled, and so keeps S. |
+
+The promotion's commit marks a key as done, a notice too. So a run may come before the bucket has reached its notification. A wide scan can't name its keys, and waits.
+My first version lost all notifications: a listing sees only the shelf's rows of earlier serials, and it was the opening that had raised the serial. It also kept calls waiting while it searched for its next keys.
+And it let a get pass once its key's page was applied, before the rows had it. The seeds now read every key during the promotion, and 1000000000054 showed that.
+
+## A node that can't reach the source
+
+It asks through another node, and tries its own link meanwhile. Handing its buckets over would have needed a new verdict of health, or the balancer would hand them back, and the same again for the control group.
 
 ## A recovery of the standby
 
@@ -57,9 +71,7 @@ In another run the source was frozen under `crawl`, just after a node of the sta
 ## What is left
 
 - The lag at 70% of a source's peak, and what the source loses, are not measured. Nor is anything with more than a few hundred buckets. Each round costs every bucket a request, a log entry and a report, changed or not.
-- A promotion in the middle of a long catch-up takes as long as there is to take back. The source has no snapshots in between, so that round can't be divided.
 - Each round copies an observer's whole backlog.
-- One node that can't reach the source holds up all rounds. `status` names it, but its buckets are not handed over.
 - A running backfill's remaining keys don't become notifications, as they do in a backup. `promote` only names it.
 - Notifications in format 3's pages are refused. That path has no test.
 - Nobody but its author has reviewed it.

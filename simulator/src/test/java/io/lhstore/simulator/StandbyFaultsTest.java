@@ -7,6 +7,7 @@ import io.lhstore.checker.History;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.standby.StandbyStatus;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Timestamps;
@@ -25,6 +26,7 @@ import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.standby.Sites;
 import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,11 +97,37 @@ class StandbyFaultsTest extends Script {
     }
 
     @Test
+    void aPromotedClusterServesHoweverMuchItHasYetToTakeBack() {
+        follow();
+        copyOnlyTheLowerHalfOf("new");
+        sites.cut = _ -> true;
+        standby.hosts().forEach(host -> host.hang(List.of(Lane.BULK)));
+        long began = world.now();
+        sites.beginPromotion();
+        while (!status().state().equals("promoted") && world.now() - began < 3 * World.SECOND) {
+            world.run(100 * World.MILLI);
+        }
+        seconds(1);
+
+        assertThat(await(read(reader, LOW))).isEqualTo("old");
+        await(write(reader, "mine", LOW, HIGH));
+        assertThat(world.now() - began).isLessThan(3 * World.SECOND);
+        assertThat(status().trouble()).contains("still taking back");
+
+        standby.hosts().forEach(host -> host.hang(List.of()));
+        standby.hosts().forEach(Host::crash);
+        standby.hosts().forEach(Host::start);
+        eventually("it has settled", () -> sites.job().getState() == ClusterJob.State.DONE);
+        assertThat(List.of(await(read(reader, LOW)), await(read(reader, HIGH)))).containsOnly("mine");
+
+        sites.start();
+        eventually("it is refused", () -> sites.job().getState() == ClusterJob.State.FAILED);
+        assertThat(await(read(reader, LOW))).isEqualTo("mine");
+    }
+
+    @Test
     void noTimestampShowsHalfOfASnapshotThatWasGivenUp() {
-        standby.admin(
-                standby.hosts().getFirst(),
-                AdminRequest.newBuilder()
-                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(3_600_000)));
+        keepVersionsForLong();
         follow();
         long half = copyOnlyTheLowerHalfOf("new");
         sites.cut = _ -> true;
@@ -166,6 +194,55 @@ class StandbyFaultsTest extends Script {
     }
 
     @Test
+    void aSnapshotStaysReadableWhenALaterOneIsGivenUp() {
+        keepVersionsForLong();
+        follow();
+        long half = copyOnlyTheLowerHalfOf("new");
+        long shown = await(on(reader, reader.engine::timestamp));
+        sites.cut = _ -> true;
+        eventually("the source cleans it up", () -> cluster.layout.safePoint() > half);
+        sites.cut = _ -> false;
+        sites.awaitCaughtUp();
+        seconds(1);
+
+        Response answer = await(on(
+                reader, () -> reader.engine.call(null, getAt(LOW, shown).build(), 10_000)));
+        assertThat(answer.getValue().toStringUtf8()).contains("old");
+        sites.promote();
+    }
+
+    @Test
+    void noSnapshotIsOlderThanAnEarlierOneFromAnyNode() {
+        follow();
+        seconds(1);
+        List<Long> shown = new ArrayList<>();
+        Request one = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(1))
+                .build();
+        for (int i = 0; i < 300; i++) {
+            String node = standby.hosts().get(i % 3).self().getAddress();
+            shown.add(await(on(reader, () -> reader.engine.call(node, one, 10_000)))
+                    .getTimestamp());
+            shown.add(await(
+                    on(reader, () -> reader.engine.timestamp().thenCombine(reader.engine.timestamp(), Math::max))));
+            world.run(10 * World.MILLI);
+        }
+        assertThat(shown).isSorted();
+        assertThat(shown.getLast()).isGreaterThan(shown.getFirst());
+    }
+
+    @Test
+    void nodesThatAreCutOffFromTheSourceAskThroughAnother() {
+        follow();
+        for (Host connected : standby.hosts()) {
+            standby.cutOffFromSource = host -> !host.equals(connected);
+            await(write(someone, "through " + connected.self().getAddress(), LOW, HIGH));
+            sites.awaitCaughtUp();
+        }
+        sites.promote();
+    }
+
+    @Test
     void aRecoveredSourceIsRefused() {
         follow();
         sites.cut = _ -> true;
@@ -198,6 +275,13 @@ class StandbyFaultsTest extends Script {
         assertThat(cluster.layout.feeds()).isEmpty();
         follow();
         sites.promote();
+    }
+
+    private void keepVersionsForLong() {
+        standby.admin(
+                standby.hosts().getFirst(),
+                AdminRequest.newBuilder()
+                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(3_600_000)));
     }
 
     private void follow() {

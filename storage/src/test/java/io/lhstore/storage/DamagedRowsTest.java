@@ -220,7 +220,7 @@ class DamagedRowsTest {
         folder.reopen(path).guardTables();
         restart();
         for (int flip = 1; flip < 6; flip++) {
-            FaultyDisk.flipBit(table, 10_000 * flip, flip);
+            FaultyDisk.flipBit(table, 10_000L * flip, flip);
         }
         assertWhole();
 

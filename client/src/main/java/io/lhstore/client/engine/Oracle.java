@@ -202,7 +202,7 @@ final class Oracle {
             cluster.noteIssued(calls.cluster(), next, next + count - 1);
             for (Wish wish : wishes) {
                 if (wish.end()) {
-                    wish.waiter.issued(next);
+                    wish.waiter.issued(response.getShown() != 0 ? response.getShown() : next);
                 }
                 next += wish.count;
             }

@@ -16,11 +16,16 @@ import io.lhstore.protocol.wire.StandbyPlan;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Makes this cluster follow another, and ends that. Under TLS, all but {@link #status} need the admin certificate. */
 public final class Standby {
+    /** For so long a promotion also waits until all buckets have settled. */
+    private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     private final Cluster cluster;
     private final Jobs jobs;
     private final UnaryOperator<ClusterJob> submit;
@@ -97,8 +102,11 @@ public final class Standby {
      * @throws RefusedException if it has no whole snapshot
      */
     public StandbyStatus promote() {
-        ClusterJob ended = end(JobOrder.newBuilder().setPromote(true));
-        if (ended.getState() != ClusterJob.State.DONE) {
+        long began = System.nanoTime();
+        ClusterJob ended = end(
+                JobOrder.newBuilder().setPromote(true),
+                job -> job.getRestore().getStandby().getServing() && System.nanoTime() - began > SETTLING_NANOS);
+        if (ended.getState() != ClusterJob.State.DONE && ended.getState() != ClusterJob.State.RUNNING) {
             throw new RefusedException("this standby is " + StandbyStatus.of(ended));
         }
         // A node with an old table would still give out the standby's snapshot, which is too old now.
@@ -115,14 +123,17 @@ public final class Standby {
 
     /** Drops all that it has copied, and leaves an ordinary, empty cluster. */
     public void abandon() {
-        if (end(JobOrder.newBuilder().setAbandon(true)).getRestore().getPhase() != RestorePlan.Phase.UNDOING) {
+        if (end(JobOrder.newBuilder().setAbandon(true), running -> false)
+                        .getRestore()
+                        .getPhase()
+                != RestorePlan.Phase.UNDOING) {
             throw new RefusedException("nothing was dropped, since the standby has been promoted");
         }
     }
 
-    private ClusterJob end(JobOrder.Builder order) {
+    private ClusterJob end(JobOrder.Builder order, Predicate<ClusterJob> isEnough) {
         ClusterJob job = job().orElseThrow(() -> new RefusedException("this cluster is no standby"));
-        return jobs.await(job, running -> jobs.order(running, order));
+        return jobs.await(job, running -> jobs.order(running, order), isEnough);
     }
 
     private Optional<ClusterJob> job() {

@@ -27,14 +27,14 @@ public record StandbyStatus(
     public static StandbyStatus of(ClusterJob job) {
         StandbyPlan plan = job.getRestore().getStandby();
         String state = state(job);
+        boolean running = job.getState() == ClusterJob.State.RUNNING;
+        String settling = running && plan.getServing() ? "it is still taking back a part of a later snapshot" : "";
         return new StandbyStatus(
                 state,
                 plan.getSource().getAddresses(),
                 state.equals("abandoned") ? 0 : StandbyPlans.whole(job),
-                job.getState() == ClusterJob.State.RUNNING
-                        ? StandbyPlans.lagMillis(job, System.currentTimeMillis())
-                        : 0,
-                Stream.of(job.getFailure(), plan.getStopped(), job.getTrouble())
+                running && !plan.getServing() ? StandbyPlans.lagMillis(job, System.currentTimeMillis()) : 0,
+                Stream.of(job.getFailure(), settling, plan.getStopped(), job.getTrouble())
                         .filter(text -> !text.isEmpty())
                         .findFirst()
                         .orElse(""),
@@ -46,7 +46,7 @@ public record StandbyStatus(
         if (job.getRestore().getPhase() == RestorePlan.Phase.UNDOING) {
             return "abandoned";
         } else if (plan.getPromoting()) {
-            return job.getState() == ClusterJob.State.RUNNING ? "promoting" : "promoted";
+            return job.getState() == ClusterJob.State.RUNNING && !plan.getServing() ? "promoting" : "promoted";
         }
         return !plan.getStopped().isEmpty() ? "stopped" : plan.hasWhole() ? "following" : "copying";
     }

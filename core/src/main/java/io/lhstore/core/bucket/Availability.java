@@ -36,6 +36,11 @@ public final class Availability {
         return awaiting || step.getKind() == Kind.CLOSED || unloading != null;
     }
 
+    /** Whether it is a standby's that has opened, and may still have keys of later snapshots than the one that is kept. */
+    public boolean isSettling() {
+        return step.hasCopy() && step.getKind() == Kind.OPENED;
+    }
+
     public RestoreStep step() {
         return step;
     }
@@ -76,7 +81,8 @@ public final class Availability {
     }
 
     void noteCopy(CopyProgress progress) {
-        step = step.toBuilder().setCopy(progress).build();
+        boolean isOver = isSettling() && progress.getStage() == CopyProgress.Stage.SETTLED;
+        step = (isOver ? step.toBuilder().clearCopy() : step.toBuilder().setCopy(progress)).build();
     }
 
     /** The timestamp of this step's loads, or 0. */
@@ -106,7 +112,11 @@ public final class Availability {
             awaiting = false;
         }
         awaiting |= next.getKind() == Kind.SPOILED || next.getLost();
-        step = next;
+        step = next.hasCopy()
+                ? next.toBuilder()
+                        .setCopy(step.getCopy().toBuilder().clearResume().mergeFrom(next.getCopy()))
+                        .build()
+                : next;
         loadedAt = 0;
         unloading = null;
     }

@@ -201,6 +201,7 @@ public final class Node {
             highWater.tick();
             recovery.tick();
             upkeep.tick();
+            context.source.tick();
             mender.tick();
             context.rows.writeSoon();
         }
@@ -247,6 +248,7 @@ public final class Node {
                 .setAgainstInit(membership.objection())
                 .addAllObservers(dispatcher.loads())
                 .addAllWarnings(context.surroundings.warnings())
+                .addAllWarnings(context.source.warnings())
                 .addAllWarnings(bucketServices.copySlots.warnings(context.now()))
                 .addAllWarnings(succession.warnings());
         context.hotRows
@@ -325,6 +327,7 @@ public final class Node {
                 case MEND_ANSWER -> mender.receive(from, message.getMendAnswer());
                 case COPY_QUESTION -> mender.receive(from, message.getCopyQuestion());
                 case COPY_ANSWER -> mender.receive(from, message.getCopyAnswer());
+                case SOURCE_CALL -> context.source.receive(from, message.getSourceCall());
                 case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
                 case JOIN, WELCOME, PLEDGE_REQUEST, PLEDGE, KIND_NOT_SET -> {}
             }

@@ -43,11 +43,16 @@ final class BacklogReport {
             call.reply(Response.Code.RETRY, "the notifications of bucket " + bucket.number() + " are not settled");
             return null;
         }
-        boolean unsure = !searching.isEmpty() || bucket.availability().isClosed() || shelf.isEstimated();
+        boolean unsure = !searching.isEmpty()
+                || bucket.availability().isClosed()
+                || bucket.availability().isSettling()
+                || shelf.isEstimated();
         BucketBacklog.Builder backlog = BucketBacklog.newBuilder()
                 .setLastPosition(bucket.range().last())
                 .setVersion(pending.observers().getVersion())
-                .setEstimated(shelf.isEstimated() && !bucket.availability().isClosed())
+                .setEstimated(shelf.isEstimated()
+                        && !bucket.availability().isClosed()
+                        && !bucket.availability().isSettling())
                 .setLocks(locks.size() + (unsure ? 1 : 0));
         List<ObserverDefinition> definitions = pending.observers().getObserversList();
         for (ObserverDefinition definition : definitions) {

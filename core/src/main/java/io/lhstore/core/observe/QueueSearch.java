@@ -39,7 +39,9 @@ final class QueueSearch {
 
     /** The observers that it has yet to be done for. */
     List<String> due() {
-        return bucket.availability().isClosed() ? List.of() : bucket.pending().unsearched();
+        return bucket.availability().isClosed() || bucket.availability().isSettling()
+                ? List.of()
+                : bucket.pending().unsearched();
     }
 
     void tick() {

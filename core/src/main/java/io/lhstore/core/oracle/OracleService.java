@@ -8,6 +8,7 @@ import io.lhstore.core.runtime.SteadyClock;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -175,7 +176,8 @@ public final class OracleService implements Service {
         if (call.request().getTimestamps().getPreview()) {
             call.reply(Response.newBuilder().setCode(Response.Code.PREVIEW).setTimestamp(first));
         }
-        Response.Builder answer = Response.newBuilder().setTimestamp(first);
+        Response.Builder answer =
+                Response.newBuilder().setTimestamp(first).setShown(StandbyPlans.shown(context.layout.jobs()));
         tenure.confirm(() -> call.reply(answer.setFence(context.layout.fence())));
     }
 }

@@ -18,6 +18,8 @@ public final class Context extends PeerContext {
     public final SharedRows rows;
     public final SharedSpill spill;
 
+    public final SourceRoute source = new SourceRoute(this);
+
     public Surroundings surroundings = Surroundings.NONE;
 
     private long safePoint;

@@ -5,7 +5,6 @@ import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.SafePoint;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * that fetched it can log it. So no page comes twice, late or out of order.
  */
 public final class Copier {
-    private static final long REST_MILLIS = 250;
+    static final long REST_MILLIS = 250;
     /** The changes of a longer time may well fill their pages. */
     private static final long LONG_ROUND = Timestamps.ofMillis(10_000);
 
@@ -41,7 +40,6 @@ public final class Copier {
     private long written;
 
     private boolean busy;
-    private boolean fetching;
     private long restUntil = Long.MIN_VALUE;
 
     public Copier(Bucket bucket, Tenure tenure, CopySlots slots, BooleanSupplier hasRoom) {
@@ -61,7 +59,7 @@ public final class Copier {
             return false;
         }
         return timestamp >= written
-                || (timestamp >= plan.getOldest()
+                || (timestamp >= wholeFrom(plan, timestamp)
                         && timestamp < plan.getWhole().getTimestamp() + StandbyPlans.SPAN
                         && plan.hasWhole());
     }
@@ -77,7 +75,17 @@ public final class Copier {
                     "this cluster is a standby, and takes no writes before `lhstore standby promote`");
             return true;
         }
-        return isRead(call.request()) && SafePoint.refuses(call, plan.getOldest(), context);
+        return isRead(call.request())
+                && SafePoint.refuses(call, wholeFrom(plan, call.request().getTimestamp()), context);
+    }
+
+    /** Above the timestamp if that shows only a part of a snapshot. */
+    private static long wholeFrom(StandbyPlan plan, long timestamp) {
+        long from = plan.getOldest();
+        for (StandbyPlan.Gap gap : plan.getGapsList()) {
+            from = gap.getFrom() <= timestamp ? gap.getTo() : from;
+        }
+        return from;
     }
 
     private static boolean isRead(Request request) {
@@ -108,17 +116,9 @@ public final class Copier {
         CopyProgress at = bucket.availability().step().getCopy();
         long next = plan.getNext().getTimestamp();
         if (written != at.getWhole()) {
-            awaitRows();
-        } else if (plan.getPromoting()) {
-            settle(
-                    plan,
-                    isPromoted(at)
-                            ? at
-                            : at.toBuilder()
-                                    .setStage(Stage.TAKING_BACK)
-                                    .clearResume()
-                                    .build());
-        } else if (isPromoted(at) || next == 0 || !hasRoom.getAsBoolean()) {
+            busy = true;
+            afterWritten(tenure, this::noteWritten);
+        } else if (at.getStageValue() > Stage.COPIED_VALUE || next == 0 || !hasRoom.getAsBoolean()) {
             return;
         } else if (next > at.getNext()) {
             fetch(
@@ -132,58 +132,33 @@ public final class Copier {
         }
     }
 
-    private static boolean isPromoted(CopyProgress at) {
-        return at.getStageValue() >= Stage.TAKING_BACK_VALUE;
-    }
-
     private void fetch(StandbyPlan plan, CopyProgress at) {
         busy = true;
-        fetching = true;
         Pass pass = new Pass(at, bucket.range(), StandbyPlans.commitOf(at.getNext()));
         slots.take(
                 taker,
                 at.getNext() - at.getWhole() > LONG_ROUND,
-                new SourcePages(tenure, plan, pass, this::log, this::rest)::fetch);
+                new SourcePages(tenure, plan, pass, page -> log(tenure, page.build(), this::noteWritten), this::rest)
+                        ::fetch);
     }
 
-    private void settle(StandbyPlan plan, CopyProgress at) {
-        // The change of the table that began the promotion has defined the observers.
-        boolean defined = bucket.pending().observers().getVersion()
-                >= context.layout.observers().getVersion();
-        if (at.getStage() == Stage.SETTLED || at.getWhole() == 0 || (at.getStage() == Stage.NOTIFYING && !defined)) {
-            return;
-        }
-        busy = true;
-        long whole = plan.getWhole().getTimestamp();
-        // Only a recovery leaves a bucket behind the others.
-        long kept = at.getWhole() < whole && at.getWhole() > context.safePoint() ? at.getWhole() : whole;
-        Pass pass = new Pass(at, bucket.range(), StandbyPlans.promotionAfter(at.getNext()));
-        PromotionPages pages = new PromotionPages(pass, kept, context.settings.getInt(Setting.BATCH_BYTES));
-        slots.take(
-                taker,
-                true,
-                () -> context.rows.inBulk(
-                        pages::read,
-                        tenure.whileLasting(this::log),
-                        tenure.whileLasting(_ -> rest("some of its rows are damaged"))));
-    }
-
-    private void log(CopyPage.Builder page) {
+    /** Runs the action once the rows have the page. */
+    static void log(Tenure tenure, CopyPage page, Runnable then) {
         Commands entry = Commands.newBuilder()
-                .addCommands(new BucketCommand.Copy(page.build()).encode())
+                .addCommands(new BucketCommand.Copy(page).encode())
                 .build();
-        tenure.propose(entry.toByteString(), this::awaitRows);
+        tenure.propose(entry.toByteString(), () -> afterWritten(tenure, then));
     }
 
-    private void awaitRows() {
-        busy = true;
-        long whole = bucket.availability().step().getCopy().getWhole();
-        tenure.afterWritten(() -> {
-            written = whole;
-            endTurn();
-            tick();
-        });
-        context.rows.writeSoon();
+    private static void afterWritten(Tenure tenure, Runnable then) {
+        tenure.afterWritten(then);
+        tenure.context().rows.writeSoon();
+    }
+
+    private void noteWritten() {
+        written = bucket.availability().step().getCopy().getWhole();
+        endTurn();
+        tick();
     }
 
     private void rest(String trouble) {
@@ -194,13 +169,6 @@ public final class Copier {
 
     private void endTurn() {
         busy = false;
-        fetching = false;
         slots.free(taker);
-    }
-
-    /** Whether it waits for a source that may be gone, and a promotion for it. The tenure must then end. */
-    public boolean isOutdated() {
-        StandbyPlan plan = plan();
-        return fetching && plan != null && plan.getPromoting();
     }
 }

@@ -3,6 +3,7 @@ package io.lhstore.core.standby;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.CopyPage;
 import io.lhstore.protocol.wire.CopyProgress;
 import io.lhstore.protocol.wire.CopyProgress.Stage;
@@ -10,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 
 /** One stage of a bucket's progress, page by page. */
 record Pass(CopyProgress at, Range range, long commit) {
+    static Pass ofPromotion(CopyProgress at, Range range) {
+        return new Pass(at, range, StandbyPlans.promotionAfter(at.getNext()));
+    }
+
     /** Null if a split has left this bucket nothing to do in the stage. */
     @Nullable
     ByteString from() {

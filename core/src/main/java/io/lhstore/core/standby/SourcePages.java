@@ -91,7 +91,7 @@ record SourcePages(
 
     private void ask(Request.Builder request, Consumer<Response> answered) {
         request.setTimestamp(pass.at().getNext());
-        tenure.context().surroundings.askSource(plan.getSource(), request.build(), tenure.whileLasting(answer -> {
+        tenure.context().source.ask(plan.getSource(), request.build(), tenure.whileLasting(answer -> {
             if (answer.getCode() != Response.Code.OK) {
                 failed.accept("at the source, " + answer.getDetail());
             } else if (answer.getGeneration() != plan.getGeneration()) {

@@ -12,6 +12,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.standby.Copier;
+import io.lhstore.core.standby.Settler;
 import io.lhstore.core.txn.restore.Loads;
 import io.lhstore.core.txn.restore.Restoring;
 import io.lhstore.core.txn.view.Batch;
@@ -51,6 +52,7 @@ public final class BucketService implements Service {
     private final Restoring restoring;
     private final Loads loads;
     private final Copier copier;
+    private final Settler settler;
     private final Resolver resolver;
     private final Period sweep;
     private final Tenure tenure;
@@ -77,6 +79,7 @@ public final class BucketService implements Service {
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
         loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs, admission);
         copier = new Copier(bucket, tenure, shared.copySlots, admission::admitsLoad);
+        settler = new Settler(bucket, tenure, shared.copySlots);
         resolver = new Resolver(tenure, cells);
         prewrites = new Prewrites(
                 tenure, cells, lease, marks, new InternalLocks(context, cells, jobs), resolver, gate, admission);
@@ -98,6 +101,9 @@ public final class BucketService implements Service {
         }
         if (Operation.of(request).stage() == Operation.Stage.READ && !isNoted.test(request.getTimestamp())) {
             serveAfterSync(call);
+            return;
+        }
+        if (!settler.isIdle() && settler.putsOff(call, () -> serve(call))) {
             return;
         }
         if (!cells.pages.isEmpty() && awaitsPage(call)) {
@@ -179,6 +185,7 @@ public final class BucketService implements Service {
     public void tick() {
         cells.turns.tick();
         copier.tick();
+        settler.tick();
         if (sweep.isDue()) {
             resolver.sweep();
             jobs.tick();
@@ -206,12 +213,13 @@ public final class BucketService implements Service {
                 && jobs.isIdle()
                 && restoring.isIdle()
                 && copier.isIdle()
+                && settler.isIdle()
                 && cells.proposals.unappliedBytes() == 0;
     }
 
     @Override
     public boolean conclude() {
-        return restoring.step() || copier.isOutdated();
+        return restoring.step();
     }
 
     @Override

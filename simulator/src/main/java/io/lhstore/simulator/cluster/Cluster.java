@@ -3,6 +3,7 @@ package io.lhstore.simulator.cluster;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 
+import io.lhstore.client.standby.SourceClient;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.settings.Settings;
@@ -38,6 +39,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -70,6 +72,9 @@ public final class Cluster {
 
     /** What answers the questions of a standby. */
     public BiConsumer<Request, Consumer<Response>> source = (request, answer) -> {};
+
+    /** The hosts that can't reach it. */
+    public Predicate<Host> cutOffFromSource = _ -> false;
 
     /** How many clients each node is told that it has. */
     public int crowd;
@@ -152,7 +157,14 @@ public final class Cluster {
             @Override
             public void askSource(StandbyPlan.Source wanted, Request request, Consumer<Response> answer) {
                 Consumer<Runnable> thread = host.thread();
-                source.accept(request, response -> thread.accept(() -> answer.accept(response)));
+                Consumer<Response> onThread = response -> thread.accept(() -> answer.accept(response));
+                if (cutOffFromSource.test(host)) {
+                    Response none =
+                            Response.newBuilder().setCode(Response.Code.RETRY).build();
+                    world.after(SourceClient.TIMEOUT_MILLIS * World.MILLI, () -> onThread.accept(none));
+                } else {
+                    source.accept(request, onThread);
+                }
             }
 
             @Override

@@ -135,14 +135,20 @@ public final class Sites {
         });
     }
 
-    /** Promotes the standby, checks all that it has shown and has now, and returns the snapshot that it kept. */
-    public long promote() {
-        long shown = StandbyPlans.whole(job());
+    public void beginPromotion() {
         promoting = true;
         JobOrder.Builder promote =
                 JobOrder.newBuilder().setRound(job().getRound()).setPromote(true);
-        persist("it is promoted", () -> order(promote).getState() == ClusterJob.State.DONE);
+        persist("it opens", () -> order(promote).getRestore().getPhase() == RestorePlan.Phase.OPENING);
+    }
+
+    /** Promotes the standby, checks all that it has shown and has now, and returns the snapshot that it kept. */
+    public long promote() {
+        long shown = StandbyPlans.whole(job());
+        beginPromotion();
         long kept = StandbyPlans.whole(job());
+        readWhileItSettles(kept);
+        persist("it is promoted", () -> job().getState() == ClusterJob.State.DONE);
         Violation.unless(kept >= shown, () -> "the promotion went back from " + shown + " to " + kept);
         world.count("standby snapshots", snapshots.size());
         world.count("promotions in the middle of a snapshot", snapshots.lastKey() > kept ? 1 : 0);
@@ -170,6 +176,26 @@ public final class Sites {
         compare(after, kept);
         compareNotices(after.timestamp, kept);
         return kept;
+    }
+
+    private void readWhileItSettles(long kept) {
+        long horizon = job().getRestore().getTimestamp();
+        long[] now = {0};
+        persist("it issues a timestamp", () -> (now[0] = insist(timestamp()).getTimestamp()) > horizon);
+        Map<ByteString, ByteString> wanted = history.keysAt(kept);
+        Set<ByteString> keys = new TreeSet<>(Keys.ORDER);
+        keys.addAll(wanted.keySet());
+        keys.addAll(history.keysAt(snapshots.lastKey()).keySet());
+        for (ByteString key : keys) {
+            Request.Builder get = Request.newBuilder().setKey(key).setTimestamp(now[0]);
+            get.getGetBuilder();
+            user.ask(
+                    get.build(),
+                    answer -> Violation.unless(
+                            answer.getCode() != Response.Code.OK
+                                    || answer.getValue().equals(wanted.getOrDefault(key, ByteString.EMPTY)),
+                            () -> "while the promotion settles, " + FrameText.key(key) + " is not as of " + kept));
+        }
     }
 
     private void compare(Reading reading, long snapshot) {

@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.Request;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Orders about the cluster's jobs, of whatever kind. */
 public final class Jobs {
@@ -32,8 +33,15 @@ public final class Jobs {
     }
 
     public ClusterJob await(ClusterJob job, Consumer<ClusterJob> listener) {
+        return await(job, listener, running -> false);
+    }
+
+    /** Gives the job as it has ended, or as soon as it is far enough. */
+    public ClusterJob await(ClusterJob job, Consumer<ClusterJob> listener, Predicate<ClusterJob> isEnough) {
         ClusterJob now = job;
-        for (long waited = 0; now.getState() == ClusterJob.State.RUNNING; now = order(now, JobOrder.newBuilder())) {
+        for (long waited = 0;
+                now.getState() == ClusterJob.State.RUNNING && !isEnough.test(now);
+                now = order(now, JobOrder.newBuilder())) {
             listener.accept(now);
             long pause = Math.min(20 + waited / 8, LONGEST_POLL_MILLIS);
             Cluster.pause(pause);

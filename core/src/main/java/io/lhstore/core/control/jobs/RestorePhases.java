@@ -45,6 +45,7 @@ final class RestorePhases implements JobKind {
         final long round;
         final Phase phase;
         final RangeSet stepped = new RangeSet();
+        final RangeSet settled = new RangeSet();
         final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
         boolean asking;
         long timestamp;
@@ -66,6 +67,9 @@ final class RestorePhases implements JobKind {
             Kind kind = fact.getRestore().getKind();
             hearing.kinds.add(kind);
             standby.hear(fact.getRestore(), Range.of(fact.getGroup(), fact.getLevel()));
+            if (kind != Kind.CLOSED && !fact.getRestore().hasCopy()) {
+                hearing.settled.add(Range.of(fact.getGroup(), fact.getLevel()));
+            }
             if ((kind == Kind.CLOSED) == (hearing.phase == Phase.CLOSING)) {
                 hearing.stepped.add(Range.of(fact.getGroup(), fact.getLevel()));
             }
@@ -208,7 +212,7 @@ final class RestorePhases implements JobKind {
                 } else if (hearing.kinds.contains(Kind.RELEASED)) {
                     stop(job, "");
                 } else if (StandbyPlans.whole(job) != 0) {
-                    if (plan.getStandby().getPromoting() && standby.isSettled()) {
+                    if (plan.getStandby().getPromoting()) {
                         finish(job);
                     }
                 } else if (spoiled || hearing.kinds.contains(Kind.OPENED)) {
@@ -223,7 +227,11 @@ final class RestorePhases implements JobKind {
                 }
             }
             case OPENING -> {
-                if (allStepped && spoiled) {
+                if (plan.hasStandby() && !hearing.settled.covers(Range.ALL)) {
+                    // The job keeps the old versions that the buckets go back to.
+                    plan.getStandbyBuilder()
+                            .setServing(allStepped || plan.getStandby().getServing());
+                } else if (allStepped && spoiled) {
                     job.setState(State.FAILED).setFailure(REBUILT + ", and lacks its keys: see `lhstore status`");
                 } else if (allStepped) {
                     job.setState(State.DONE);

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /** The loading phase of a standby's job: it hears how far the buckets are, and ends with a promotion. */
 final class StandbyLoading {
     private final Layout layout;
-    private final RangeSet settled = new RangeSet();
     private RangeSet copied = new RangeSet();
     private long copying;
     private @Nullable StandbyRounds rounds;
@@ -32,13 +31,6 @@ final class StandbyLoading {
         if (copy.getWhole() == copying) {
             copied.add(range);
         }
-        if (copy.getStage() == CopyProgress.Stage.SETTLED || step.getKind() == RestoreStep.Kind.SPOILED) {
-            settled.add(range);
-        }
-    }
-
-    boolean isSettled() {
-        return settled.covers(Range.ALL);
     }
 
     /** Returns why the job must start over, or null. A whole snapshot is never given up: the source may be gone. */

@@ -36,6 +36,8 @@ final class StandbyRounds {
     /** For so long the sites may be apart before a snapshot with a hold is given up. */
     private static final long HOLD_MILLIS = TimeUnit.MINUTES.toMillis(30);
 
+    private static final int MOST_GAPS = 64;
+
     private final Layout layout;
     private final Context context;
     /** Each may change the job, and so waits for a review. */
@@ -64,8 +66,17 @@ final class StandbyRounds {
     /** Every bucket has the next snapshot. */
     void complete() {
         StandbyPlan.Builder plan = plan();
-        if (plan.getTorn() || !plan.hasWhole()) {
-            plan.setOldest(plan.getNext().getTimestamp());
+        long next = plan.getNext().getTimestamp();
+        if (!plan.hasWhole()) {
+            plan.setOldest(next);
+        } else if (plan.getTorn()) {
+            plan.addGapsBuilder()
+                    .setFrom(plan.getWhole().getTimestamp() + StandbyPlans.SPAN)
+                    .setTo(next);
+        }
+        while (plan.getGapsCount() > MOST_GAPS
+                || (plan.getGapsCount() > 0 && plan.getGaps(0).getTo() <= layout.safePoint())) {
+            plan.setOldest(plan.getGaps(0).getTo()).removeGaps(0);
         }
         plan.setWhole(plan.getNext()).clearNext().clearTorn();
         askAt = Long.MIN_VALUE;
@@ -232,11 +243,11 @@ final class StandbyRounds {
     }
 
     private void tell(Request.Builder request) {
-        context.surroundings.askSource(plan().getSource(), request.build(), _ -> {});
+        context.source.ask(plan().getSource(), request.build(), _ -> {});
     }
 
     private void ask(Request.Builder request, Consumer<Response> answered) {
-        context.surroundings.askSource(plan().getSource(), request.build(), whenReviewed(answer -> {
+        context.source.ask(plan().getSource(), request.build(), whenReviewed(answer -> {
             StandbyPlan.Builder plan = plan();
             if (answer.getGeneration() != 0
                     && plan.getGeneration() != 0

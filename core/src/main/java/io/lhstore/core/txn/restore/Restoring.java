@@ -16,6 +16,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.CopyProgress;
 import io.lhstore.protocol.wire.RestorePlan;
@@ -102,6 +103,9 @@ public final class Restoring {
                 // Before all buckets have closed again, a rebuilt control group may have forgotten that they opened.
                 .setServed(hasServedUntil(job) && (kind != Kind.RELEASED || isIntactFor(job)))
                 .build();
+        if (kind == Kind.OPENED && job.getRestore().hasStandby()) {
+            step = step.toBuilder().setCopy(promotion(StandbyPlans.whole(job))).build();
+        }
         boolean spares = bucket.pending().shelf().isInUse();
         cells.proposals.add(spares ? new BucketCommand.SparingStep(step) : new BucketCommand.Step(step), null);
         return true;
@@ -163,7 +167,7 @@ public final class Restoring {
                 yield waiting ? Kind.NONE : mayClose ? Kind.CLOSED : Kind.OCCUPIED;
             }
             case LOADING -> isIntactFor(job) ? Kind.NONE : Kind.SPOILED;
-            case OPENING -> isIntactFor(job) ? opening(plan, last.getCopy()) : Kind.SPOILED;
+            case OPENING -> isIntactFor(job) ? opening(plan) : Kind.SPOILED;
             case UNDOING, UNRECOGNIZED -> mayHaveOpened(job) ? Kind.SPOILED : Kind.RELEASED;
         };
     }
@@ -180,8 +184,19 @@ public final class Restoring {
                 && Generations.isReplaced(job.getId(), context.layout.version());
     }
 
-    private static Kind opening(RestorePlan plan, CopyProgress copy) {
-        return !plan.hasStandby() || copy.getStage() == CopyProgress.Stage.SETTLED ? Kind.OPENED : Kind.NONE;
+    /** The change of the table that began a promotion has defined the observers. */
+    private Kind opening(RestorePlan plan) {
+        boolean defined = bucket.pending().observers().getVersion()
+                >= context.layout.observers().getVersion();
+        return !plan.hasStandby() || defined ? Kind.OPENED : Kind.NONE;
+    }
+
+    /** Only a recovery leaves a bucket behind the others. */
+    private CopyProgress.Builder promotion(long whole) {
+        long own = availability.step().getCopy().getWhole();
+        return CopyProgress.newBuilder()
+                .setStage(CopyProgress.Stage.TAKING_BACK)
+                .setKept(own < whole && own > context.safePoint() ? own : whole);
     }
 
     private boolean isWithin(RestorePlan plan) {
