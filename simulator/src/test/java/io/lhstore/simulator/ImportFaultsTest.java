@@ -53,8 +53,7 @@ class ImportFaultsTest extends Script {
 
         Response answer = send(page("imported", A, B, C, elsewhere));
 
-        assertThat(answer.getLeftOutList()).containsExactly(1);
-        assertThat(answer.getResume()).isEqualTo(Recorded.encode(elsewhere));
+        assertThat(answer.getLeftOutList()).containsExactly(1, 3);
         send(rollback(B, start));
         assertThat(Stream.of(A, B, C, elsewhere).map(this::valueOf)).containsExactly("imported", "", "imported", "");
     }

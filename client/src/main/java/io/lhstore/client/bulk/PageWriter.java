@@ -84,12 +84,10 @@ public final class PageWriter {
         for (int i = 0; i < pages.size(); i++) {
             int[] page = pages.get(i);
             Response answer = Driver.join(answers.get(i));
-            ByteString resume = answer.getCode() == Response.Code.OK ? answer.getResume() : run.encodedKey(page[0]);
-            answer.getLeftOutList().forEach(index -> unwritten.accept(page[index]));
-            if (!resume.isEmpty()) {
-                Arrays.stream(page)
-                        .dropWhile(write -> !run.encodedKey(write).equals(resume))
-                        .forEach(unwritten);
+            if (answer.getCode() == Response.Code.OK) {
+                answer.getLeftOutList().forEach(index -> unwritten.accept(page[index]));
+            } else {
+                Arrays.stream(page).forEach(unwritten);
             }
         }
     }

@@ -101,9 +101,9 @@ final class PagePuts {
         LoadPage entry = new LoadPage(whole);
         int runFrom = 0;
         int end = 0;
-        for (int index = 0; entry.next() && range.contains(Keys.position(entry.key())); index++, end = entry.end()) {
+        for (int index = 0; entry.next(); index++, end = entry.end()) {
             ByteString key = entry.key();
-            if (cells.find(key) == null && !cells.mayHaveChangedSince(key, start) && marks.highest(key) < commit) {
+            if (range.contains(Keys.position(key)) && cells.find(key) == null && !cells.mayHaveChangedSince(key, start) && marks.highest(key) < commit) {
                 taken.add(key.hashCode());
             } else {
                 answer.addLeftOut(index);
@@ -123,7 +123,7 @@ final class PagePuts {
                 start,
                 new IntOpenHashSet(taken),
                 batch,
-                answer.setResume(entry.ownKey()).build(),
+                answer.build(),
                 context.now());
         cells.pages.add(page);
         cells.proposals.hurry();

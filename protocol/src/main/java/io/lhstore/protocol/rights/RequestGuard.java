@@ -1,5 +1,7 @@
 package io.lhstore.protocol.rights;
 
+import java.io.UncheckedIOException;
+import io.lhstore.protocol.LoadPage;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.ScanFilters;
@@ -51,6 +53,7 @@ public final class RequestGuard {
             case SCAN, CHANGES -> mayScan(ScanFilters.scanOf(request));
             case PREWRITE ->
                 rights.mayWrite(key) && rights.mayWrite(request.getPrewrite().getPrimary());
+            case PUT_PAGE -> mayWriteAll(request.getPutPage().getPage());
             // A check may roll back. Nodes ask about the locks that a client meets, so it needs no right to their
             // primaries.
             case TURN, RENEW_TURN, ASK_ROOM, COMMIT, ROLLBACK, CHECK, RENEW -> rights.mayWrite(key);
@@ -65,6 +68,14 @@ public final class RequestGuard {
                         || request.getAdmin().getFeed().getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET;
             default -> false;
         };
+    }
+
+    private boolean mayWriteAll(ByteString page) {
+        try {
+            return new LoadPage(page).skipWhile(rights::mayWrite) == page.size();
+        } catch (UncheckedIOException garbled) {
+            return false;
+        }
     }
 
     /** Its key says only where it starts. The filter counts only for users' keys, which are all that such a prefix shows. */

@@ -1,5 +1,6 @@
 package io.lhstore.protocol.rights;
 
+import io.lhstore.protocol.LoadPage;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,6 +65,7 @@ class RightsTest {
                         "key: KEY prewrite { primary: OWN }",
                         "key: OWN prewrite { primary: KEY }",
                         "key: NOTICE prewrite { primary: OWN }");
+            case PUT_PAGE -> passFor(WRITE, "key: OWN put_page { page: PAGE }");
             case COMMIT -> passFor(WRITE, "key: KEY commit {}", "key: KEY commit { secondary: true }");
             case ROLLBACK -> passFor(WRITE, "key: KEY rollback {}");
             case CHECK -> passFor(WRITE, "key: KEY check {}");
@@ -134,7 +136,7 @@ class RightsTest {
                         Request.key Request.client Scan.prefix ScanFilter.row_prefix ScanFilter.column_prefix
                         Prewrite.primary Prewrite.value TakeWork.rows Load.page Read.keys Read.turns Page.row
                         Page.column_prefix Page.row_prefix Page.resume Write.key Write.value Outcome.primary
-                        Release.turns Renew.turns AskRoom.key
+                        PutPage.page Release.turns Renew.turns AskRoom.key
                         """.split("\\s+"));
     }
 
@@ -264,11 +266,13 @@ class RightsTest {
     }
 
     private static Request request(String text, String row) {
+        Request.Builder page = LoadPage.put(List.of(key("score:own"), ByteString.EMPTY, key(row), ByteString.EMPTY));
         try {
             return TextFormat.parse(
                     text.replace("ROW", "'" + row + "'")
                             .replace("KEY", quoted(key(row)))
                             .replace("NOTICE", quoted(Notices.notice("o", key(row))))
+.replace("PAGE", quoted(page.getPutPage().getPage()))
                             .replace("OWN", quoted(key("score:own"))),
                     Request.class);
         } catch (TextFormat.ParseException e) {
