@@ -1,5 +1,6 @@
 package io.lhstore.cli.bulk;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.protobuf.ByteString;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
@@ -41,20 +42,24 @@ public final class JsonLines {
      */
     public static boolean load(InputStream in, Scan part, Bookmark bookmark, Store store, Progress progress)
             throws IOException {
-        try (Loader loader = new Loader(store, progress, bookmark);
-                JsonLinesReader reader = new JsonLinesReader(in, loader::finish)) {
+        try (Loader loader = new Loader(store, progress, bookmark)) {
+            AtomicBoolean hasAdditions = new AtomicBoolean();
+            ChunkedLines reader = new ChunkedLines((cell, line) -> {
+                if (cell == null) {
+                    loader.finish();
+                    return;
+                } else if (cell.value() != null && CombinerQueues.isRecord(cell.key().encoded())) {
+                    hasAdditions.set(true);
+                }
+                Bookmark.Place place = bookmark.pass(cell, line);
+                if (place != null && isIn(part, cell.key().encoded())) {
+                    loader.add(cell, place);
+                }
+            });
             BadInputException badLine = null;
-            boolean hasAdditions = false;
             try {
                 try {
-                    for (Cell cell; (cell = reader.next()) != null; ) {
-                        hasAdditions |= cell.value() != null
-                                && CombinerQueues.isRecord(cell.key().encoded());
-                        Bookmark.Place place = bookmark.pass(cell, reader.line());
-                        if (place != null && isIn(part, cell.key().encoded())) {
-                            loader.add(cell, place);
-                        }
-                    }
+                    reader.read(in);
                     bookmark.inputEnded();
                 } catch (BadInputException e) {
                     badLine = e;
@@ -75,7 +80,7 @@ public final class JsonLines {
                                 .formatted(reader.line(), badLine.getMessage(), progress.keys()));
             }
             bookmark.discard();
-            return hasAdditions;
+            return hasAdditions.get();
         }
     }
 

@@ -13,12 +13,16 @@ import java.util.function.Consumer;
 
 /** Runs a bounded number of tasks at once, and hands their results to the submitting thread in order. */
 final class Pipeline<T> implements AutoCloseable {
+    interface Taker<T> {
+        void accept(T result) throws IOException;
+    }
+
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Queue<Future<T>> running = new ArrayDeque<>();
     private final int width;
-    private final Consumer<T> finished;
+    private final Taker<T> finished;
 
-    Pipeline(int width, Consumer<T> finished) {
+    Pipeline(int width, Taker<T> finished) {
         this.width = width;
         this.finished = finished;
     }

@@ -67,6 +67,11 @@ public final class JsonLinesReader implements Closeable {
         return line;
     }
 
+    /** At the end, how many the input had. */
+    public long lineBreaks() {
+        return json.currentLocation().getLineNr() - 1L;
+    }
+
     /** The next key, or null at the end. */
     public @Nullable Cell next() throws IOException {
         Cell cell;
