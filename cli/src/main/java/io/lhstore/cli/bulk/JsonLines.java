@@ -1,10 +1,8 @@
 package io.lhstore.cli.bulk;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.protobuf.ByteString;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
-import io.lhstore.cli.text.JsonLinesReader;
 import io.lhstore.cli.text.JsonLinesWriter;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Scan;
@@ -17,6 +15,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /** Export and import. */
@@ -48,7 +47,8 @@ public final class JsonLines {
                 if (cell == null) {
                     loader.finish();
                     return;
-                } else if (cell.value() != null && CombinerQueues.isRecord(cell.key().encoded())) {
+                } else if (cell.value() != null
+                        && CombinerQueues.isRecord(cell.key().encoded())) {
                     hasAdditions.set(true);
                 }
                 Bookmark.Place place = bookmark.pass(cell, line);

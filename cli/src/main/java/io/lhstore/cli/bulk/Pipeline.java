@@ -9,7 +9,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 
 /** Runs a bounded number of tasks at once, and hands their results to the submitting thread in order. */
 final class Pipeline<T> implements AutoCloseable {

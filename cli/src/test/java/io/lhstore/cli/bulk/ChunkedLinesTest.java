@@ -34,10 +34,11 @@ class ChunkedLinesTest {
         text.append("{\"row\":\"bad}\n").append("{\"row\":\"late\",\"value\":\"\"}\n".repeat(3 * (30_000 - good)));
 
         List<String> seen = new ArrayList<>();
-        ChunkedLines lines = new ChunkedLines(
-                (cell, at) -> seen.add(cell == null ? "round" : new String(cell.key().row(), UTF_8) + " at " + at));
+        ChunkedLines lines = new ChunkedLines((cell, at) ->
+                seen.add(cell == null ? "round" : new String(cell.key().row(), UTF_8) + " at " + at));
 
-        assertThatThrownBy(() -> lines.read(new ByteArrayInputStream(text.toString().getBytes(UTF_8))))
+        assertThatThrownBy(() ->
+                        lines.read(new ByteArrayInputStream(text.toString().getBytes(UTF_8))))
                 .isInstanceOf(BadInputException.class);
         assertThat(seen).isEqualTo(expected);
         assertThat(lines.line()).isEqualTo(line);

@@ -103,7 +103,10 @@ final class PagePuts {
         int end = 0;
         for (int index = 0; entry.next(); index++, end = entry.end()) {
             ByteString key = entry.key();
-            if (range.contains(Keys.position(key)) && cells.find(key) == null && !cells.mayHaveChangedSince(key, start) && marks.highest(key) < commit) {
+            if (range.contains(Keys.position(key))
+                    && cells.find(key) == null
+                    && !cells.mayHaveChangedSince(key, start)
+                    && marks.highest(key) < commit) {
                 taken.add(key.hashCode());
             } else {
                 answer.addLeftOut(index);
@@ -119,12 +122,7 @@ final class PagePuts {
         context.counters.add(Counter.IMPORTED_KEYS, taken.size());
         Batch batch = cells.proposals.add(
                 new BucketCommand.Put(start, commit, ByteString.copyFrom(runs), context.clock.witnessed()), null);
-        Page page = new Page(
-                start,
-                new IntOpenHashSet(taken),
-                batch,
-                answer.build(),
-                context.now());
+        Page page = new Page(start, new IntOpenHashSet(taken), batch, answer.build(), context.now());
         cells.pages.add(page);
         cells.proposals.hurry();
         answer(call, page);

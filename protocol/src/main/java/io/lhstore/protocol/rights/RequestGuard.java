@@ -1,9 +1,8 @@
 package io.lhstore.protocol.rights;
 
-import java.io.UncheckedIOException;
-import io.lhstore.protocol.LoadPage;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Coordinator;
@@ -13,6 +12,7 @@ import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import java.io.UncheckedIOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.lhstore.protocol.rights;
 
-import io.lhstore.protocol.LoadPage;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.request.ClientTag;
@@ -272,7 +272,7 @@ class RightsTest {
                     text.replace("ROW", "'" + row + "'")
                             .replace("KEY", quoted(key(row)))
                             .replace("NOTICE", quoted(Notices.notice("o", key(row))))
-.replace("PAGE", quoted(page.getPutPage().getPage()))
+                            .replace("PAGE", quoted(page.getPutPage().getPage()))
                             .replace("OWN", quoted(key("score:own"))),
                     Request.class);
         } catch (TextFormat.ParseException e) {
