@@ -50,7 +50,8 @@ final class NodeServer {
 
     private NodeServer(NodeConfig config, List<DataFolder> folders) {
         this.config = config;
-        List<NodeLoop> threads = folders.stream().map(_ -> new NodeLoop()).toList();
+        List<NodeLoop> threads =
+                NodeLoop.forLoops(folders.size(), Runtime.getRuntime().availableProcessors());
         network = new NettyNetwork(threads, config.network(), metrics::requestTook);
         loops = IntStream.range(0, folders.size())
                 .mapToObj(i -> new LoopServer(config, i, folders.get(i), threads.get(i), network.of(i), metrics))

@@ -6,16 +6,21 @@ import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Thrift;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The thread that owns a node, the sockets of a process, or both. Each turn reads every ready socket, runs the timers and the workers'
+ * The thread that owns some nodes, the sockets of a process, or both. Each turn reads every ready socket, runs the timers and the workers'
  * completions, and then flushes once, so a busier node makes larger batches by itself.
  *
  * <p>Netty logs an exception and carries on, which a node must never do. So every call into the node goes through
@@ -24,21 +29,37 @@ import org.jspecify.annotations.Nullable;
 public final class NodeLoop extends PacedLoop {
     private static final int PATIENCE_SECONDS = 5;
 
+    /** What a busy one uses, with the threads for its sockets, log and rows. */
+    private static final int CORES_PER_THREAD = 3;
+
     /** A container's quota counts too, and polling would use up a small one. */
     private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
 
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final boolean hasNode;
+    private final List<Runnable> flushes = new ArrayList<>();
+    private final List<LongConsumer> turnListeners = new ArrayList<>();
     private final Vigil vigil = new Vigil(System::nanoTime, NodeLoop::offerCore);
     private final Thrift thrift = new Thrift();
     private volatile @Nullable Thread thread;
     private boolean awaitsSync;
-    private Runnable flush = () -> {};
-    private LongConsumer turnNanos = nanos -> {};
+    private boolean syncsInThisTurn;
+    private volatile double pressure;
+    private LongSupplier pace = () -> 0;
     private IntSupplier clients = () -> 0;
 
     public NodeLoop() {
         this("lhstore-loop", true);
+    }
+
+    /** The thread of each loop. More loops than the cores can keep busy share threads, and so their wake-ups. */
+    public static List<NodeLoop> forLoops(int loops, int cores) {
+        List<NodeLoop> threads = Stream.generate(NodeLoop::new)
+                .limit(Math.min(loops, Math.ceilDiv(cores, CORES_PER_THREAD)))
+                .toList();
+        return IntStream.range(0, loops)
+                .mapToObj(loop -> threads.get(loop % threads.size()))
+                .toList();
     }
 
     /** For the sockets of several loops. */
@@ -54,8 +75,13 @@ public final class NodeLoop extends PacedLoop {
     /** From this loop's thread: what ends each turn that did something, and who is told how long the turn took. */
     public void endTurnsWith(Runnable flush, LongConsumer turnNanos) {
         thread = Thread.currentThread();
-        this.flush = flush;
-        this.turnNanos = turnNanos;
+        flushes.add(flush);
+        turnListeners.add(turnNanos);
+    }
+
+    /** Before the first turn of one that has no node: the least nanoseconds from one turn to the next. */
+    public void paceWith(LongSupplier pace) {
+        this.pace = pace;
     }
 
     /** From this loop's thread. */
@@ -96,7 +122,7 @@ public final class NodeLoop extends PacedLoop {
     public void hurry() {
         if (inEventLoop()) {
             thrift.hurry();
-        } else if (thrift.pressure() > 0) {
+        } else if (!hasNode || thrift.pressure() > 0) {
             LockSupport.unpark(thread);
         }
     }
@@ -106,13 +132,21 @@ public final class NodeLoop extends PacedLoop {
         return thrift.pressure();
     }
 
+    /** From any thread, and from 0 to 1: how far it spaces its turns, for either reason. */
+    public double turnPressure() {
+        return pressure;
+    }
+
     /** From any thread: the time that it has spent awake without work. */
     public long polledNanos() {
         return vigil.polledNanos();
     }
 
-    /** See {@link Workers#maySync}. */
+    /** See {@link Workers#maySync}. All nodes of this thread sync in the same turn. */
     boolean maySync(boolean own) {
+        if (syncsInThisTurn) {
+            return true;
+        }
         boolean quiet = HAS_SPARE_CORES && clients() < FlushPolicy.CROWD && !policy().isBusy();
         long lingers = vigil.untilSync(own && quiet);
         long wait = lingers > 0 ? lingers : thrift.untilSync(policy().crowdPressure());
@@ -120,7 +154,8 @@ public final class NodeLoop extends PacedLoop {
             awaitsSync = true;
             var _ = schedule(() -> guard(() -> awaitsSync = false), wait, TimeUnit.NANOSECONDS);
         }
-        return wait <= 0;
+        syncsInThisTurn = wait <= 0;
+        return syncsInThisTurn;
     }
 
     /** Before the first turn. */
@@ -150,13 +185,15 @@ public final class NodeLoop extends PacedLoop {
 
     @Override
     protected void endTurn() {
-        guard(flush);
+        flushes.forEach(this::guard);
+        syncsInThisTurn = false;
+        pressure = Math.max(thrift.pressure(), policy().crowdPressure());
     }
 
     @Override
     protected long turnTook(long nanos) {
-        turnNanos.accept(nanos);
+        turnListeners.forEach(listener -> listener.accept(nanos));
         vigil.turnEnded();
-        return hasNode ? thrift.restAfterTurn(nanos, clients()) : 0;
+        return hasNode ? thrift.restAfterTurn(nanos, clients()) : pace.getAsLong() - nanos;
     }
 }

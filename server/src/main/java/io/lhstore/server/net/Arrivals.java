@@ -13,6 +13,9 @@ final class Arrivals {
     /** What a parsed frame takes beside its bytes. */
     private static final int FRAME_OVERHEAD_BYTES = 256;
 
+    /** At the loops' full pressure, a thread that serves sockets takes a turn this often. */
+    private static final long TURN_NANOS = 1_000_000;
+
     private final class Batch {
         final Inbox inbox;
         List<Parcel> parcels = new ArrayList<>();
@@ -75,6 +78,15 @@ final class Arrivals {
         if (batch.bytes >= Inbox.BACKLOG_BYTES / 4 || batch.parcels.size() >= BATCH_FRAMES) {
             batch.post();
         }
+    }
+
+    /** Loops that space their turns gain nothing from a thread that wakes for every frame. */
+    long paceNanos() {
+        double pressure = 0;
+        for (Batch batch : batches) {
+            pressure = Math.max(pressure, batch.inbox.loop.turnPressure());
+        }
+        return (long) (TURN_NANOS * pressure);
     }
 
     void flush() {

@@ -83,7 +83,8 @@ public final class NettyNetwork {
         nodes.forEach(node -> node.countClientsWith(this::clients));
         if (isShared()) {
             loop.countClientsWith(this::clients);
-            loop.endTurnsWith(arrivals::flush, nanos -> {});
+            loop.paceWith(arrivals::paceNanos);
+            loop.execute(() -> loop.endTurnsWith(arrivals::flush, nanos -> {}));
         }
     }
 

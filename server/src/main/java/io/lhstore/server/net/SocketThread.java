@@ -40,7 +40,7 @@ final class SocketThread extends PacedLoop {
     @Override
     protected long turnTook(long nanos) {
         lastTurn = new Turn(nanos, System.nanoTime());
-        return 0;
+        return arrivals.paceNanos() - nanos;
     }
 
     void stop() {
