@@ -52,6 +52,9 @@ public final class Turns {
     private long keptUntil;
     private boolean renewing;
 
+    /** Others queue for a turn that it holds. */
+    private boolean awaited;
+
     public Turns(Engine engine) {
         this.engine = engine;
     }
@@ -60,6 +63,7 @@ public final class Turns {
     public static Turns held(Engine engine, long ticket, List<ByteString> keys) {
         Turns turns = new Turns(engine);
         turns.ticket = ticket;
+        turns.awaited = !keys.isEmpty();
         keys.forEach(key -> turns.held.put(key, 0L));
         return turns;
     }
@@ -135,12 +139,15 @@ public final class Turns {
     private void hold(ByteString key, Response granted) {
         engine.tally.turns++;
         held.put(key, granted.getGrant());
-        engine.calls.urgency.timestampWanted();
+        awaited |= granted.getContended();
+        if (awaited) {
+            engine.calls.urgency.timestampWanted();
+        }
     }
 
     /** Call before each step of an attempt, since others may be waiting for it. */
     void hurry(long start) {
-        if (!held.isEmpty()) {
+        if (awaited) {
             engine.calls.urgency.holderAt(start);
             engine.calls.urgency.timestampWanted();
         }
@@ -273,6 +280,7 @@ public final class Turns {
     /** A thin client looks after those that were taken for it. */
     public void used() {
         held.clear();
+        awaited = false;
         keptUntil = Long.MIN_VALUE;
     }
 
@@ -287,7 +295,7 @@ public final class Turns {
 
     private Request.Builder request(ByteString key, boolean release) {
         return Calls.request(key, ticket)
-                .setUrgent(true)
+                .setUrgent(awaited)
                 .setTurn(Request.Turn.newBuilder().setRelease(release));
     }
 }

@@ -67,7 +67,7 @@ public final class Haste {
 
     public boolean covers(long receiver, Response response) {
         if (response.getGrant() != 0 || answers.isEmpty()) {
-            return response.getGrant() != 0;
+            return response.getGrant() != 0 && response.getContended();
         }
         long key = key(receiver, response.getId());
         boolean awaited = answers.containsKey(key);

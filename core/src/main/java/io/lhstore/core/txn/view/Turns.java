@@ -183,10 +183,14 @@ public final class Turns {
                 context.count(Counter.TURNS);
                 long start = next.grantMet == queue.grant ? 0 : queue.spare;
                 queue.grant = context.random.nextLong() | 1;
+
                 if (RowSpan.isRowTurn(cell.key)) {
                     grantRow(next.call, cells.lastLockNumber());
                 } else {
-                    next.call.reply(Response.newBuilder().setTimestamp(start).setGrant(queue.grant));
+                    next.call.reply(Response.newBuilder()
+                            .setTimestamp(start)
+                            .setGrant(queue.grant)
+                            .setContended(!queue.waiting.isEmpty()));
                 }
             }
         }
