@@ -33,7 +33,7 @@ class FlushPolicyTest {
     @Test
     void aQuietThreadNeverWaits() {
         assertThat(restAfterTurns(10_000, 4 * TURN, FlushPolicy.CROWD)).isNegative();
-        far.asked(requests(3));
+
         policy.queued(far, ANSWER);
         policy.queued(far, ANSWER);
         assertThat(writes).containsExactly(now, now);
@@ -71,7 +71,6 @@ class FlushPolicyTest {
     @Test
     void aFewClientsOnOneMachineNeverWait() {
         assertThat(restAfterTurns(30_000, 0, 2)).isNegative();
-        near.asked(requests(3));
         policy.queued(near, ANSWER);
         policy.queued(near, ANSWER);
         assertThat(writes).containsExactly(now, now);
@@ -158,28 +157,8 @@ class FlushPolicyTest {
     }
 
     @Test
-    void answersWaitForTheLastOneButNotForLong() {
-        restAfterTurns(30_000, 0, FlushPolicy.CROWD);
-        near.asked(requests(2));
-        policy.queued(near, ANSWER);
-        now += TURN;
-        policy.queued(near, ANSWER);
-        assertThat(writes).containsExactly(now);
-
-        long asked = now;
-        near.asked(requests(3));
-        policy.queued(near, ANSWER);
-        now += TURN;
-        policy.queued(near, ANSWER);
-        policy.writeDue();
-        ringAlarm();
-        assertThat(writes).containsExactly(asked, asked + FlushPolicy.ANSWER_NANOS);
-    }
-
-    @Test
     void enoughBytesWaitForNothing() {
-        restAfterTurns(30_000, 0, FlushPolicy.CROWD);
-        near.asked(requests(3));
+        near.share();
         Frame half = Frame.newBuilder()
                 .addResponses(
                         Response.newBuilder().setValue(ByteString.copyFrom(new byte[Limits.WORTH_SENDING_BYTES / 2])))
@@ -188,13 +167,6 @@ class FlushPolicyTest {
         assertThat(writes).isEmpty();
         policy.queued(near, half);
         assertThat(writes).containsExactly(now);
-    }
-
-    private static Frame requests(int count) {
-        return Frame.newBuilder()
-                .addAllRequests(
-                        Collections.nCopies(count, Request.newBuilder().setId(1).build()))
-                .build();
     }
 
     private void ringAlarm() {

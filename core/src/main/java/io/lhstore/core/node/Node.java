@@ -140,6 +140,7 @@ public final class Node {
             receiveFromPeer(from, frame);
         } else if (from == 0) {
             boolean foreign = membership.isMember() && !ours && frame.getCluster() != 0;
+            context.outbox.expect(connection, frame);
             for (Request request : frame.getRequestsList()) {
                 receiveFromClient(connection, request, foreign, Loops.isForAny(frame));
             }

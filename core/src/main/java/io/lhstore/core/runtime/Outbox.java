@@ -21,8 +21,8 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
  * waits for stays open for a while, so that it can leave with the next message that somebody does wait for.
  */
 public final class Outbox {
+    /** A large transaction sends its prewrites through a window, which each answer moves on. */
+    private static final int MOST_GATHERED_BYTES = 512;
+
     /** For a node if it has an id or an address, else for a client's connection. */
     private static final class Draft {
         final Frame.Builder frame = Frame.newBuilder();
@@ -44,6 +47,11 @@ public final class Outbox {
         long bytes;
         long dueAt = Long.MAX_VALUE;
         boolean leaving;
+
+        /** How many answers it still waits for, whose ids begin here. */
+        int owed;
+
+        long firstOwed;
 
         Draft(int node, long connection, @Nullable String address) {
             this.node = node;
@@ -61,8 +69,9 @@ public final class Outbox {
     private final Counters counters;
     private final AnswerFlow flow;
     private final List<Draft> drafts = new ArrayList<>();
+
     private final Int2ObjectMap<Draft> byNode = new Int2ObjectLinkedOpenHashMap<>();
-    private final Long2ObjectMap<Draft> byConnection = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<Draft> byConnection = new Long2ObjectLinkedOpenHashMap<>();
     private final Map<String, Long> bytesByAddress = new HashMap<>();
     private long reviewedAt;
 
@@ -120,6 +129,40 @@ public final class Outbox {
     }
 
     /**
+     * Call before a client's frame is served. If it has only one transaction's prewrites, and the request for its commit
+     * timestamp, the client needs all their answers to go on. So those leave together.
+     */
+    public void expect(long connection, Frame frame) {
+        Draft earlier = byConnection.get(connection);
+        if (earlier != null) {
+            leave(earlier);
+            return;
+        }
+        int owed = 0;
+        long first = Long.MAX_VALUE;
+        long start = 0;
+        for (int i = 0; i < frame.getRequestsCount(); i++) {
+            Request request = frame.getRequests(i);
+            if (request.getId() == 0) {
+                continue;
+            } else if (request.hasPrewrite() && (start == 0 || start == request.getTimestamp())) {
+                start = request.getTimestamp();
+            } else if (request.getTimestamps().getCount() != 1) {
+                return;
+            }
+            owed++;
+            first = Math.min(first, request.getId());
+        }
+        if (owed > 1 && start != 0) {
+            Draft draft = new Draft(0, connection, null);
+            draft.owed = owed;
+            draft.firstOwed = first;
+            draft.dueAt = clock.now() + heartbeatMillis / 3;
+            byConnection.put(connection, draft);
+        }
+    }
+
+    /**
      * A large answer that has no room is held back: {@code serveAgain} runs later, and must lead to this call again.
      *
      * @param kept the message that {@code serveAgain} keeps alive
@@ -131,10 +174,14 @@ public final class Outbox {
         }
         Draft draft = byConnection.get(connection);
         if (draft == null || draft.bytes >= Limits.FRAME_TARGET_BYTES) {
-            draft = leave(new Draft(0, connection, null));
+            draft = new Draft(0, connection, null);
             byConnection.put(connection, draft);
         }
         draft.bytes += response.getSerializedSize();
+        boolean asExpected = response.getId() >= draft.firstOwed && response.getCode() == Response.Code.OK;
+        if (--draft.owed <= 0 || !asExpected || draft.bytes > MOST_GATHERED_BYTES) {
+            leave(draft);
+        }
         hurry(draft.frame.addResponses(response), haste.covers(connection, response));
     }
 
@@ -153,7 +200,17 @@ public final class Outbox {
     public void flush(UnaryOperator<Frame.Builder> sender) {
         if (reviewedAt != clock.now()) {
             reviewedAt = clock.now();
-            byNode.values().stream().filter(draft -> draft.dueAt <= reviewedAt).forEach(this::leave);
+            for (Draft draft : byNode.values()) {
+                if (draft.dueAt <= reviewedAt) {
+                    leave(draft);
+                }
+            }
+            for (Draft draft : byConnection.values()) {
+                if (draft.dueAt > reviewedAt) {
+                    break;
+                }
+                leave(draft);
+            }
         }
         for (Draft draft : drafts) {
             Frame.Builder frame = sender.apply(draft.frame);
@@ -161,7 +218,9 @@ public final class Outbox {
                 send(draft.address, frame);
             } else if (draft.node == 0) {
                 byConnection.remove(draft.connection);
-                network.reply(draft.connection, frame.build());
+                if (frame.getResponsesCount() > 0) {
+                    network.reply(draft.connection, frame.build());
+                }
             } else {
                 byNode.remove(draft.node, draft);
                 // A node too new for this table is reached once the table has it: senders repeat themselves.

@@ -217,7 +217,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
         } else {
             if (!toPeer) {
                 timer.asked(frame);
-                link.asked(frame);
             }
             deliver(holder.admit(frame, this::write));
         }

@@ -358,7 +358,7 @@ public final class Host implements Wires.Endpoint {
         Boot receiver = boot;
         if (receiver != null) {
             if (frame.getFrom() == 0 && frame.getRequestsCount() > 0) {
-                receiver.sockets.asked(from, frame);
+                receiver.sockets.asked(from);
             }
             receiver.loop.submit(
                     () -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)), Processor.toReceive(frame));

@@ -37,13 +37,12 @@ public final class Sockets {
     }
 
     /** For a frame that has come from a client. */
-    void asked(Port from, Frame frame) {
+    void asked(Port from) {
         Socket socket = socket(from);
         if (!socket.client) {
             socket.client = true;
             loop.clients++;
         }
-        socket.link.asked(frame);
     }
 
     private Socket socket(Port to) {
