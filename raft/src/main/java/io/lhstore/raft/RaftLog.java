@@ -4,6 +4,7 @@ import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogPoint;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -17,8 +18,7 @@ import org.jspecify.annotations.Nullable;
  * holds the durable copy.
  */
 final class RaftLog {
-    /** {@code end} counts the bytes of all entries up to this one. */
-    private record Slot(LogEntry entry, long end) {}
+    private static final long[] NO_ENDS = {};
 
     /** {@code index} is that of the last entry which was more than a step of a bench. */
     private record InForce(Configuration configuration, long index) {
@@ -29,8 +29,17 @@ final class RaftLog {
         }
     }
 
-    private final List<Slot> slots = new ArrayList<>();
+    private final List<LogEntry> slots = new ArrayList<>();
+
+    /** For each of those, the bytes of all entries up to it. */
+    private long[] ends = NO_ENDS;
+
     private final NavigableMap<Long, InForce> configurations = new TreeMap<>();
+
+    @SuppressWarnings("NullAway.Init") // Set by reset.
+    private InForce newest;
+
+    private long lastTerm;
     private long baseIndex;
     private long baseTerm;
     private long baseEnd;
@@ -44,10 +53,11 @@ final class RaftLog {
         dropSpilledThrough(baseIndex);
         slots.clear();
         configurations.clear();
-        configurations.put(
-                base.getConfigurationIndex(), new InForce(base.getConfiguration(), base.getConfigurationIndex()));
+        newest = new InForce(base.getConfiguration(), base.getConfigurationIndex());
+        configurations.put(base.getConfigurationIndex(), newest);
         baseIndex = base.getIndex();
         baseTerm = base.getTerm();
+        lastTerm = baseTerm;
     }
 
     long base() {
@@ -68,14 +78,17 @@ final class RaftLog {
     }
 
     LogEntry entry(long index) {
-        return slot(index).entry;
+        return slots.get(slot(index));
     }
 
     long term(long index) {
         if (index < baseIndex) {
             return Objects.requireNonNull(spilled).term(index);
         }
-        return index == baseIndex ? baseTerm : entry(index).getTerm();
+        // Terms never fall, so there is seldom a need to look at the entry.
+        return index == baseIndex || (baseTerm == lastTerm && index <= last())
+                ? baseTerm
+                : entry(index).getTerm();
     }
 
     boolean has(long index, long term) {
@@ -107,16 +120,12 @@ final class RaftLog {
 
     /** A configuration is in force from the moment that it is in the log. */
     Configuration configuration() {
-        return newest().configuration;
-    }
-
-    private InForce newest() {
-        return configurations.lastEntry().getValue();
+        return newest.configuration;
     }
 
     /** Steps of a bench don't count: they are the group's own affair, and would otherwise each change the table. */
     long configurationIndex() {
-        return newest().index;
+        return newest.index;
     }
 
     /** As {@link #configurationIndex}, but those steps count for as long as they may be uncommitted. */
@@ -136,16 +145,24 @@ final class RaftLog {
     }
 
     void append(LogEntry entry) {
-        slots.add(new Slot(entry, offset(last()) + entry.getSerializedSize()));
+        if (slots.size() == ends.length) {
+            ends = Arrays.copyOf(ends, 2 * ends.length + 8);
+        }
+        ends[slots.size()] = offset(last()) + entry.getSerializedSize();
+        slots.add(entry);
+        lastTerm = entry.getTerm();
         if (entry.hasConfiguration()) {
-            configurations.put(last(), newest().followedBy(entry.getConfiguration(), last()));
+            newest = newest.followedBy(entry.getConfiguration(), last());
+            configurations.put(last(), newest);
         }
     }
 
     void replaceFrom(long first, List<LogEntry> entries) {
         if (first <= last()) {
-            slots.subList((int) (first - baseIndex - 1), slots.size()).clear();
+            lastTerm = term(first - 1);
+            slots.subList(slot(first), slots.size()).clear();
             configurations.tailMap(first, true).clear();
+            newest = configurations.lastEntry().getValue();
         }
         entries.forEach(this::append);
     }
@@ -196,7 +213,8 @@ final class RaftLog {
     private void moveBase(long index) {
         baseTerm = term(index);
         baseEnd = offset(index);
-        slots.subList(0, (int) (index - baseIndex)).clear();
+        slots.subList(0, slot(index + 1)).clear();
+        System.arraycopy(ends, slot(index + 1), ends, 0, slots.size());
         baseIndex = index;
         if (configurations.size() > 1) {
             configurations
@@ -205,8 +223,8 @@ final class RaftLog {
         }
     }
 
-    private Slot slot(long index) {
-        return slots.get((int) (index - baseIndex - 1));
+    private int slot(long index) {
+        return (int) (index - baseIndex - 1);
     }
 
     /** The bytes of all entries through this one, from some fixed point. */
@@ -214,6 +232,6 @@ final class RaftLog {
         if (index < baseIndex && spilled != null) {
             return spilled.offset(index);
         }
-        return index <= baseIndex ? baseEnd : slot(index).end;
+        return index <= baseIndex ? baseEnd : ends[Objects.checkIndex(slot(index), slots.size())];
     }
 }

@@ -12,9 +12,10 @@ public sealed interface RowChange {
             ByteString key,
             long start,
             long commit,
-            @Nullable ByteString value) implements RowChange {
-        public long bytes() {
-            return key.size() + (value == null ? 0L : value.size());
+            @Nullable ByteString value,
+            long bytes) implements RowChange {
+        public Version(ByteString key, long start, long commit, @Nullable ByteString value) {
+            this(key, start, commit, value, key.size() + (value == null ? 0L : value.size()));
         }
     }
 

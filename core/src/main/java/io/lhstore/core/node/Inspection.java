@@ -41,7 +41,7 @@ final class Inspection {
                 info.setReplicaCount(info.getReplicaCount() + 1).setBytes(info.getBytes() + replica.bytes());
                 if (leads) {
                     info.setLeaderCount(info.getLeaderCount() + 1)
-                            .setLockCount(info.getLockCount() + bucket.locks().size());
+                            .setLockCount(info.getLockCount() + bucket.lockCount());
                 }
                 ObserverSet logged = bucket.pending().observers();
                 if (what.getAllReplicas()

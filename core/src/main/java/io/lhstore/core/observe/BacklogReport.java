@@ -34,7 +34,7 @@ final class BacklogReport {
         long snapshot = call.request().getTimestamp();
         boolean lists = call.request().getAskBacklog().getList();
         boolean dropped = lists && shelf.history().hasDropAfter(snapshot);
-        List<Command> locks = bucket.locks().stream()
+        List<Command> locks = bucket.locks()
                 .filter(lock -> dropped || pending.concerns(lock.getKey()))
                 .toList();
         boolean locked = lists && locks.stream().anyMatch(lock -> lock.getStart() < snapshot);

@@ -54,9 +54,8 @@ final class QueueSearch {
     /** The definition is applied, so an addition that takes its lock from now on notifies by itself. */
     private void search(String observer) {
         Range range = bucket.range();
-        Set<Long> locked = bucket.locks().stream()
-                .map(lock -> Keys.position(lock.getKey()))
-                .collect(Collectors.toSet());
+        Set<Long> locked =
+                bucket.locks().map(lock -> Keys.position(lock.getKey())).collect(Collectors.toSet());
         long searchedFor = version;
         Consumer<List<ByteString>> tell = notices -> oracle.fresh(
                 tenure,

@@ -84,9 +84,7 @@ final class OldLocks {
     }
 
     private List<Command> old(Bucket bucket) {
-        return bucket.locks().stream()
-                .filter(lock -> lock.getStart() < timestamp)
-                .toList();
+        return bucket.locks().filter(lock -> lock.getStart() < timestamp).toList();
     }
 
     private static boolean isPrimary(Command lock) {

@@ -62,8 +62,15 @@ public final class Cell {
 
     public Turns.@Nullable Queue turns;
 
+    // For the CellTable.
+    final int hash;
+
+    @Nullable
+    Cell sameHash;
+
     Cell(ByteString key) {
         this.key = key;
+        hash = key.hashCode();
     }
 
     /** 0 if there is no lock. */

@@ -15,10 +15,8 @@ import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -48,7 +46,7 @@ public final class Cells {
     private final Context context;
     private final KeyBounds recentWrites;
     private final LastPrimary lastPrimary = new LastPrimary();
-    private final Map<ByteString, Cell> byKey = new LinkedHashMap<>();
+    private final CellTable byKey = new CellTable();
 
     /** Bounds what earlier tenures wrote, which {@link #recentWrites} may not have seen. */
     private final long inherited;
@@ -70,7 +68,7 @@ public final class Cells {
         turns = new Turns(context, this);
         inherited = bucket.newest();
         fence = bucket.fence();
-        for (Command lock : bucket.locks().stream()
+        for (Command lock : bucket.locks()
                 .sorted(Comparator.comparingLong(Command::getStart))
                 .toList()) {
             Cell cell = obtain(lock.getKey());
@@ -85,16 +83,19 @@ public final class Cells {
     }
 
     public @Nullable Cell find(ByteString key) {
-        return byKey.get(key);
+        return byKey.find(key);
     }
 
     /** The caller leaves it in use, or calls {@link #tidy}. */
     public Cell obtain(ByteString key) {
-        return byKey.computeIfAbsent(key, Cell::new);
+        return byKey.obtain(key);
     }
 
-    public Collection<Cell> all() {
-        return byKey.values();
+    
+
+    /** A copy. */
+    public List<Cell> all() {
+        return byKey.toList();
     }
 
     public List<Cell> within(RowSpan span) {
@@ -116,7 +117,7 @@ public final class Cells {
     public void tidy(Cell cell) {
         cell.forgetThrough(proposals.written());
         if (cell.isIdle()) {
-            byKey.remove(cell.key, cell);
+            byKey.remove(cell);
         }
     }
 
@@ -220,9 +221,7 @@ public final class Cells {
     private void shareBytes(Cell cell) {
         if (cell.lock != null && cell.lockBatch.applied) {
             cell.lock = Objects.requireNonNullElse(bucket.findLock(cell.lock.getLock()), cell.lock);
-            byKey.remove(cell.key);
             cell.key = cell.lock.getKey();
-            byKey.put(cell.key, cell);
         }
     }
 
