@@ -3,18 +3,15 @@ package io.lhstore.transport;
 import java.util.function.LongSupplier;
 
 /**
- * Spaces a node's turns and syncs while its thread is short of a core. Each costs about the same however little it carries,
+ * Spaces a node's turns while its thread is short of a core. Each costs about the same however little it carries,
  * and many thin loops would fill a machine with them. See journal/thrift.md.
  */
 public final class Thrift {
     /** At full pressure, a turn begins this long after the last one did. Whoever has work for it meanwhile need not wake it. */
     static final long TURN_NANOS = 1_500_000;
 
-    /** The same for a sync. A commit waits for two of them, and for a dozen turns. */
-    static final long SYNC_NANOS = 6_000_000;
-
-    /** A crowd's busy loop spaces them this far even with cores to spare, since all loops' syncs queue for one disk. */
-    static final long BUSY_SYNC_NANOS = 2_500_000;
+    /** Enough for an urgent frame's sync to end. */
+    static final long HURRY_NANOS = 3_000_000;
 
     /** Cores are short if the thread waits for one this much of the time, and this much beside its work. */
     private static final double LOST_OF_ALL = 0.04;
@@ -31,7 +28,6 @@ public final class Thrift {
     private final LongSupplier lostNanos;
     private volatile int steps;
     private long hurriedUntil;
-    private long syncedAt;
 
     // Of the present window.
     private long windowStart;
@@ -52,7 +48,6 @@ public final class Thrift {
         this.lostNanos = lostNanos;
         windowStart = nanos.getAsLong();
         hurriedUntil = windowStart;
-        syncedAt = windowStart;
     }
 
     /** From any thread: from 0 to 1. */
@@ -62,19 +57,11 @@ public final class Thrift {
 
     /** An {@linkplain FlushPolicy#isUrgent urgent} frame has come. Nothing waits until its sync has had time to end. */
     public void hurry() {
-        hurriedUntil = nanos.getAsLong() + SYNC_NANOS / 2;
+        hurriedUntil = nanos.getAsLong() + HURRY_NANOS;
     }
 
-    /**
-     * How long a sync should still wait. If that is not positive, it is taken to begin now.
-     *
-     * @param busy see {@link FlushPolicy#crowdPressure}
-     */
-    public long untilSync(double busy) {
-        long now = nanos.getAsLong();
-        long wait = syncedAt + unlessHurried(Math.max(SYNC_NANOS * pressure(), BUSY_SYNC_NANOS * busy), now) - now;
-        syncedAt = wait > 0 ? syncedAt : now;
-        return wait;
+    public boolean isHurried() {
+        return nanos.getAsLong() - hurriedUntil < 0;
     }
 
     /**
@@ -98,10 +85,6 @@ public final class Thrift {
             busyNanos = 0;
             turns = 0;
         }
-        return unlessHurried(TURN_NANOS * pressure(), now) - turnNanos;
-    }
-
-    private long unlessHurried(double spacing, long now) {
-        return now - hurriedUntil < 0 ? 0 : (long) spacing;
+        return (isHurried() ? 0 : (long) (TURN_NANOS * pressure())) - turnNanos;
     }
 }

@@ -28,17 +28,9 @@ class ThriftTest {
     }
 
     @Test
-    void turnsAndSyncsAreSpacedUntilCoresAreFree() {
+    void turnsAreSpacedUntilCoresAreFree() {
         assertThat(starve()).isEqualTo(Thrift.TURN_NANOS - THIN_TURN);
-        assertThat(thrift.untilSync(0)).isNotPositive();
-        now += MILLI;
-        assertThat(thrift.untilSync(0)).isEqualTo(Thrift.SYNC_NANOS - MILLI);
-        now += Thrift.SYNC_NANOS - MILLI;
-        assertThat(thrift.untilSync(0)).isNotPositive();
-
         assertThat(run(2 * MILLI, THIN_TURN, 0, FlushPolicy.CROWD)).isNegative();
-        assertThat(thrift.untilSync(0)).isNotPositive();
-        assertThat(thrift.untilSync(0)).isNotPositive();
     }
 
     @Test
@@ -50,20 +42,11 @@ class ThriftTest {
     }
 
     @Test
-    void aBusyLoopSpacesItsSyncs() {
-        now += Thrift.BUSY_SYNC_NANOS;
-        assertThat(thrift.untilSync(1)).isZero();
-        assertThat(thrift.untilSync(1)).isEqualTo(Thrift.BUSY_SYNC_NANOS);
-    }
-
-    @Test
     void urgentWorkSuspendsTheWaitsForAMoment() {
         starve();
-        thrift.untilSync(0);
         thrift.hurry();
         assertThat(thrift.restAfterTurn(THIN_TURN, FlushPolicy.CROWD)).isNegative();
-        assertThat(thrift.untilSync(0)).isNotPositive();
-        now += Thrift.SYNC_NANOS - MILLI;
-        assertThat(thrift.untilSync(0)).isPositive();
+        now += Thrift.HURRY_NANOS;
+        assertThat(thrift.restAfterTurn(THIN_TURN, FlushPolicy.CROWD)).isPositive();
     }
 }

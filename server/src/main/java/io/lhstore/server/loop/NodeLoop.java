@@ -6,6 +6,8 @@ import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Thrift;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -41,9 +43,11 @@ public final class NodeLoop extends PacedLoop {
     private final List<LongConsumer> turnListeners = new ArrayList<>();
     private final Vigil vigil = new Vigil(System::nanoTime, NodeLoop::offerCore);
     private final Thrift thrift = new Thrift();
+    private final Cadence proposals = new Cadence(false, NodeLoop::wallNanos, this::ringAfter);
+    private final Cadence syncs = new Cadence(true, NodeLoop::wallNanos, this::ringAfter);
     private volatile @Nullable Thread thread;
-    private boolean awaitsSync;
-    private boolean syncsInThisTurn;
+    private boolean lingers;
+
     private volatile double pressure;
     private LongSupplier pace = () -> 0;
     private IntSupplier clients = () -> 0;
@@ -142,20 +146,34 @@ public final class NodeLoop extends PacedLoop {
         return vigil.polledNanos();
     }
 
-    /** See {@link Workers#maySync}. All nodes of this thread sync in the same turn. */
+    /** See {@link Workers#mayPropose}. */
+    boolean mayPropose() {
+        return proposals.allows(thrift.isHurried() ? 0 : pressure);
+    }
+
+    /** See {@link Workers#maySync}. */
     boolean maySync(boolean own) {
-        if (syncsInThisTurn) {
-            return true;
-        }
         boolean quiet = HAS_SPARE_CORES && clients() < FlushPolicy.CROWD && !policy().isBusy();
-        long lingers = vigil.untilSync(own && quiet);
-        long wait = lingers > 0 ? lingers : thrift.untilSync(policy().crowdPressure());
-        if (wait > 0 && !awaitsSync) {
-            awaitsSync = true;
-            var _ = schedule(() -> guard(() -> awaitsSync = false), wait, TimeUnit.NANOSECONDS);
+        long wait = vigil.untilSync(own && quiet);
+        if (wait > 0 && !lingers) {
+            lingers = true;
+            var _ = schedule(() -> guard(() -> lingers = false), wait, TimeUnit.NANOSECONDS);
         }
-        syncsInThisTurn = wait <= 0;
-        return syncsInThisTurn;
+        return wait <= 0 && syncs.allows(thrift.isHurried() ? 0 : pressure);
+    }
+
+    private void ringAfter(long nanos) {
+        var _ = schedule(
+                () -> guard(() -> {
+                    proposals.rang();
+                    syncs.rang();
+                }),
+                nanos,
+                TimeUnit.NANOSECONDS);
+    }
+
+    private static long wallNanos() {
+        return ChronoUnit.NANOS.between(Instant.EPOCH, Instant.now());
     }
 
     /** Before the first turn. */
@@ -186,7 +204,8 @@ public final class NodeLoop extends PacedLoop {
     @Override
     protected void endTurn() {
         flushes.forEach(this::guard);
-        syncsInThisTurn = false;
+        proposals.endTurn();
+        syncs.endTurn();
         pressure = Math.max(thrift.pressure(), policy().crowdPressure());
     }
 
