@@ -432,6 +432,33 @@ class ReserveTest extends Script {
     }
 
     @Test
+    void damagedDataStaysWhileTheOthersHaveLostAKey() {
+        retentionMillis = 5000;
+        start(3, 1);
+        putRows(1000);
+        put("a/", "kept");
+        awaitRest();
+        Host full = followers(0).getFirst();
+        full.crash();
+        for (Host host : cluster.running()) {
+            host.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
+            host.disk().rows().scrub();
+        }
+        full.replaceDisk(Disk.empty());
+        full.disk().log().setFreeBytes(0);
+        full.start();
+        seconds(20);
+        boolean wasSafe = full.refill().isSafe();
+        full.disk().log().setFull(false);
+        seconds(20);
+        boolean isSafeOnceRefilled = full.refill().isSafe();
+
+        put("a/", "again");
+        eventually("it may go", () -> full.refill().isSafe());
+        assertThat(List.of(wasSafe, isSafeOnceRefilled)).containsOnly(false);
+    }
+
+    @Test
     void damagedDataGivesWayWhileAllWritesWaitForRoom() {
         controlNodes = 0;
         start(3, 1);

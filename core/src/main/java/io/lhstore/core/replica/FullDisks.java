@@ -1,5 +1,6 @@
 package io.lhstore.core.replica;
 
+import io.lhstore.core.io.Span;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.runtime.Period;
@@ -60,7 +61,7 @@ public final class FullDisks {
     private void tellSpared(Replica replica) {
         Leader leader = replica.raft().leading();
         Machine machine = replica.machine();
-        if (leader != null && machine != null) {
+        if (leader != null && machine != null && !hasHoles(replica)) {
             leader.forEachSpared(node -> context.outbox.send(
                     node,
                     PeerMessage.newBuilder()
@@ -119,6 +120,13 @@ public final class FullDisks {
         return replica != null
                 && replica.machine() != null
                 && replica.raft().isProven()
-                && !replica.raft().isEmptied();
+                && !replica.raft().isEmptied()
+                && !hasHoles(replica);
+    }
+
+    /** A key counts as lost without a look at the data that was set aside, which may have its last copy. */
+    private boolean hasHoles(Replica replica) {
+        Range range = replica.range();
+        return range != null && !context.rows.holes().within(Span.of(range)).isEmpty();
     }
 }
