@@ -91,8 +91,6 @@ public final class Cells {
         return byKey.obtain(key);
     }
 
-    
-
     /** A copy. */
     public List<Cell> all() {
         return byKey.toList();
