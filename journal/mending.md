@@ -114,6 +114,9 @@ All on a machine that others kept overloaded.
 Then an export stopped at a key that it named, with nine holes left on three nodes. I take those for overlaps between the two live replicas, but did not compare their bounds.
 With the fifth node back, a backup took 8 s, the export equalled the one from before, `verify` found nothing, and no node had lost its folder.
 
+**Real tables with parities.** Three nodes with 100,000 keys, one of them killed, and 91 bits flipped at equal offsets in the tables of the other two. An export gave 100,000 keys, and all 91 were repaired with no hole. One run.
+An earlier try also flipped several bits in a table of each node's own state, which has [the small parity](damaged-logs.md). Both set their folders aside.
+
 **Real values, behind splits.** Three nodes; one was killed while one bucket became four, and the same 12 values were flipped on both others. With the third back, the cluster was healthy within 14 s,
 and after a restart its 1,512 keys equalled the imported ones. Before old replicas gave values, it was still waiting after 71 s. One run of each.
 
