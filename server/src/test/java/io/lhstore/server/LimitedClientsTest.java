@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
@@ -28,6 +30,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -103,7 +106,10 @@ class LimitedClientsTest {
         put(admin, "page:" + own, "secret:" + own);
         try (Store store = builder(team(own)).coordinated(coordinated).connect()) {
             put(store, own + 1, own + 2);
-            assertThat(has(store, "page:" + own)).isTrue();
+            store.transact(Isolation.SERIALIZABLE, tx -> {
+                tx.put(Key.of(own + 1, ""), tx.get(Key.of("page:" + own, "")).orElseThrow());
+                return true;
+            });
             assertRefused("the certificate of " + own + " may only", () -> has(store, "secret:" + own));
             assertRefused("forbidden", () -> put(store, own + 3, "page:new-" + own));
             assertRefused(
@@ -126,6 +132,23 @@ class LimitedClientsTest {
                         "forbidden", () -> snapshot.list("secret:" + own, "").toList());
             }
             assertRefused("admin certificate", () -> store.admin().maintenance(PATIENCE));
+        }
+    }
+
+    @Test
+    void aScanWhosePagesEndAtOthersRowsMissesNothing() {
+        byte[] value = new byte[20_000];
+        new Random(1).nextBytes(value);
+        admin.transact(tx -> {
+            IntStream.range(0, 600).forEach(i -> tx.put(Key.of("paged" + i, ""), value));
+            IntStream.range(0, 3000).forEach(i -> tx.put(Key.of((i % 2 == 0 ? "a" : "z") + i, ""), VALUE));
+            return true;
+        });
+        try (Store store = builder(team("paged")).connect();
+                Snapshot snapshot = store.snapshot()) {
+            assertThat(snapshot.scan(Scan.all().rowPrefix("paged")).map(Entry::key))
+                    .hasSize(600)
+                    .doesNotHaveDuplicates();
         }
     }
 

@@ -182,7 +182,7 @@ public final class UpkeepCommands {
         @Override
         public int run(Admin admin) {
             Map<String, Long> values = new LinkedHashMap<>();
-            set.forEach((name, value) -> values.put(name, Sizes.valueOf(Setting.named(name), value)));
+            set.forEach((name, value) -> values.put(name, Sizes.valueOf(Setting.live(name), value)));
             Configuration now =
                     retention == null && bucketBytes == null && replicas == null && set.isEmpty() && unset.isEmpty()
                             ? admin.configuration()

@@ -9,7 +9,6 @@ import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.NodeInfo;
-import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.WorkItem;
@@ -37,6 +36,7 @@ public final class AnswerGuard {
                 || response.hasInfo()
                 || response.hasTable()
                 || response.hasBacklog()
+                || response.hasErrand()
                 || response.getWorkCount() + response.getJobsCount() + response.getGapsCount() > 0;
         return mayNameOthers && !rights.readsAll() ? (Response) cleaned(response) : response;
     }
@@ -54,10 +54,7 @@ public final class AnswerGuard {
 
     private Message cleaned(Message message) {
         // The first two are what the request was allowed to ask for.
-        if (message instanceof Response.Entry
-                || message instanceof Coordinated
-                || message instanceof Placement
-                || message instanceof ObserverDefinition) {
+        if (message instanceof Response.Entry || message instanceof Coordinated || message instanceof Placement) {
             return message;
         }
         Message.Builder cleaned = message.newBuilderForType();
@@ -92,7 +89,7 @@ public final class AnswerGuard {
             return shown(text);
         } else if (value instanceof ByteString bytes) {
             return switch (field.getFullName().substring("lhstore.".length())) {
-                case "Table.packed_placements", "SweepTask.column_prefix" -> bytes;
+                case "Table.packed_placements", "SweepTask.column_prefix", "ObserverDefinition.column_prefix" -> bytes;
                 case "NodeInfo.Lock.key",
                         "NodeInfo.Lock.primary",
                         "WorkItem.notice",

@@ -49,14 +49,14 @@ public final class RequestGuard {
         ByteString key = request.getKey();
         return switch (operation) {
             case PING, TIMESTAMPS, FETCH_TABLE, CONFIRM_TABLE, INSPECT, LIST_HOLDS -> true;
-            case GET -> rights.mayRead(key);
-            case SCAN, CHANGES -> mayScan(ScanFilters.scanOf(request));
+            case GET, RECHECK -> rights.mayRead(key);
+            case SCAN, LIST_SPAN, CHANGES -> mayScan(ScanFilters.scanOf(request));
             case PREWRITE ->
                 rights.mayWrite(key) && rights.mayWrite(request.getPrewrite().getPrimary());
-            case PUT_PAGE -> mayWriteAll(request.getPutPage().getPage());
             // A check may roll back. Nodes ask about the locks that a client meets, so it needs no right to their
             // primaries.
             case TURN, RENEW_TURN, ASK_ROOM, COMMIT, ROLLBACK, CHECK, RENEW -> rights.mayWrite(key);
+            case PUT_PAGE -> mayWriteAll(request.getPutPage().getPage());
             case COORDINATE, COORDINATE_COMMIT -> allows(request.getCoordinate());
             case TAKE_WORK, ENLIST ->
                 !rights.write().isEmpty()
@@ -68,14 +68,6 @@ public final class RequestGuard {
                         || request.getAdmin().getFeed().getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET;
             default -> false;
         };
-    }
-
-    private boolean mayWriteAll(ByteString page) {
-        try {
-            return new LoadPage(page).skipWhile(rights::mayWrite) == page.size();
-        } catch (UncheckedIOException garbled) {
-            return false;
-        }
     }
 
     /** Its key says only where it starts. The filter counts only for users' keys, which are all that such a prefix shows. */
@@ -93,7 +85,11 @@ public final class RequestGuard {
                 mayRead(order.getRead().getKeysList())
                         && mayRead(order.getRead().getTurnsList());
             case PAGE -> mayRead(order.getPage());
-            case COMMIT -> order.getCommit().getWritesList().stream().allMatch(write -> mayWrite(write.getKey()));
+            case COMMIT ->
+                order.getCommit().getWritesList().stream().allMatch(write -> mayWrite(write.getKey()))
+                        && order.getCommit().getReadsList().stream()
+                                .allMatch(seen -> rights.mayRead(Coordinator.keyOf(seen.getKey())))
+                        && mayRead(order.getCommit().getReadTurnsList());
             case OUTCOME -> mayWrite(order.getOutcome().getPrimary());
             case ASK_ROOM -> mayWrite(order.getAskRoom().getKey());
             case RENEW -> mayRead(order.getRenew().getTurnsList());
@@ -118,6 +114,14 @@ public final class RequestGuard {
         return keys.stream().allMatch(key -> rights.mayRead(Coordinator.keyOf(key)));
     }
 
+    private boolean mayWriteAll(ByteString page) {
+        try {
+            return new LoadPage(page).skipWhile(rights::mayWrite) == page.size();
+        } catch (UncheckedIOException garbled) {
+            return false;
+        }
+    }
+
     private boolean mayWrite(KeyName key) {
         return rights.mayWrite(Coordinator.keyOf(key));
     }
@@ -133,7 +137,9 @@ public final class RequestGuard {
                                 .pack())
                         .build();
         Coordinate order = request.getCoordinate();
-        boolean hasTurns = order.getRead().getTurnsCount() > 0 || order.hasRenew() || order.hasRelease();
+        boolean hasTurns = order.getRead().getTurnsCount() + order.getCommit().getReadTurnsCount() > 0
+                || order.hasRenew()
+                || order.hasRelease();
         if (!hasTurns && !request.hasTakeWork() && !request.hasEnlist()) {
             return named;
         }
@@ -147,6 +153,11 @@ public final class RequestGuard {
                     .getReadBuilder()
                     .clearTurns()
                     .addAllTurns(writable(order.getRead().getTurnsList()));
+        } else if (order.hasCommit()) {
+            confined.getCoordinateBuilder()
+                    .getCommitBuilder()
+                    .clearReadTurns()
+                    .addAllReadTurns(writable(order.getCommit().getReadTurnsList()));
         } else if (order.hasRenew()) {
             confined.getCoordinateBuilder()
                     .getRenewBuilder()

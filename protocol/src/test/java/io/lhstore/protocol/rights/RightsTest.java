@@ -27,7 +27,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** In requests, ROW stands for the row that is tried, KEY for its key, NOTICE for its notice, and OWN for a key that may be written. */
+/**
+ * In requests, ROW stands for the row that is tried, KEY for its key, NOTICE for its notice, OWN for a key that may be
+ * written, and PAGE for a page of the two.
+ */
 class RightsTest {
     private static final Rights RIGHTS =
             new Rights("ranker", List.of(copyFromUtf8("page:")), List.of(copyFromUtf8("score:")));
@@ -54,6 +57,12 @@ class RightsTest {
     private static Stream<Case> cases(Operation operation) {
         return switch (operation) {
             case GET -> passFor(READ, "key: KEY get {}", "key: NOTICE get {}");
+            case RECHECK -> passFor(READ, "key: KEY recheck {}");
+            case LIST_SPAN -> passFor(READ, "key: OWN scan { prefix: KEY backwards: true }");
+            case PUT_PAGE ->
+                Stream.concat(
+                        passFor(WRITE, "key: OWN put_page { page: PAGE }"),
+                        passFor(NONE, "put_page { page: 'garbled' }"));
             case SCAN -> scans("scan");
             case CHANGES -> scans("changes");
             case TURN -> passFor(WRITE, "key: KEY turn {}", "key: KEY turn { release: true }");
@@ -65,7 +74,6 @@ class RightsTest {
                         "key: KEY prewrite { primary: OWN }",
                         "key: OWN prewrite { primary: KEY }",
                         "key: NOTICE prewrite { primary: OWN }");
-            case PUT_PAGE -> passFor(WRITE, "key: OWN put_page { page: PAGE }");
             case COMMIT -> passFor(WRITE, "key: KEY commit {}", "key: KEY commit { secondary: true }");
             case ROLLBACK -> passFor(WRITE, "key: KEY rollback {}");
             case CHECK -> passFor(WRITE, "key: KEY check {}");
@@ -101,9 +109,14 @@ class RightsTest {
                                 "coordinate { outcome { primary { row: ROW } } }",
                                 "coordinate { ask_room { key { row: ROW } } }"));
             case COORDINATE_COMMIT ->
-                passFor(
-                        WRITE,
-                        "key: OWN coordinate { commit { writes { key { encoded: OWN } } writes { key { row: ROW } } } }");
+                Stream.concat(
+                        passFor(
+                                WRITE,
+                                "key: OWN coordinate { commit { writes { key { encoded: OWN } } writes { key { row: ROW } } } }"),
+                        passFor(
+                                READ,
+                                "coordinate { commit { reads { key { row: ROW } } } }",
+                                "coordinate { commit { read_turns { row: ROW } } }"));
             default -> Stream.empty();
         };
     }
@@ -136,7 +149,8 @@ class RightsTest {
                         Request.key Request.client Scan.prefix ScanFilter.row_prefix ScanFilter.column_prefix
                         Prewrite.primary Prewrite.value TakeWork.rows Load.page Read.keys Read.turns Page.row
                         Page.column_prefix Page.row_prefix Page.resume Write.key Write.value Outcome.primary
-                        PutPage.page Release.turns Renew.turns AskRoom.key
+                        Release.turns Renew.turns AskRoom.key Scan.end Recheck.end Page.from_column Page.to_column
+                        Seen.key Seen.to_column Commit.read_turns PutPage.page
                         """.split("\\s+"));
     }
 
@@ -178,9 +192,9 @@ class RightsTest {
     void aReaderIsToldThatItHasATurnAndKeepsNobodyWaiting() {
         assertThat(requests.answer(request("key: KEY turn {}", "page:1")).getCode())
                 .isEqualTo(Response.Code.OK);
-        for (String step : List.of("read", "renew", "release")) {
-            String turns = "coordinate { " + step + " { turns { encoded: OWN } %s } }";
-            assertThat(requests.confined(request(turns.formatted("turns { row: ROW }"), "page:1"))
+        for (String step : List.of("read { turns", "renew { turns", "release { turns", "commit { read_turns")) {
+            String turns = "coordinate { " + step + ": [{ encoded: OWN } %s] } }";
+            assertThat(requests.confined(request(turns.formatted(", { row: ROW }"), "page:1"))
                             .getCoordinate())
                     .isEqualTo(request(turns.formatted(""), "").getCoordinate());
         }
@@ -210,20 +224,22 @@ class RightsTest {
                     List.of(copyFromUtf8("a row with a secret"), key("secret"), Notices.notice("o", key("secret")))) {
                 Response.Builder full = Response.newBuilder();
                 if (!harmless.contains(field.getName())) {
-                    fill(full, field, secret);
+                    fill(full, field, secret, 0);
                 }
                 assertThat(answers.shown(full.build()).toString()).doesNotContain("secret");
             }
         }
     }
 
-    private static void fill(Message.Builder message, FieldDescriptor field, ByteString bytes) {
+    private static void fill(Message.Builder message, FieldDescriptor field, ByteString bytes, int depth) {
         Object value = switch (field.getJavaType()) {
             case BYTE_STRING -> field.getName().matches("packed_placements|column_prefix") ? null : bytes;
             case STRING -> "the row \"page:1\" and the row \"secret\"";
             case MESSAGE -> {
                 Message.Builder inner = message.newBuilderForField(field);
-                field.getMessageType().getFields().forEach(each -> fill(inner, each, bytes));
+                if (depth < 8) {
+                    field.getMessageType().getFields().forEach(each -> fill(inner, each, bytes, depth + 1));
+                }
                 yield inner.build();
             }
             default -> null;
