@@ -11,7 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
-/** The machines, numbered from 0: first the control nodes', then the storage nodes', and then the workers'. */
+/** The machines, numbered from 0: the control nodes', the relays', the storage nodes', and then the workers'. */
 final class Fleet {
     private static final String LOOPBACK = "127.0.0.1";
     private static final int SEEDS = 5;
@@ -21,7 +21,7 @@ final class Fleet {
             split = ",",
             paramLabel = "HOST",
             description =
-                    "All machines: for control, for storage, and for workers. Without it, this one plays them all.")
+                    "All machines: for control, relays, storage and workers. Without it, this one plays them all.")
     private List<String> hosts = List.of();
 
     @Option(names = "--me", paramLabel = "HOST", description = "Which of them this is. Run the same command on each.")
@@ -29,6 +29,9 @@ final class Fleet {
 
     @Option(names = "--control", paramLabel = "N", description = "Machines for only the oracle and the control group.")
     int control;
+
+    @Option(names = "--relays", paramLabel = "N", description = "Machines that only relay.")
+    int relays;
 
     @Option(names = "--servers", paramLabel = "N", description = "Machines for storage, with one process each.")
     int servers = 7;
@@ -58,7 +61,16 @@ final class Fleet {
     Map<String, String> settings = Map.of();
 
     int nodes() {
-        return control + servers;
+        return firstServer() + servers;
+    }
+
+    int firstServer() {
+        return control + relays;
+    }
+
+    /** As {@code lhstore node --role} takes it. */
+    String role(int machine) {
+        return machine < control ? "control" : machine < firstServer() ? "relay" : "any";
     }
 
     int size() {

@@ -34,7 +34,7 @@ final class Server {
                     "the node of machine " + machine + " did not start: see its file in --logs");
         }
         Timetable times = notes.await(Notes.TIMETABLE);
-        String kind = machine < fleet.control ? "control nodes" : "storage nodes";
+        String kind = (stores() ? "storage" : fleet.role(machine)) + " nodes";
         notes.post(Notes.USAGE, machine, Usage.whileCalm(times, fleet.host(machine), Map.of(kind, node.toHandle())));
         if (load.faults && notes.await(Notes.ORACLE_LEADER).equals(fleet.address(machine))) {
             times.await(times.oracleDies());
@@ -53,6 +53,10 @@ final class Server {
         Thread.sleep(LINGER);
     }
 
+    private boolean stores() {
+        return machine >= fleet.firstServer();
+    }
+
     private Process start(Path data) throws IOException {
         List<String> arguments = new ArrayList<>(List.of(
                 "node",
@@ -62,10 +66,10 @@ final class Server {
                 "--insecure",
                 "--join=" + fleet.seeds(),
                 "--machine=machine-" + machine,
+                "--role=" + fleet.role(machine),
+                "--loops=" + (stores() ? fleet.loops : 1),
                 "--memory=" + fleet.memory,
                 "--end-with=" + ProcessHandle.current().pid()));
-        arguments.addAll(
-                machine < fleet.control ? List.of("--role=control", "--loops=1") : List.of("--loops=" + fleet.loops));
         fleet.settings.entrySet().forEach(setting -> arguments.add("--set=" + setting));
         return fleet.start(machine, arguments);
     }

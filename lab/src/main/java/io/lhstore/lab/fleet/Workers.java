@@ -140,7 +140,7 @@ final class Workers {
         List<Long> nanos = new ArrayList<>();
         times.await(times.calmBegins());
         do {
-            int node = fleet.control + (machine + nanos.size()) % fleet.servers;
+            int node = fleet.firstServer() + (machine + nanos.size()) % fleet.servers;
             var address = new InetSocketAddress(fleet.host(node), fleet.port(node));
             try (var socket = new Socket()) {
                 long start = System.nanoTime();
