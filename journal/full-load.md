@@ -82,6 +82,11 @@ Nothing failed or was dropped, both kept up with the surge, and no request was r
 own part ended. The logs show nine of them beginning a closed loop against the old cluster some seconds before its audit read the rows. A workers' machine now refuses such a cluster. The second
 run was started after all had stopped, on the same build, and none of its 34 million checks was wrong.
 
+## Where the time goes
+
+*What makes the spells, and which of a commit's legs take the time?* One machine has neither the spells nor a gap. This is the quarter with a dedicated relay. Each process records its calls' times by the second, and each machine
+its threads, stolen time and packets. All switch their gap together every 10 s, so that one run compares the gaps on the same machines.
+
 ## What is left
 
 - **The tail comes in spells of 10 to 15 s,** at another place in each run. Between them p99 is about 100 to 150 ms. We have not traced one. Hosts that take a machine's cores away (16% in one sample), compactions and moving leaders are the suspects.
