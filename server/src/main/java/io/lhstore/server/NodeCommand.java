@@ -186,9 +186,7 @@ public final class NodeCommand implements Callable<Integer> {
     private int loops(LoopFolders folders, MemoryBudget budget) {
         int had = folders.count();
         // The oracle and the control group have one thread each, and a relay combines the most on one.
-        int usual = spelled(role).equals("any")
-                ? budget.loopsFor(Runtime.getRuntime().availableProcessors())
-                : 1;
+        int usual = holdsBuckets() ? budget.loopsFor(Runtime.getRuntime().availableProcessors()) : 1;
         int count = loops != null ? loops : had > 0 ? had : usual;
         if (count < had && count > 0) {
             throw new IllegalArgumentException(("%s has %d loops, and can't have fewer: to run %d, drain and remove the"
@@ -233,7 +231,11 @@ public final class NodeCommand implements Callable<Integer> {
         }
         Address known = advertise == null ? local : Address.parse(advertise);
         InetSocketAddress bound = ListenAddress.reachable(local, socket, tls != null);
-        return new NetworkConfig(local, bound, known, tls, maxConnections, budget.networkBytes());
+        return new NetworkConfig(local, bound, known, tls, maxConnections, budget.networkBytes(), holdsBuckets());
+    }
+
+    private boolean holdsBuckets() {
+        return spelled(role).equals("any");
     }
 
     /** The files may not be mounted yet, or be in the middle of a renewal. */

@@ -2,6 +2,7 @@ package io.lhstore.server.net;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.Transport;
 import io.lhstore.transport.link.Gateway;
 import io.lhstore.transport.link.TrunkChannel;
@@ -41,6 +42,11 @@ final class AgentConnection extends TrunkChannel {
         channel.config().setOption(EpollChannelOption.TCP_NOTSENT_LOWAT, (long) Gateway.AHEAD_BYTES);
         workers = carry(Workers::new);
         channel.closeFuture().addListener(closed -> hold(0));
+    }
+
+    @Override
+    protected FlushPolicy.Link newLink(Channel own, Runnable write) {
+        return network.newLink(own, write);
     }
 
     @Override

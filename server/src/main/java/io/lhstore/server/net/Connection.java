@@ -188,7 +188,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     }
 
     private FlushPolicy.Link newLink() {
-        FlushPolicy.Link made = Transport.link(channel, this::flush);
+        FlushPolicy.Link made = network.newLink(channel, this::flush);
         if (network.isShared()) {
             made.share();
         }

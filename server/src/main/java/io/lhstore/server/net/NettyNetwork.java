@@ -5,6 +5,7 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.transport.Address;
+import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.FrameEncoder;
 import io.lhstore.transport.Transport;
@@ -182,6 +183,10 @@ public final class NettyNetwork {
 
     long nextNumber() {
         return lastNumber.incrementAndGet();
+    }
+
+    FlushPolicy.Link newLink(Channel channel, Runnable write) {
+        return config.spacesWrites() ? Transport.link(channel, write) : new FlushPolicy.Link(write, 0);
     }
 
     /** The callback gets null if the node cannot be reached. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param socket what {@code listen} was looked up as
  * @param bufferBytes for all connections: half for unfinished frames, half for frames waiting to be sent
+ * @param spacesWrites false for a node without buckets, whose few frames each stand for many transactions
  */
 public record NetworkConfig(
         Address listen,
@@ -17,4 +18,5 @@ public record NetworkConfig(
         Address advertise,
         @Nullable Tls tls,
         int maxConnections,
-        long bufferBytes) {}
+        long bufferBytes,
+        boolean spacesWrites) {}

@@ -50,7 +50,7 @@ final class Endpoint implements AutoCloseable {
         loops = Stream.generate(NodeLoop::new).limit(count).toList();
         network = new NettyNetwork(
                 loops,
-                new NetworkConfig(address, address.resolve(), address, tls, maxConnections, BUFFER_BYTES),
+                new NetworkConfig(address, address.resolve(), address, tls, maxConnections, BUFFER_BYTES, true),
                 (operation, nanos) -> {});
         loop = network.loop();
         IntStream.range(0, count)

@@ -69,7 +69,7 @@ final class Pipe implements Trunk.Socket {
     }
 
     private void write() {
-        ByteBuf bytes = trunk.take();
+        ByteBuf bytes = trunk.take(link);
         if (bytes != null) {
             if (remote) {
                 loop.spend(Processor.FRAME_OUT);

@@ -48,6 +48,7 @@ public abstract class Trunk {
     private @Nullable ByteBuf out;
     private @Nullable ByteBuf unfinished;
     private long backlog;
+    private int gathered;
     private boolean hurried;
     private boolean greeted;
     private boolean mismatched;
@@ -138,7 +139,14 @@ public abstract class Trunk {
     }
 
     /** What is to be written, if anything. The socket releases it, and says when it is {@link #written}. */
-    public final @Nullable ByteBuf take() {
+    public final @Nullable ByteBuf take(FlushPolicy.Link link) {
+        ByteBuf taken = take();
+        link.carries(gathered);
+        gathered = 0;
+        return taken;
+    }
+
+    final @Nullable ByteBuf take() {
         beforeWrite();
         ByteBuf taken = out;
         out = null;
@@ -268,6 +276,7 @@ public abstract class Trunk {
 
     private ByteBuf room(int bytes, boolean urgent) {
         count(bytes);
+        gathered++;
         ByteBuf earlier = out;
         ByteBuf buffer = earlier == null ? socket.buffer() : earlier;
         out = buffer;

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -122,7 +123,7 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
         }
         ByteBuf bytes;
         synchronized (lock) {
-            bytes = trunk.take();
+            bytes = trunk.take(Objects.requireNonNull(link));
         }
         if (bytes == null) {
             return;
@@ -155,13 +156,17 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
         });
     }
 
+    protected FlushPolicy.Link newLink(Channel own, Runnable write) {
+        return Transport.link(own, write);
+    }
+
     protected void connected(Channel own) {}
 
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         Channel own = context.channel();
         channel = own;
-        link = Transport.link(own, () -> write(own));
+        link = newLink(own, () -> write(own));
         connected(own);
         if (context.pipeline().get(SslHandler.class) == null) {
             Transport.readIntoThreadsBuffer(own);
