@@ -87,6 +87,11 @@ run was started after all had stopped, on the same build, and none of its 34 mil
 *What makes the spells, and which of a commit's legs take the time?* One machine has neither the spells nor a gap. This is the quarter with a dedicated relay. Each process records its calls' times by the second, and each machine
 its threads, stolen time and packets. All switch their gap together every 10 s, so that one run compares the gaps on the same machines.
 
+## A rehearsal at full size
+
+*Does a cluster of 600 loops found itself, split and carry 150,000 a second at all, and which gap suits it?* A quarter has a quarter of the connections on each machine, and so says little of the packets.
+It is four minutes long, with both faults, and switches between the gaps as above.
+
 ## What is left
 
 - **The tail comes in spells of 10 to 15 s,** at another place in each run. Between them p99 is about 100 to 150 ms. We have not traced one. Hosts that take a machine's cores away (16% in one sample), compactions and moving leaders are the suspects.
