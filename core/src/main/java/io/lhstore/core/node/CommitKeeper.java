@@ -11,6 +11,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Excused;
 import io.lhstore.protocol.wire.Excusal;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class CommitKeeper {
     /** Beside its key. */
     private static final int MARKER_BYTES = 32;
+
+    private static final long LONGEST_REST_MILLIS = 5000;
 
     private final Context context;
     private final Reserve reserve;
@@ -78,16 +81,23 @@ final class CommitKeeper {
 
     private void read(Rows.Export commits, Excusal excusal) {
         int bytes = context.settings.getInt(Setting.BATCH_BYTES);
+        long began = context.now();
         context.rows.inBulk(_ -> commits.next(bytes), (List<RowChange> rows) -> {
             if (excusal().getVersion() == excusal.getVersion() && rows.isEmpty()) {
                 context.rows.inBulk(_ -> commits.close(), () -> context.rows.inBulk(Rows::flush, () -> end(excusal)));
             } else if (excusal().getVersion() == excusal.getVersion() && mark(rows, excusal)) {
-                context.rows.afterWritten(() -> read(commits, excusal));
+                context.rows.afterWritten(() -> rest(context.now() - began, () -> read(commits, excusal)));
                 context.rows.writeSoon();
             } else {
                 context.rows.inBulk(_ -> commits.close(), () -> passing = false);
             }
         });
+    }
+
+    /** All loops pass at the same time, and together they should take only one core from the commits. */
+    private void rest(long workedMillis, Runnable goOn) {
+        long millis = Math.min(workedMillis * context.siblings.ids().size(), LONGEST_REST_MILLIS);
+        context.disk.after(TimeUnit.MILLISECONDS.toMicros(millis), goOn);
     }
 
     /** Returns false if it has stopped for lack of room. */

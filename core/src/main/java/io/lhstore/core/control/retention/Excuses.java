@@ -10,6 +10,8 @@ import io.lhstore.protocol.wire.Placement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +26,10 @@ public final class Excuses {
     private final Layout layout;
     private final Settings settings;
     private final BitSet heard = new BitSet();
+
+    /** Those that held the round up when the window began. The others may have had nothing to say, or not have existed. */
+    private BitSet awaited = new BitSet();
+
     private long windowBegan;
     private Excusal excusal;
 
@@ -46,15 +52,16 @@ public final class Excuses {
     }
 
     /** Excuses those that hold the round up and have been silent for a whole window. Returns whether there were any. */
-    boolean excuseSilent(Plan plan, BitSet clean, long safe, long now) {
+    boolean excuseSilent(int extent, IntFunction<@Nullable Placement> placements, BitSet clean, long safe, long now) {
         if (now - windowBegan < Math.max(settings.get(Setting.REPAIR_MILLIS), settings.get(Setting.DOWN_MILLIS))) {
             return false;
         }
         List<Excusal.Bucket> silent = new ArrayList<>();
-        heard.or(clean);
-        for (int bucket = heard.nextClearBit(0); bucket < plan.extent(); bucket = heard.nextClearBit(bucket + 1)) {
-            Placement placement = plan.find(bucket);
-            if (placement != null) {
+        var unclean = new BitSet();
+        for (int bucket = clean.nextClearBit(0); bucket < extent; bucket = clean.nextClearBit(bucket + 1)) {
+            Placement placement = placements.apply(bucket);
+            unclean.set(bucket, placement != null);
+            if (placement != null && awaited.get(bucket) && !heard.get(bucket)) {
                 silent.add(Excusal.Bucket.newBuilder()
                         .setNumber(bucket)
                         .setLevel(placement.getLevel())
@@ -62,6 +69,7 @@ public final class Excuses {
                         .build());
             }
         }
+        awaited = unclean;
         heard.clear();
         windowBegan = now;
         if (silent.isEmpty() || excusal.getBucketsCount() + silent.size() > MOST) {

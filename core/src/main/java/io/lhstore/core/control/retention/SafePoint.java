@@ -73,7 +73,7 @@ public final class SafePoint {
     }
 
     public void advance(Plan plan, long now) {
-        if (safe < fence && excuses.excuseSilent(plan, clean, safe, now)) {
+        if (safe < fence && excuses.excuseSilent(plan.extent(), plan::find, clean, safe, now)) {
             excuses.buckets().forEach(this::mark);
         }
         if (safe < fence && cleanCount == plan.bucketCount()) {
