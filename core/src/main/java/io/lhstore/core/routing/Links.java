@@ -5,6 +5,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Request;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.SequencedMap;
 
 /**
  * The nodes that leave this one's requests unanswered. Their own frames may still arrive, so only a prompt answer to a
@@ -25,7 +26,7 @@ final class Links {
     private final long promptMillis;
     private final Map<Integer, Broken> broken = new LinkedHashMap<>();
 
-    private final Map<Long, Ping> pings = new LinkedHashMap<>();
+    private final SequencedMap<Long, Ping> pings = new LinkedHashMap<>();
 
     /** Counts down, so that no forward has such an id. */
     private long lastPing;
@@ -62,7 +63,9 @@ final class Links {
 
     void tick() {
         broken.values().removeIf(link -> context.now() - link.wantedAt > MEMORY_MILLIS);
-        pings.values().removeIf(ping -> context.now() - ping.sentAt > MEMORY_MILLIS);
+        while (!pings.isEmpty() && context.now() - pings.firstEntry().getValue().sentAt > MEMORY_MILLIS) {
+            pings.pollFirstEntry();
+        }
         broken.forEach((node, link) -> {
             if (context.now() >= link.nextPingAt) {
                 link.nextPingAt = context.now() + promptMillis;

@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
     private static final int MOST_FORWARDS = 2;
 
+    /** Otherwise a node that is behind spends its time on looking through what waits, and falls further behind. */
+    private static final int REVIEWED_PER_MILLI = 25;
+
     private final Context context;
     private final Replicas replicas;
     private final Directory directory;
@@ -51,12 +54,13 @@ public final class Router {
     private final long waitMillis;
     private final long silenceMillis;
 
-    /** In order of arrival. Answered ones are dropped at the next tick. */
+    /** In order of arrival. Answered ones are dropped at the next review. */
     private final List<RoutedCall> calls = new ArrayList<>();
 
     private final Long2ObjectMap<RoutedCall> forwarded = new Long2ObjectOpenHashMap<>();
     private long lastForwardId;
     private long routeChangesSeen;
+    private long nextReviewAt;
 
     public Router(Context context, Replicas replicas, Directory directory, Admission admission, Workers workers) {
         this.context = context;
@@ -174,7 +178,14 @@ public final class Router {
     public void tick() {
         directory.links.tick();
         directory.lag.tick();
+        if (context.now() >= nextReviewAt) {
+            reviewCalls();
+        }
+    }
+
+    private void reviewCalls() {
         calls.removeIf(RoutedCall::isAnswered);
+        nextReviewAt = context.now() + Math.min(calls.size() / REVIEWED_PER_MILLI, silenceMillis);
         for (RoutedCall call : calls) {
             if (call.forwardedTo != 0) {
                 checkForward(call);
