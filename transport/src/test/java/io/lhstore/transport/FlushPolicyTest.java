@@ -93,6 +93,20 @@ class FlushPolicyTest {
     }
 
     @Test
+    void aLinkWithSixteenTimesTheFramesIsWrittenToFourTimesAsOften() {
+        List<Long> busyWrites = new ArrayList<>();
+        List<Link> links = new ArrayList<>(links(40, ROUND_TRIP));
+        links.add(far);
+        links.addAll(Collections.nCopies(16, new Link(() -> busyWrites.add(now), ROUND_TRIP)));
+        load(links, ROUND_TRIP / 2);
+        writes.clear();
+        busyWrites.clear();
+        load(links, ROUND_TRIP / 2);
+        assertThat(writes).hasSizeBetween(245, 255);
+        assertThat(busyWrites).hasSizeBetween(990, 1010);
+    }
+
+    @Test
     void cheapPacketsAreSpacedOnlyWhileCoresAreShort() {
         List<Link> few = links(3, ROUND_TRIP);
         load(few, 4 * ROUND_TRIP / 5);
