@@ -92,6 +92,10 @@ its threads, stolen time and packets. All switch their gap together every 10 s, 
 *Does a cluster of 600 loops found itself, split and carry 150,000 a second at all, and which gap suits it?* A quarter has a quarter of the connections on each machine, and so says little of the packets.
 It is four minutes long, with both faults, and switches between the gaps as above.
 
+## Half
+
+*Are the spells gone, and do shorter gaps on busy links, or shorter waits for syncs and turns, lower the latency?* Half is the least at which a machine has too many connections to write to all of them often.
+
 ## What is left
 
 - **The tail comes in spells of 10 to 15 s,** at another place in each run. Between them p99 is about 100 to 150 ms. We have not traced one. Hosts that take a machine's cores away (16% in one sample), compactions and moving leaders are the suspects.
