@@ -96,6 +96,10 @@ It is four minutes long, with both faults, and switches between the gaps as abov
 
 *Are the spells gone, and do shorter gaps on busy links, or shorter waits for syncs and turns, lower the latency?* Half is the least at which a machine has too many connections to write to all of them often.
 
+## Fewer wake-ups
+
+*Shorter waits made it slower. Do loops that share threads, and longer waits, make it faster?* A wake-up is far dearer on those machines than on ours. A quarter is enough, since this concerns what happens within a machine.
+
 ## What is left
 
 - **The tail comes in spells of 10 to 15 s,** at another place in each run. Between them p99 is about 100 to 150 ms. We have not traced one. Hosts that take a machine's cores away (16% in one sample), compactions and moving leaders are the suspects.
