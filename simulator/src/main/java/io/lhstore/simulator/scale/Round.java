@@ -48,6 +48,7 @@ final class Round {
             int troubledGenerators,
             Spread p50,
             Spread p99,
+            double longest,
             Spread busyPercent,
             long busyNodes,
             Spread relayPercent,
@@ -70,7 +71,7 @@ final class Round {
             long slowNodes) {
         @Override
         public String toString() {
-            return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms,"
+            return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms, longest %.0f ms,"
                             + " loop %s%% (%d over 70%%), relays %s%%, control nodes %s%%,"
                             + " frames/s %s, queue %s ms, start delay %s ms,"
                             + " permits %s, wait for one %s ms, requests for a commit %s;"
@@ -83,6 +84,7 @@ final class Round {
                             troubledGenerators,
                             p50,
                             p99,
+                            longest,
                             busyPercent,
                             busyNodes,
                             relayPercent,
@@ -229,6 +231,7 @@ final class Round {
                 (int) ended.stream().filter(own -> own.failed + own.dropped > 0).count(),
                 percentile(latencies, 50),
                 percentile(latencies, 99),
+                percentile(latencies, 100).worst(),
                 Spread.of(busyPercent(Role.ANY)),
                 busyPercent(Role.ANY).stream().filter(percent -> percent > 70).count(),
                 Spread.of(busyPercent(Role.RELAY)),

@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Health;
+import io.lhstore.simulator.cluster.Limps;
 import io.lhstore.simulator.load.Programs.Program;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.load.Worker;
@@ -36,6 +37,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /**
@@ -135,8 +137,29 @@ public final class Scale {
         @Option(names = "--faults", description = "End with dying workers, a failover and a lost machine.")
         boolean faults;
 
+        @Option(
+                names = "--mishap",
+                paramLabel = "KIND",
+                description = "Follow the rounds with this, and as many again: KILL, SILENCE, STARVE or RESTART.")
+        @Nullable
+        Mishap mishap;
+
+        @Option(names = "--at-oracle", description = "The mishap hits the oracle's leader, and not the last process.")
+        boolean atOracle;
+
+        @Option(names = "--no-control", description = "Leave out the three control nodes, and the relays.")
+        boolean noControl;
+
         @Option(names = "--seed", paramLabel = "SEED")
         long seed;
+    }
+
+    /** What can befall one process under load. */
+    enum Mishap {
+        KILL,
+        SILENCE,
+        STARVE,
+        RESTART
     }
 
     private static final int NODES_PER_MACHINE = 4;
@@ -149,6 +172,9 @@ public final class Scale {
     private static final int SCORES_PER_PAGE = 10;
 
     private static final long PATIENCE = 300 * SECOND;
+
+    /** A process that is younger is judged leniently. */
+    private static final long SETTLING = 15 * SECOND;
 
     private static final Hardware DISK = new Hardware(
             new Latency(MILLI, 0.02, 30 * MILLI),
@@ -207,6 +233,9 @@ public final class Scale {
         growTo(asleepAt + Math.min(shape.slept, 10 * shape.nodes));
         out.accept("%d nodes, %d clients in %d generators, asleep while %d buckets became %d"
                 .formatted(shape.nodes, workers.size(), generators.size(), asleepAt, cluster.layout.buckets()));
+        if (shape.mishap != null) {
+            world.run(SETTLING);
+        }
         chargeForWork();
 
         List<Round.Figures> figures = new ArrayList<>();
@@ -224,6 +253,14 @@ public final class Scale {
             findPeak(figures);
         }
         crawl("crawl", shape.rate, shape.flood > 0 ? 1 : shape.rounds, figures);
+        if (shape.mishap != null) {
+            suffer(
+                    shape.mishap,
+                    shape.atOracle
+                            ? cluster.leader(Groups.ORACLE).orElseThrow()
+                            : cluster.hosts().getLast());
+            crawl("mishap", shape.rate, shape.rounds, figures);
+        }
         if (shape.flood > 0) {
             crawl("flood", shape.flood, shape.rounds, figures);
             long ended = world.now();
@@ -249,7 +286,7 @@ public final class Scale {
     private void start() {
         int relays = shape.relays >= 0 ? shape.relays : shape.nodes / NODES_PER_RELAY;
         int step = shape.apart ? Math.min(nodesPerMachine, 1 + relays / 2) : 1;
-        IntStream.range(0, 3 + relays)
+        IntStream.range(0, shape.noControl ? 0 : 3 + relays)
                 .forEach(i -> cluster.add(i % step == 0 && i < 3 * step ? Role.CONTROL : Role.RELAY));
         cluster.loops = shape.loops;
         IntStream.range(0, shape.nodes / shape.loops).forEach(i -> cluster.add(Role.ANY));
@@ -393,6 +430,20 @@ public final class Scale {
 
     private String row(String kind) {
         return kind + dice.nextInt(shape.pages * shape.nodes);
+    }
+
+    private void suffer(Mishap mishap, Host victim) {
+        switch (mishap) {
+            case KILL -> victim.kill();
+            case SILENCE -> victim.crash();
+            case STARVE -> {
+                var _ = new Limps(cluster).starve(victim, 100 * MILLI);
+            }
+            case RESTART -> {
+                victim.terminate();
+                world.after(2 * SECOND, victim::start);
+            }
+        }
     }
 
     /** At one instant: workers die at every stage, the oracle's leader crashes, and a machine is replaced. */
