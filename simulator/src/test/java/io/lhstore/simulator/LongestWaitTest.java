@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Request;
@@ -48,6 +49,18 @@ class LongestWaitTest extends Script {
         cluster.hosts().forEach(host -> failOver(host, true));
         assertThat(longestMillis()).isLessThan(300);
         assertThat(counter("oracle_steps")).isPositive();
+    }
+
+    @Test
+    void forACoordinatedUpdateWhileTheOraclesMachineFallsSilent() {
+        start(5, 40);
+        seconds(8);
+        IntStream.range(0, 40)
+                .forEach(i -> keepCalling(client(Options.DEFAULT.with(Options.Path.COORDINATED)), this::update));
+        seconds(1);
+        failOver(leader(Groups.ORACLE), false);
+
+        assertThat(longestMillis()).isLessThan(550);
     }
 
     @Test

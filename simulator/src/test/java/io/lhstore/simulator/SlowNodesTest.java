@@ -16,6 +16,7 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -157,6 +158,55 @@ class SlowNodesTest extends Script {
         seconds(2);
 
         assertThat(impaired()).containsExactly(id(starved));
+        cure.run();
+        cluster.wires.untap(tap);
+    }
+
+    @Test
+    void aStarvedNodeIsSetAsideWithinASecondThoughAllAnswerLate() {
+        startLoad(5);
+        Host starved = leader(Groups.ORACLE);
+        List<Runnable> cures = new ArrayList<>(List.of(limps.starve(starved, 100 * MILLI)));
+        cluster.hosts().forEach(host -> cures.add(limps.slowDisk(host, 30 * MILLI)));
+
+        world.run(800 * MILLI);
+
+        assertThat(impaired()).containsExactly(id(starved));
+        cures.forEach(Runnable::run);
+    }
+
+    @Test
+    void whenEveryNodeIsStarvedNoneIsBlamed() {
+        startLoad(5);
+        List<Runnable> cures = cluster.hosts().stream()
+                .map(host -> limps.starve(host, 100 * MILLI))
+                .toList();
+
+        assertThat(world.runUntil(() -> !impaired().isEmpty(), 5 * SECOND)).isFalse();
+        cures.forEach(Runnable::run);
+    }
+
+    @Test
+    void nobodyWaitsForTheStartDelayOfANodeThatIsSetAside() {
+        startLoad(5);
+        Host slow = leader(0);
+        String key = keyIn(0, BUCKETS, "seldom");
+        put(key, "kept");
+        Wires.Tap tap = (from, to, frame) -> from.equals(slow.port()) && to.equals(someone.port)
+                ? frame.toBuilder().setStartDelayMillis(10_000).build()
+                : frame;
+        cluster.wires.tap(tap);
+        get(key);
+        CompletableFuture<String> delayed = read(someone, key);
+        seconds(1);
+        assertThat(delayed).isNotDone();
+
+        Runnable cure = limps.starve(slow, 100 * MILLI);
+        seconds(1);
+        await(on(someone, someone.engine::timestamp));
+        seconds(1);
+
+        assertThat(delayed).isCompletedWithValue("kept");
         cure.run();
         cluster.wires.untap(tap);
     }

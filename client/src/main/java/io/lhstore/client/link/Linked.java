@@ -30,7 +30,7 @@ public final class Linked implements Transport {
     private static final int TICK_MILLIS = 100;
 
     private static final int PING_TICKS = 2;
-    private static final int SILENT_TICKS = 6;
+    private static final int SILENT_TICKS = 5;
 
     private static final int RETRY_MILLIS = 1000;
     private static final int FOLLOW_MILLIS = 1000;

@@ -45,6 +45,7 @@ final class Beats {
     private final RaftMessage beat;
     private final Int2ObjectMap<Partner> partners = new Int2ObjectLinkedOpenHashMap<>();
     private List<Integer> newlySilent = List.of();
+    private boolean anyOverdue;
 
     /**
      * @param changed is told of a node whose beats have begun or stopped
@@ -119,6 +120,7 @@ final class Beats {
     void tick() {
         boolean sends = !context.log.isStalled();
         context.pace.review();
+        findSilent();
         if (context.pace.answerAllowance() > 0) {
             context.count(Counter.SLOW_PACE_BEATS);
         }
@@ -127,11 +129,8 @@ final class Beats {
                 .setSentAt(context.now())
                 .setSyncMillis((int) context.pace.syncMillis());
         LongArrayList clocks = LongArrayList.of(context.clock.wall());
-        List<Integer> silent = new ArrayList<>();
-        List<Integer> abrupt = new ArrayList<>();
         // A candidate waits for this node's vote only while the beats go on.
         long sharedMillis = 2 * tuning.restMillis() + context.pace.diskAllowance();
-        int beating = 0;
         for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
             Partner partner = entry.getValue();
             if (sends && context.now() - partner.sharedAt < sharedMillis) {
@@ -139,6 +138,28 @@ final class Beats {
                         partner.beating && partner.sentAt > 0 ? partner.sentAt + context.now() - partner.heardAt : 0;
                 context.outbox.send(entry.getIntKey(), timed.setEcho(echo).build());
             }
+            if (partner.beating && partner.wallMillis > 0) {
+                clocks.add(partner.wallMillis);
+            }
+        }
+        clocks.sort(null);
+        context.clock.compare(clocks);
+    }
+
+    /** Call at the ticks between. Every transaction waits for the last node to notice a silence. */
+    void watchOverdue() {
+        if (anyOverdue) {
+            findSilent();
+        }
+    }
+
+    private void findSilent() {
+        List<Integer> silent = new ArrayList<>();
+        List<Integer> abrupt = new ArrayList<>();
+        int beating = 0;
+        anyOverdue = false;
+        for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
+            Partner partner = entry.getValue();
             if (partner.beating && context.now() - partner.heardAt > tuning.electionMillis() / 2) {
                 partner.beating = false;
                 changed.accept(entry.getIntKey());
@@ -152,14 +173,13 @@ final class Beats {
             } else if (isNewlySilent(partner)) {
                 silent.add(entry.getIntKey());
             }
-            if (partner.beating && partner.wallMillis > 0) {
-                clocks.add(partner.wallMillis);
-            }
+            long silence = context.now() - partner.heardAt;
+            anyOverdue |=
+                    !partner.givenUp && silence > 2 * tuning.heartbeatMillis() && silence < tuning.electionMillis();
         }
-        clocks.sort(null);
-        context.clock.compare(clocks);
         // If most seem silent, it is this node that is cut off.
         newlySilent = silent.size() > beating ? List.of() : silent;
+        newlySilent.forEach(node -> context.peers.noteSilence(node, context.now()));
         abrupt.stream().filter(newlySilent::contains).forEach(lost::accept);
     }
 

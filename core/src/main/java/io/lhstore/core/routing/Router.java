@@ -427,7 +427,9 @@ public final class Router {
         boolean promptlyExpected = call.via != null || !Groups.isBucket(call.group) || call.source == Source.SELF;
         boolean late = call.request().hasRenew() || (promptlyExpected && isSilent(call));
         long overdue = waited - silenceMillis - context.pace.linkAllowance(call.forwardedTo);
-        if (overdue > (late ? 0 : holdMillis(call))) {
+        if (context.peers.fellSilentAfter(call.forwardedTo, call.forwardedAt)) {
+            call.reply(Code.RETRY, "node " + call.forwardedTo + " does not answer for " + Groups.name(call.group));
+        } else if (overdue > (late ? 0 : holdMillis(call))) {
             directory.links.unanswered(call.forwardedTo);
             directory.miss(call.group, call.forwardedTo);
             if (isSilent(call)) {

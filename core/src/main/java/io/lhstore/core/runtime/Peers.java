@@ -67,6 +67,7 @@ public final class Peers {
         peer.diskAtFloor = frame.getDiskAtFloor();
         for (int i = 0; i < frame.getSilentCount(); i++) {
             peer(frame.getSilent(i)).missedAt = now;
+            noteSilence(frame.getSilent(i), now);
         }
         if (frame.getStrained()) {
             peer.strainedUntil = now + FLAG_MILLIS;
@@ -94,6 +95,19 @@ public final class Peers {
     /** It did not answer: try others first for a while. */
     public void suspect(int node, long now) {
         peer(node).enter(isGone(node) ? State.ENDED : State.SILENT, now);
+    }
+
+    /** Its beats have stopped, here or elsewhere. What this node has just heard from it counts for more. */
+    public void noteSilence(int node, long now) {
+        if (now - heardAt(node) > FLAG_MILLIS && !isSuspect(node, now)) {
+            suspect(node, now);
+        }
+    }
+
+    /** Whether it has been found silent after that time, and not been heard since. */
+    public boolean fellSilentAfter(int node, long time) {
+        Peer peer = peer(node);
+        return peer.state == State.SILENT && peer.since > time;
     }
 
     /** As {@link #suspect}, for a node whose process seems to have ended. */

@@ -101,7 +101,7 @@ public final class Failover extends AtPeak {
         void suffer(Fault fault) {
             switch (fault) {
                 case KILL_ORACLE, KILL_LEADER -> silence(fault, lab.cluster::kill, lab.cluster::start, 1000);
-                case PAUSE_ORACLE, PAUSE_LEADER -> silence(fault, lab.cluster::pause, lab.cluster::resume, 1500);
+                case PAUSE_ORACLE, PAUSE_LEADER -> silence(fault, lab.cluster::pause, lab.cluster::resume, 800);
                 case STARVE_ORACLE, STARVE_LEADER -> starve(fault);
                 case RESTART_ALL -> restartAll();
             }
@@ -160,7 +160,7 @@ public final class Failover extends AtPeak {
             scores.add(all -> {
                 Measurement outage = all.slice(struck, cured);
                 double limit = 2 * quiet(all).millisAt(99);
-                lab.score.report(fault + ": longest, ms", outage.total().maxMillis());
+                lab.score.atMost(fault + ": longest, ms", outage.total().maxMillis(), 1500);
                 lab.score.atMost(fault + ": named after, s", named.join(), 5);
                 lab.score.atMost(
                         fault + ": p99 within twice the quiet after, s",

@@ -73,7 +73,7 @@ public final class Peer {
 
     /** How long it said that new transactions wait there for a permit. */
     public int permitWaitMillis(long now) {
-        return now < lineUntil ? permitWaitMillis : 0;
+        return now < lineUntil && isInService() ? permitWaitMillis : 0;
     }
 
     void asksForDelay(int millis, long until) {
@@ -82,7 +82,12 @@ public final class Peer {
     }
 
     public int startDelayMillis(long now) {
-        return now < busyUntil ? startDelayMillis : 0;
+        return now < busyUntil && isInService() ? startDelayMillis : 0;
+    }
+
+    /** Nothing need wait for a node whose work has gone to others. */
+    private boolean isInService() {
+        return !impaired && !down;
     }
 
     public void receivedPart(long now) {

@@ -35,6 +35,9 @@ public final class SlowNodes {
     private static final int SLOW_SCORE = 4 * BAD_WINDOW;
     /** Unless the loops of the usual process are this busy between them, only a hot row can overload one. */
     private static final double LOADED = 0.25;
+    /** A loop whose ticks are late for more of the time is short of it. */
+    private static final double STALLED = 0.125;
+
     /** Up to this many times the limit, a saturated node's lateness may be only the queue that it keeps under overload. */
     private static final int QUEUE_LIMITS = 4;
     /** A node that leads less of what it holds has little left to hand over. */
@@ -55,6 +58,7 @@ public final class SlowNodes {
     /** What is known of one node. */
     private static final class Case {
         final NodeLoad host;
+        final Stalls stalls;
         Evidence window = new Evidence();
         int score;
         /** Its recent points that load does not explain, less those that it does. One window is too noisy to say. */
@@ -68,7 +72,8 @@ public final class SlowNodes {
         /** How often it has been slow again soon after it was trusted. */
         int relapses = -1;
 
-        Case(NodeLoad host, long now) {
+        Case(NodeLoad host, long now, long reportMillis) {
+            stalls = new Stalls(reportMillis);
             this.host = host;
             slowAt = now;
         }
@@ -107,10 +112,12 @@ public final class SlowNodes {
     public void hear(NodeLoad host, Vitals vitals) {
         host.hotBucket = vitals.hasHotBucket() ? vitals.getHotBucket() : -1;
         caseOf(host).window.addOwn(vitals);
+        caseOf(host).stalls.hear(vitals, now);
     }
 
     public void review(long nowMillis) {
         now = nowMillis;
+        setAsideStarved();
         if (now < windowEnd) {
             return;
         }
@@ -130,6 +137,35 @@ public final class SlowNodes {
             node.host.overloaded &= now - node.relievedAt <= probationMillis() / 4;
             node.window = new Evidence();
         }
+    }
+
+    /** This waits for no window, since the backlog of each moment takes several more to clear. */
+    private void setAsideStarved() {
+        for (Case node : cases.values()) {
+            if (node.stalls.persist(now)
+                    && floorMillis() > 0
+                    && !node.host.isSlow()
+                    && !node.host.warming
+                    && stallsAlone(node)
+                    && findPlace()) {
+                LOG.info("Node {} is set aside as slow: it stands still for most of the time", node.host.id);
+                node.score = SLOW_SCORE;
+                setAside(node, Impairment.SLOW_CPU);
+            }
+        }
+    }
+
+    /** Whether few nodes are short of time, and the usual one does no less work. */
+    private boolean stallsAlone(Case node) {
+        List<Case> live =
+                cases.values().stream().filter(other -> other.host.live).toList();
+        return node.host.live
+                && live.stream()
+                                .filter(other -> other.stalls.latest().stalled() > STALLED)
+                                .count()
+                        <= mostOf(live.size())
+                && median(live, other -> other.stalls.latest().running())
+                        >= node.stalls.latest().running();
     }
 
     /** To a slow node all others seem slow, so the word of those that look much worse than is usual does not count. */
@@ -199,7 +235,8 @@ public final class SlowNodes {
         } else if (node.suspicion < 0 && node.host.leaders > 0 && !isPastRelief(node.host)) {
             relieve(node);
         } else if (findPlace()) {
-            setAside(node);
+            LOG.info("Node {} is set aside as slow: {}", node.host.id, node.window);
+            setAside(node, cause(node));
         }
     }
 
@@ -235,7 +272,7 @@ public final class SlowNodes {
     }
 
     private boolean isStalled(Case node) {
-        return node.window.stalledMillis > windowMillis / 8;
+        return node.window.stalledMillis > STALLED * windowMillis;
     }
 
     private int points(Case node, double limit, boolean swamped, boolean isStarved) {
@@ -263,11 +300,10 @@ public final class SlowNodes {
         node.score = 0;
     }
 
-    private void setAside(Case node) {
-        LOG.info("Node {} is set aside as slow: {}", node.host.id, node.window);
+    private void setAside(Case node, Impairment cause) {
         boolean soon = now - node.slowAt < 4 * probation(node);
         node.relapses = soon ? Math.min(node.relapses + 1, MOST_DOUBLINGS) : 0;
-        node.host.slowness = cause(node);
+        node.host.slowness = cause;
         node.setAsideAt = now;
         node.slowAt = now;
     }
@@ -302,7 +338,7 @@ public final class SlowNodes {
     }
 
     private Case caseOf(NodeLoad host) {
-        return cases.computeIfAbsent(host.id, _ -> new Case(host, now));
+        return cases.computeIfAbsent(host.id, _ -> new Case(host, now, windowMillis / REPORTS_PER_WINDOW));
     }
 
     private long floorMillis() {
