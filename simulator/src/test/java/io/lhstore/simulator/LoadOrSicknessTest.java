@@ -93,13 +93,9 @@ class LoadOrSicknessTest extends Script {
     }
 
     /** The shares are those that late machines of 15 loops on 8 cores reported. No loop was saturated by itself. */
-    @Test
-    void halfBusyLoopsThatWaitForCoresGiveUpAQuarterAndAreSetAsideOnlyIfNothingHelps() {
-        loopsEach = 2;
-        startWarm(MACHINES, MACHINES * SHARE);
-        List<Host> late = cluster.hosts().getLast().loops();
+    private Wires.Tap waitingForCores(List<Host> late) {
         List<Integer> ids = late.stream().map(this::id).toList();
-        Wires.Tap tap = (from, to, frame) -> {
+        return (from, to, frame) -> {
             Frame.Builder told = frame.toBuilder();
             float busy = ids.contains(frame.getFrom()) ? 0.5f : 0.25f;
             told.getPeerBuilderList().stream()
@@ -110,6 +106,14 @@ class LoadOrSicknessTest extends Script {
                             .setKeptWaiting(busy - 0.1f));
             return told.build();
         };
+    }
+
+    @Test
+    void halfBusyLoopsThatWaitForCoresGiveUpAQuarterAndAreSetAsideOnlyIfNothingHelps() {
+        loopsEach = 2;
+        startWarm(MACHINES, MACHINES * SHARE);
+        List<Host> late = cluster.hosts().getLast().loops();
+        Wires.Tap tap = waitingForCores(late);
         cluster.wires.tap(tap);
         List<Runnable> cures = late.stream().map(new Limps(cluster)::slander).toList();
         noneIsSetAsideFor(3);
@@ -119,6 +123,57 @@ class LoadOrSicknessTest extends Script {
         assertThat(setAside()).isEqualTo(late);
         cures.forEach(Runnable::run);
         cluster.wires.untap(tap);
+    }
+
+    @Test
+    void inALargerClusterAMachineThatLosesCoresIsSetAsideWholeAndReturnsLoopByLoop() {
+        loopsEach = 4;
+        startWarm(6, 6 * SHARE);
+        Dice dice = world.newDice();
+        read(dice, () -> "k" + dice.nextInt(100_000) + "/", 500, timestamp());
+        List<Host> first = cluster.hosts().getLast().loops();
+        Runnable cure = stealCores(first);
+        seconds(2);
+        assertThat(setAside()).isEqualTo(first);
+        seconds(1);
+        assertThat(leaders(first)).isZero();
+        cure.run();
+        seconds(6);
+
+        List<Host> second = cluster.hosts().get(3).loops();
+        cure = stealCores(second);
+
+        eventually("the first begins to give up its place", () -> !setAside().containsAll(first));
+        assertThat(setAside()).containsAll(second).containsAll(first.subList(1, 4));
+        seconds(4);
+        assertThat(setAside()).isEqualTo(second);
+        assertThat(leaders(first)).isGreaterThan(SHARE / 2);
+        cure.run();
+    }
+
+    private Runnable stealCores(List<Host> loops) {
+        Wires.Tap tap = waitingForCores(loops);
+        cluster.wires.tap(tap);
+        List<Runnable> cures = loops.stream()
+                .map(loop -> new Limps(cluster).delay(loop, 50 * MILLI, 1))
+                .toList();
+        return () -> {
+            cures.forEach(Runnable::run);
+            cluster.wires.untap(tap);
+        };
+    }
+
+    @Test
+    void aLoopThatIsOnlyBehindItsSiblingsIsNeitherDownNorFlapping() {
+        loopsEach = 2;
+        startWarm(3, 8);
+        Host behind = cluster.hosts().getLast();
+        var sound = cluster.member(behind);
+        for (int i = 0; i < 4; i++) {
+            world.after(4 * SECOND, behind.pause());
+            assertThat(world.runUntil(() -> !cluster.member(behind).equals(sound), 5 * SECOND))
+                    .isFalse();
+        }
     }
 
     @ParameterizedTest

@@ -24,10 +24,20 @@ import org.slf4j.LoggerFactory;
 public final class Roster {
     private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
 
+    /** A loop is given so many times as long to report while its process is known to run. */
+    private static final int PATIENCE_WITH_SIBLINGS = 3;
+
+    /** When any loop of a process last reported, and when that last ended an absence of them all. */
+    private static final class Pulse {
+        long heardAt;
+        long returnedAt;
+    }
+
     public final ViewBarrier barrier;
     private final List<NodeLoad> hosts = new ArrayList<>();
     private final Map<String, NodeLoad> byAddress = new HashMap<>();
     private final Map<Integer, Member> changed = new TreeMap<>();
+    private final Map<String, Pulse> pulses = new HashMap<>();
     private final long downMillis;
     private final Settings settings;
     private long oldestView;
@@ -108,7 +118,13 @@ public final class Roster {
         if (host == null || host.id != sender.getId()) {
             return false;
         }
-        host.absences.heard(now - host.heardAt, now);
+        // A loop whose siblings report meanwhile is only behind.
+        Pulse pulse = pulses.computeIfAbsent(host.process, _ -> new Pulse());
+        if (host.absences.counts(now - pulse.heardAt)) {
+            pulse.returnedAt = now;
+        }
+        pulse.heardAt = now;
+        host.absences.heard(pulse.returnedAt > host.heardAt ? now - host.heardAt : 0, now);
         host.heardAt = now;
         host.oldestView = report.getOldestView();
         host.settling = report.getVitals().getSettling();
@@ -158,7 +174,9 @@ public final class Roster {
         Set<String> darkZones = zonesMostly(host -> now - host.heardAt >= downMillis);
         for (NodeLoad host : hosts) {
             long silence = now - host.heardAt;
-            host.live = silence < downMillis && !host.removed();
+            Pulse pulse = pulses.get(host.process);
+            boolean onlyBehind = host.live && pulse != null && now - pulse.heardAt < downMillis;
+            host.live = silence < (onlyBehind ? PATIENCE_WITH_SIBLINGS : 1) * downMillis && !host.removed();
             host.shunned = now < host.shunnedUntil;
             if (absent.test(host) && absentZones.contains(host.member.getZone())) {
                 host.absences.shareWithZone();

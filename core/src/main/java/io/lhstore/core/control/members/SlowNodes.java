@@ -4,6 +4,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Vitals;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,9 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +51,12 @@ public final class SlowNodes {
     private static final double KEPT_AGAIN = 0.5;
     /** The longest that a relieved node may take over its hand-overs. It is judged only after them. */
     private static final int WINDOWS_FOR_RELIEF = 7;
+
+    /** So few may be set aside whole that the others can take their leaders, even if load was the cause. */
+    private static final int PROCESSES_PER_PLACE = 6;
+
+    /** For so long after a process has fallen silent, its heirs are late with its backlog. */
+    private static final int WINDOWS_OF_FAILOVER = 15;
 
     private static final int MOST_DOUBLINGS = 6;
     /** A slow node gets this many times the grace period of a silent one, since its replicas still count. */
@@ -99,6 +108,7 @@ public final class SlowNodes {
     private final long windowMillis;
     private final Settings settings;
     private final Map<Integer, Case> cases = new TreeMap<>();
+    private final LateProcesses lateProcesses = new LateProcesses();
     private long windowEnd;
     private long now;
 
@@ -127,11 +137,12 @@ public final class SlowNodes {
                 .toList();
         if (floorMillis() > 0 && !heard.isEmpty()) {
             weighTestimony(heard);
+            judgeProcesses(heard);
             judge(heard);
         }
         for (Case node : cases.values()) {
             // A very slow node answers too seldom to keep its score up.
-            if (now - node.slowAt > probation(node) + SLOW_SCORE * node.host.allowanceMillis) {
+            if (now - node.slowAt >= probation(node) + SLOW_SCORE * node.host.allowanceMillis) {
                 trust(node);
             }
             node.host.overloaded &= now - node.relievedAt <= probationMillis() / 4;
@@ -184,6 +195,72 @@ public final class SlowNodes {
             if (accused != null) {
                 testimony.accept(accused.window, lag);
             }
+        }
+    }
+
+    private void judgeProcesses(List<Case> heard) {
+        Map<String, Double> lateness = new TreeMap<>();
+        byProcess(heard.stream()).forEach((process, loops) -> lateness.put(process, median(loops, Case::lateness)));
+        List<String> late = lateProcesses.judge(lateness, floorMillis());
+        Map<String, List<Case>> processes = byProcess(cases.values().stream().filter(node -> node.host.keepsBuckets()));
+        if (processes.values().stream().anyMatch(this::hasJustFallenSilent)) {
+            return;
+        }
+        for (String process : late) {
+            List<Case> loops = processes.getOrDefault(process, List.of());
+            if (loops.size() > 1 && (isAside(loops) || findPlaceAmong(processes.values()))) {
+                if (!isAside(loops)) {
+                    LOG.info(
+                            "All loops of {} are set aside as slow: {} ms late",
+                            process,
+                            Math.round(median(loops, Case::lateness)));
+                }
+                loops.stream().filter(loop -> !loop.host.isSlow()).forEach(loop -> setAside(loop, cause(loop)));
+                loops.forEach(this::keepAside);
+                returnInTurn(loops, _ -> now);
+            }
+        }
+    }
+
+    private static Map<String, List<Case>> byProcess(Stream<Case> loops) {
+        return loops.collect(Collectors.groupingBy(loop -> loop.host.process, TreeMap::new, Collectors.toList()));
+    }
+
+    private boolean hasJustFallenSilent(List<Case> loops) {
+        return loops.stream()
+                .map(loop -> now - loop.host.heardAt)
+                .allMatch(silence -> silence > 2 * windowMillis && silence < WINDOWS_OF_FAILOVER * windowMillis);
+    }
+
+    /** Whether most of them are, with over half of their probation to go. */
+    private boolean isAside(List<Case> loops) {
+        return 2
+                        * loops.stream()
+                                .filter(loop -> loop.host.live
+                                        && loop.host.isSlow()
+                                        && 2 * (now - loop.slowAt) < probation(loop))
+                                .count()
+                > loops.size();
+    }
+
+    /** The one that has kept up for longest gives its place to one that is late now. */
+    private boolean findPlaceAmong(Collection<List<Case>> processes) {
+        List<List<Case>> aside = processes.stream().filter(this::isAside).toList();
+        if (aside.size() < processes.size() / PROCESSES_PER_PLACE) {
+            return true;
+        }
+        Optional<List<Case>> recovered = aside.stream()
+                .filter(loops -> processes.size() >= PROCESSES_PER_PLACE
+                        && now - loops.getFirst().slowAt > probationMillis() / 4)
+                .min(Comparator.comparingLong(loops -> loops.getFirst().slowAt));
+        recovered.ifPresent(loops -> returnInTurn(loops, loop -> now - probation(loop)));
+        return recovered.isPresent();
+    }
+
+    /** Their probations end a window apart, so that a machine which is still weak shows it before it has its whole load. */
+    private void returnInTurn(List<Case> loops, ToLongFunction<Case> probationBegins) {
+        for (int i = 0; i < loops.size(); i++) {
+            loops.get(i).slowAt = probationBegins.applyAsLong(loops.get(i)) + i * windowMillis;
         }
     }
 
@@ -309,7 +386,7 @@ public final class SlowNodes {
     }
 
     private void keepAside(Case node) {
-        node.slowAt = now;
+        node.slowAt = Math.max(node.slowAt, now);
         // An emptied node stays marked, and must not stand in the next one's way.
         node.host.staysSlow |= now - node.setAsideAt > GRACE_PERIODS * settings.get(Setting.REPAIR_MILLIS)
                 && count(host -> host.staysSlow && !host.buckets.isEmpty()) <= count(_ -> true) / NODES_PER_REPLACEMENT;
