@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
             WorkloadCommand.ReadCommand.class,
             WorkloadCommand.BankCommand.class,
             WorkloadCommand.CounterCommand.class,
+            WorkloadCommand.RobotsCommand.class,
+            WorkloadCommand.QueueCommand.class,
             WorkloadCommand.OracleCommand.class,
             MergeCommand.class,
         })

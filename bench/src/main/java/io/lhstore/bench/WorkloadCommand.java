@@ -10,13 +10,16 @@ import io.lhstore.bench.workload.Bank;
 import io.lhstore.bench.workload.Clients;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.bench.workload.Dataset;
+import io.lhstore.bench.workload.Frontier;
 import io.lhstore.bench.workload.Increments;
 import io.lhstore.bench.workload.Index;
 import io.lhstore.bench.workload.Read;
+import io.lhstore.bench.workload.Robots;
 import io.lhstore.bench.workload.Shard;
 import io.lhstore.bench.workload.Stamps;
 import io.lhstore.bench.workload.Verdict;
 import io.lhstore.bench.workload.Workload;
+import io.lhstore.client.Isolation;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +29,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Loads, runs and audits one workload on a running cluster. Progress goes to standard error. */
@@ -164,6 +168,15 @@ abstract class WorkloadCommand extends ReportingCommand {
         spec.commandLine().getErr().println(line);
     }
 
+    static final class IsolationOption {
+        @Option(names = "--serializable", description = "Use serializable transactions.")
+        private boolean serializable;
+
+        Isolation get() {
+            return serializable ? Isolation.SERIALIZABLE : Isolation.SNAPSHOT;
+        }
+    }
+
     abstract static class PagesCommand extends WorkloadCommand {
         @Option(names = "--pages", paramLabel = "N", description = "Pages and hosts. Default: ${DEFAULT-VALUE}.")
         int pages = Dataset.DEFAULT_PAGES;
@@ -177,10 +190,15 @@ abstract class WorkloadCommand extends ReportingCommand {
         @Option(names = "--begin", description = "Use begin() and commit(), in place of transact().")
         private boolean begins;
 
+        @Mixin
+        private final IsolationOption isolation = new IsolationOption();
+
         @Override
         Workload workload(Clients clients) {
             Dataset data = Dataset.crawl(pages);
-            return new Crawl(new Clients(clients.stores(), begins), scores == null ? data : data.withScores(scores));
+            return new Crawl(
+                    new Clients(clients.stores(), begins, isolation.get()),
+                    scores == null ? data : data.withScores(scores));
         }
     }
 
@@ -236,6 +254,36 @@ abstract class WorkloadCommand extends ReportingCommand {
         @Override
         Workload workload(Clients clients) {
             return new Stamps(clients, batch);
+        }
+    }
+
+    @Command(name = "robots", description = "Writers of separate pages that all read one robots.txt.")
+    static final class RobotsCommand extends WorkloadCommand {
+        @Mixin
+        private final IsolationOption isolation = new IsolationOption();
+
+        @Override
+        Workload workload(Clients clients) {
+            return new Robots(new Clients(clients.stores(), false, isolation.get()));
+        }
+    }
+
+    @Command(
+            name = "queue",
+            description = "Claims from a DueQueue. Each item is then finished, and replaced by a new one.")
+    static final class QueueCommand extends WorkloadCommand {
+        @Option(names = "--batch", paramLabel = "N", description = "Items in one claim. Default: ${DEFAULT-VALUE}.")
+        private int batch = 10;
+
+        @Option(names = "--items", paramLabel = "N", description = "Items that wait. Default: ${DEFAULT-VALUE}.")
+        private int items = 100_000;
+
+        @Option(names = "--rows", paramLabel = "N", description = "The queue's rows. Default: ${DEFAULT-VALUE}.")
+        private int rows = 16;
+
+        @Override
+        Workload workload(Clients clients) {
+            return new Frontier(clients, rows, items, batch);
         }
     }
 

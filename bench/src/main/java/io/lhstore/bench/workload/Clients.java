@@ -3,6 +3,7 @@ package io.lhstore.bench.workload;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Entry;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Statistics;
@@ -23,7 +24,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** lhstore, reached through one or more clients, each with its own image and connections. */
-public record Clients(List<Store> stores, boolean begins) implements Target, AutoCloseable {
+public record Clients(List<Store> stores, boolean begins, Isolation isolation) implements Target, AutoCloseable {
     private static final byte[] LINK = Dataset.LINK.getBytes(StandardCharsets.UTF_8);
 
     private static final int MOST_RERUNS = 100;
@@ -35,7 +36,7 @@ public record Clients(List<Store> stores, boolean begins) implements Target, Aut
     }
 
     public Clients(List<Store> stores) {
-        this(stores, false);
+        this(stores, false, Isolation.SNAPSHOT);
     }
 
     public static Clients connect(int count, Supplier<Store> connect) {
@@ -100,7 +101,7 @@ public record Clients(List<Store> stores, boolean begins) implements Target, Aut
         try {
             return begins
                     ? beginUntilCommitted(store, body)
-                    : store.transact(tx -> {
+                    : store.transact(isolation, tx -> {
                         int reruns = attempts.getAndIncrement();
                         body.accept(tx);
                         return reruns;
@@ -110,9 +111,9 @@ public record Clients(List<Store> stores, boolean begins) implements Target, Aut
         }
     }
 
-    private static int beginUntilCommitted(Store store, Consumer<Transaction> body) {
+    private int beginUntilCommitted(Store store, Consumer<Transaction> body) {
         for (int reruns = 0; ; reruns++) {
-            try (Transaction tx = store.begin()) {
+            try (Transaction tx = store.begin(isolation)) {
                 body.accept(tx);
                 tx.commit();
                 return reruns;
