@@ -10,6 +10,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,6 +132,60 @@ class KeptDeletionsTest {
 
         assertThat(list()).isEmpty();
         assertThat(list(2 * AGE)).hasSize(5000);
+    }
+
+    @Test
+    void recentDeletionsAreJumpedOverByTheSnapshotsThatHaveThem() {
+        writeAll(0, 20_000, i -> version(item(i), AGE, "v"));
+        long step = Timestamps.ofMillis(100);
+        for (int round = 1; round <= 199; round++) {
+            long commit = AGE + round * step;
+            writeAll(100 * round - 100, 100, i -> version(item(i), commit, null));
+            assertThat(first(commit + 1)).isEqualTo(item(100 * round));
+            assertThat(passed.get()).isLessThan(700);
+            for (int back = 1; back <= Math.min(round, 20); back += 9) {
+                assertThat(first(commit - (back - 1) * step)).isEqualTo(item(100 * (round - back)));
+                assertThat(passed.get()).isLessThan(3000);
+            }
+        }
+        // The older states of a span must not hide what comes among its keys.
+        long late = AGE + 199 * step + 1;
+        writeAll(5, 1, i -> version(item(i), late, "overdue"));
+        writeAll(5, 1, i -> version(item(i), late + 2, null));
+        assertThat(first(late + 3)).isEqualTo(item(19_900));
+        assertThat(first(late + 1)).isEqualTo(item(5));
+    }
+
+    private ByteString first(long before) {
+        passed.set(0);
+        Rows.Page page = new Rows.Page(List.of(), ROW);
+        while (page.versions().isEmpty()) {
+            page = rows.scan(page.resume(), ROW, -1, before, 1, 1 << 20, _ -> passed.incrementAndGet() > 0);
+        }
+        return page.versions().getFirst().key();
+    }
+
+    @Test
+    void aListingBackwardsJumpsToo() {
+        deleteAndAge(0, 5000);
+        List<Version> stuck = stick(2, 2000);
+        passedOnceSettled(stuck);
+        passed.set(0);
+        Rows.Query query = new Rows.Query(
+                0,
+                0,
+                Long.MAX_VALUE,
+                ROW,
+                ROW,
+                -1,
+                9,
+                1 << 20,
+                false,
+                _ -> passed.incrementAndGet() > 0,
+                ByteString.EMPTY,
+                true);
+        assertThat(rows.changes(query).versions()).isEqualTo(stuck.reversed());
+        assertThat(passed).hasValue(2);
     }
 
     private static ByteString item(int number) {

@@ -298,7 +298,10 @@ class RocksRowsTest extends RowsContract {
         writeAll(51_000, i -> version(item.apply(i), 20, "v"));
         writeAll(50_000, i -> version(item.apply(i), 30, null));
         ByteString row = key("queue", "");
-        LongSupplier queue = () -> fastest(() -> rows.scan(row, row, -1, NOW, 10, 1 << 20));
+        // A listing learns to jump only over keys that it wants, so this one passes the tombstones while they last.
+        ByteString head = item.apply(50_000);
+        LongSupplier queue = () ->
+                fastest(() -> rows.scan(row, row, -1, NOW, 10, 1 << 20, key -> Keys.ORDER.compare(key, head) >= 0));
         LongSupplier clean = () -> fastest(() -> rows.scan(item.apply(50_000), row, -1, NOW, 10, 1 << 20));
         rows.flush();
         assertThat(queue.getAsLong()).isGreaterThan(10 * clean.getAsLong());

@@ -177,11 +177,11 @@ public final class Stage implements Unflushed.Keys {
     }
 
     /** Adds the keys of the versions at the position. Gives up, and returns false, after looking at {@code limit}. */
-    public boolean keysAt(long position, int limit, Collection<ByteString> keys) {
+    public boolean keysAt(long position, int limit, Collection<byte[]> keys) {
         int record = (int) INTS.getAcquire(byPosition, slotOf(position));
         for (int seen = 0; record != 0 && seen < limit; seen++, record = records.getInt(record + NEIGHBOUR)) {
             if (Long.reverseBytes(records.getLong(record + KEY)) == position) {
-                keys.add(ByteString.copyFrom(records.slice(record + KEY, records.getShort(record + KEY_LENGTH))));
+                keys.add(keyOf(record));
             }
         }
         return record == 0;

@@ -4,13 +4,16 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.RowSpan;
 import org.jspecify.annotations.Nullable;
 
-/** Follows the keys that one page of a listing passes, and finds the longest run of old deletions among them. */
+/** Follows the keys that one page of a listing passes, and finds the longest run of deletions among them. */
 final class DeadRun {
     /** Shorter runs cost less to pass than to remember. */
     private static final int LEAST_KEYS = 512;
+    /** To add to a span takes no more room. */
+    private static final int LEAST_MORE_KEYS = 32;
 
     record Found(ByteString from, ByteString to, int keys) {}
 
+    private final DeadSpans.Jumps jumps;
     private ByteString from;
     private @Nullable ByteString lastDead;
     private int keys;
@@ -19,7 +22,8 @@ final class DeadRun {
     /** Whether {@link #from} is a live key, which the run does not include. */
     private boolean afterLive;
 
-    DeadRun(ByteString pageStart) {
+    DeadRun(ByteString pageStart, DeadSpans.Jumps jumps) {
+        this.jumps = jumps;
         from = pageStart;
     }
 
@@ -44,9 +48,15 @@ final class DeadRun {
     }
 
     private void end(ByteString to) {
-        if (keys >= (longest == null ? LEAST_KEYS : longest.keys)) {
+        if (keys > 0 && keys >= (longest == null ? least(to) : longest.keys)) {
             longest = new Found(afterLive ? RowSpan.after(from) : from, to, keys);
         }
         keys = 0;
+    }
+
+    /** One key is enough to join two spans, lest writes among the deletions cut them into more than are kept. */
+    private int least(ByteString to) {
+        long spans = jumps.isEmpty() ? 0 : jumps.between(from, to);
+        return spans == 0 ? LEAST_KEYS : spans == 1 ? LEAST_MORE_KEYS : 1;
     }
 }

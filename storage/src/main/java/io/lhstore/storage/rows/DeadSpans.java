@@ -3,33 +3,44 @@ package io.lhstore.storage.rows;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.record.FlatKey;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stretches of a row that hold nothing but deletions below the floor, which a hold may keep for weeks. Listings jump over
- * them. They are kept in memory only, and any may be forgotten.
+ * Stretches of a row that hold nothing but deletions, as the head of a queue does. The retention time keeps those for
+ * minutes, and a hold for weeks. Listings jump over them. They are kept in memory only, and any may be forgotten.
  *
  * <p>A span is first claimed, then checked, and then confirmed. A write that the check missed has ended the claim.
  */
 final class DeadSpans {
-    private static final int MOST_ROWS = 256;
+    private static final int MOST_ROWS = 2048;
     private static final int MOST_PER_ROW = 8;
+    /** A span keeps the state from which it last grew, and a few that are this much older each. */
+    private static final long BETWEEN_STATES = Timestamps.ofMillis(2000);
+
+    private static final int MOST_STATES = 4;
 
     /**
      * It includes {@code from}, but not {@code to}. Only a claim has a claimant.
      *
      * @param keys how many it was seen to hold. The parts of a split span begin at 0, since either may be empty.
+     * @param deleted the commit of its last deletion. Only later snapshots may jump over it.
+     * @param earlier a part of it that was dead sooner, so that a snapshot which is a moment too old need not pass all
      */
     record Span(
             ByteString from,
             ByteString to,
             long keys,
+            long deleted,
+            @Nullable Span earlier,
             @Nullable Thread claimant) {
         boolean has(ByteString key) {
             return Keys.ORDER.compare(from, key) <= 0 && Keys.ORDER.compare(key, to) < 0;
@@ -39,29 +50,99 @@ final class DeadSpans {
             return Keys.ORDER.compare(from, other.to) <= 0 && Keys.ORDER.compare(other.from, to) <= 0;
         }
 
-        Span joined(Span other) {
+        /** Takes in a span that was confirmed before. */
+        Span joined(Span old) {
             return new Span(
-                    Keys.ORDER.compare(from, other.from) < 0 ? from : other.from,
-                    Keys.ORDER.compare(to, other.to) > 0 ? to : other.to,
-                    keys + other.keys,
+                    lower(from, old.from),
+                    higher(to, old.to),
+                    keys + old.keys,
+                    Math.max(deleted, old.deleted),
+                    earlier != null && earlier.keys > old.keys ? earlier : old.thinned(MOST_STATES),
                     null);
+        }
+
+        private Span thinned(int states) {
+            Span next = earlier;
+            if (next != null && next.earlier != null && next.deleted - next.earlier.deleted < BETWEEN_STATES) {
+                next = next.earlier;
+            }
+            return new Span(
+                    from, to, keys, deleted, next == null || states == 1 ? null : next.thinned(states - 1), null);
+        }
+
+        /** It may be left with no key. */
+        Span within(ByteString first, ByteString end) {
+            return new Span(
+                    higher(from, first),
+                    lower(to, end),
+                    0,
+                    deleted,
+                    earlier == null ? null : earlier.within(first, end),
+                    null);
+        }
+
+        private static ByteString lower(ByteString key, ByteString other) {
+            return Keys.ORDER.compare(key, other) < 0 ? key : other;
+        }
+
+        private static ByteString higher(ByteString key, ByteString other) {
+            return Keys.ORDER.compare(key, other) > 0 ? key : other;
+        }
+    }
+
+    /** What one pass over a row, at one snapshot, may jump over. */
+    static final class Jumps {
+        private final List<Span> spans = new ArrayList<>(0);
+        /** Both of each span, as arrays, which compare several times as fast. */
+        private final List<byte[]> bounds = new ArrayList<>(0);
+
+        private long deleted;
+
+        boolean isEmpty() {
+            return spans.isEmpty();
+        }
+
+        /** The span that has this key, or null. */
+        @Nullable
+        Span around(byte[] key) {
+            for (int i = 0; i < spans.size(); i++) {
+                if (Arrays.compareUnsigned(bounds.get(2 * i), key) <= 0
+                        && Arrays.compareUnsigned(key, bounds.get(2 * i + 1)) < 0) {
+                    deleted = Math.max(deleted, spans.get(i).deleted);
+                    return spans.get(i);
+                }
+            }
+            return null;
+        }
+
+        /** The commit of the last deletion that it has jumped over. */
+        long deleted() {
+            return deleted;
+        }
+
+        /** How many begin or end between the keys. */
+        long between(ByteString from, ByteString to) {
+            Span stretch = new Span(from, to, 0, 0, null, null);
+            return spans.stream().filter(stretch::touches).count();
         }
     }
 
     private final Map<Long, List<Span>> byPosition = new ConcurrentHashMap<>();
 
-    /** The confirmed span that has this key, or null. */
-    @Nullable
-    Span around(ByteString key) {
-        if (byPosition.isEmpty()) {
-            return null;
-        }
-        for (Span span : byPosition.getOrDefault(Keys.position(key), List.of())) {
-            if (span.claimant == null && span.has(key)) {
-                return span;
+    Jumps jumps(long position, long snapshot) {
+        Jumps jumps = new Jumps();
+        for (Span newest : byPosition.getOrDefault(position, List.of())) {
+            Span span = newest;
+            while (span != null && span.deleted >= snapshot) {
+                span = span.earlier;
+            }
+            if (span != null && span.claimant == null) {
+                jumps.spans.add(span);
+                jumps.bounds.add(span.from.toByteArray());
+                jumps.bounds.add(span.to.toByteArray());
             }
         }
-        return null;
+        return jumps;
     }
 
     /** To be called once the version is staged. */
@@ -71,13 +152,16 @@ final class DeadSpans {
         }
         ByteString key = ByteString.copyFrom(flat.bytes);
         byPosition.computeIfPresent(flat.position, (_, spans) -> {
+            if (spans.stream().noneMatch(span -> span.has(key))) {
+                return spans;
+            }
             List<Span> left = new ArrayList<>();
             for (Span span : spans) {
                 if (!span.has(key)) {
                     left.add(span);
                 } else if (span.claimant == null) {
-                    left.add(new Span(span.from, key, 0, null));
-                    left.add(new Span(RowSpan.after(key), span.to, 0, null));
+                    left.add(span.within(span.from, key));
+                    left.add(span.within(RowSpan.after(key), span.to));
                 }
             }
             return bounded(left);
@@ -87,7 +171,7 @@ final class DeadSpans {
     /** Null if the span would not be kept, and so is not worth a check. */
     @Nullable
     Span claim(ByteString from, ByteString to, int keys) {
-        Span claim = new Span(from, to, keys, Thread.currentThread());
+        Span claim = new Span(from, to, keys, 0, null, Thread.currentThread());
         if (!wouldKeep(claim)) {
             return null;
         }
@@ -102,10 +186,12 @@ final class DeadSpans {
         return claim;
     }
 
-    void settle(Span claim, boolean isDead) {
+    /** Takes the commit of the last deletion in the claim, or nothing if that is not dead after all. */
+    void settle(Span claim, OptionalLong deleted) {
+        Span checked = new Span(claim.from, claim.to, claim.keys, deleted.orElse(0), null, null);
         byPosition.computeIfPresent(Keys.position(claim.from), (_, spans) -> {
             List<Span> others = new ArrayList<>(spans);
-            return bounded(others.remove(claim) && isDead ? withConfirmed(others, claim) : others);
+            return bounded(others.remove(claim) && deleted.isPresent() ? withConfirmed(others, checked) : others);
         });
     }
 
@@ -115,7 +201,8 @@ final class DeadSpans {
                 .toList();
         List<Span> all = new ArrayList<>(spans);
         all.removeAll(touching);
-        all.add(touching.stream().reduce(new Span(claim.from, claim.to, claim.keys, null), Span::joined));
+        all.add(touching.stream()
+                .reduce(new Span(claim.from, claim.to, claim.keys, claim.deleted, null, null), Span::joined));
         return all;
     }
 

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.OptionalLong;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -70,58 +70,63 @@ public final class Scans {
             writer.drainCommitsBefore(query.before());
             staged = new Staging.Changed(new TreeSet<>(Keys.ORDER), false);
         }
+        List<byte[]> changed =
+                staged.keys().stream().map(ByteString::toByteArray).toList().reversed();
         ChangeIndex.Found found = staged.all()
                 ? new ChangeIndex.Found(new LongArrayList(), range.last())
                 : staging.changeIndex.find(range, query.since(), query.limit());
         if (found == null || found.last() == range.last()) {
-            return page(start, end, staged.keys(), found == null ? null : found.slots(), query);
+            return page(start, end, changed, found == null ? null : found.slots(), query);
         }
-        Page page = page(start, Database.after(found.last()), staged.keys(), found.slots(), query);
+        Page page = page(start, Database.after(found.last()), changed, found.slots(), query);
         return page.resume() != null ? page : new Page(page.versions(), Keys.startOf(found.last() + 1));
     }
 
     private Page list(ByteString start, byte[] end, Query query) throws RocksDBException {
-        DeadRun run = new DeadRun(start);
-        NavigableSet<ByteString> staged = stagedKeys(query.prefix(), query.before());
+        DeadSpans.Jumps jumps = reader.deadSpans.jumps(Keys.position(start), query.before());
+        DeadRun run = new DeadRun(start, jumps);
+        List<byte[]> staged = stagedKeys(query.prefix(), query.before());
         Page page;
-        try (StoredKeys stored = new StoredKeys(database, end, null, reader.deadSpans)) {
+        try (StoredKeys stored = new StoredKeys(database, end, null, jumps)) {
             page = page(stored, start, end, staged, query, query.backwards() ? null : run);
         }
         DeadRun.Found found = run.longest(page.resume());
         DeadSpans.Span claim = found == null ? null : reader.deadSpans.claim(found.from(), found.to(), found.keys());
         if (claim != null) {
-            boolean isDead = false;
+            OptionalLong deleted = OptionalLong.empty();
             try {
-                isDead = isDead(claim.from(), claim.to());
+                deleted = lastDeletion(claim.from(), claim.to());
             } finally {
-                reader.deadSpans.settle(claim, isDead);
+                reader.deadSpans.settle(claim, deleted);
             }
         }
         return page;
     }
 
-    private boolean isDead(ByteString from, ByteString to) throws RocksDBException {
+    /** Its commit, or nothing if one of the keys has a value. */
+    private OptionalLong lastDeletion(ByteString from, ByteString to) throws RocksDBException {
         // This waits for a write that began too early to see the claim.
         writer.stamp();
-        for (ByteString key : stagedKeys(from, Long.MAX_VALUE).subSet(from, to)) {
-            if (!isDead(reader.newest(key))) {
-                return false;
-            }
+        DeadSpans.Jumps jumps = reader.deadSpans.jumps(Keys.position(from), Long.MAX_VALUE);
+        long last = 0;
+        StagedKeys staged = new StagedKeys(stagedKeys(from, Long.MAX_VALUE), from, to.toByteArray(), false, jumps);
+        for (ByteString key; (key = staged.key()) != null; staged.next()) {
+            last = Math.max(last, liveUntil(reader.newest(key)));
         }
-        try (StoredKeys stored = new StoredKeys(database, to.toByteArray(), null, reader.deadSpans)) {
+        try (StoredKeys stored = new StoredKeys(database, to.toByteArray(), null, jumps)) {
             stored.seek(from);
-            for (ByteString key; (key = stored.key()) != null; stored.next()) {
-                if (!isDead(new Stored(key, stored.value()))) {
-                    return false;
-                }
+            for (ByteString key; last != Long.MAX_VALUE && (key = stored.key()) != null; stored.next()) {
+                long until = liveUntil(new Stored(key, stored.value()));
+                // Its deletion may still be staged.
+                last = Math.max(last, until == Long.MAX_VALUE ? liveUntil(reader.newest(key)) : until);
             }
         }
-        return true;
+        return last == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(Math.max(last, jumps.deleted()));
     }
 
-    /** No read can find a value for the key. */
-    private boolean isDead(@Nullable Stored newest) {
-        return newest == null || (newest.isDeletion() && newest.stamp() < reader.floor());
+    /** No snapshot above this finds a value for the key. */
+    private static long liveUntil(@Nullable Stored newest) {
+        return newest == null ? 0 : newest.isDeletion() ? newest.commit() : Long.MAX_VALUE;
     }
 
     private static long lastPositionBefore(byte[] end) {
@@ -130,8 +135,8 @@ public final class Scans {
     }
 
     /** On return, each version that the scan needs is in RocksDB, or its key is in the result. */
-    private NavigableSet<ByteString> stagedKeys(ByteString prefix, long before) {
-        NavigableSet<ByteString> keys = null;
+    private List<byte[]> stagedKeys(ByteString prefix, long before) {
+        List<byte[]> keys = null;
         if (prefix.size() >= Keys.POSITION_BYTES && clears.stampAt(Keys.position(prefix)) <= writer.drainedStamp()) {
             keys = staging.keysAt(Keys.position(prefix));
         }
@@ -139,7 +144,7 @@ public final class Scans {
             return keys;
         }
         writer.drainCommitsBefore(before);
-        return new TreeSet<>(Keys.ORDER);
+        return List.of();
     }
 
     private static byte[] endOf(ByteString prefix, long lastPosition) {
@@ -155,8 +160,7 @@ public final class Scans {
     }
 
     /** Of the keys in RocksDB it looks only at those in the slots, or at all if that is null. */
-    private Page page(
-            ByteString start, byte[] end, NavigableSet<ByteString> staged, @Nullable LongList slots, Query query)
+    private Page page(ByteString start, byte[] end, List<byte[]> staged, @Nullable LongList slots, Query query)
             throws RocksDBException {
         try (StoredKeys stored = new StoredKeys(database, end, slots, null)) {
             return page(stored, start, end, staged, query, null);
@@ -164,18 +168,13 @@ public final class Scans {
     }
 
     private Page page(
-            StoredKeys stored,
-            ByteString start,
-            byte[] end,
-            NavigableSet<ByteString> allStaged,
-            Query query,
-            @Nullable DeadRun run)
+            StoredKeys stored, ByteString start, byte[] end, List<byte[]> allStaged, Query query, @Nullable DeadRun run)
             throws RocksDBException {
-        NavigableSet<ByteString> staged = allStaged.subSet(start, true, UnsafeByteOperations.unsafeWrap(end), false);
+        StagedKeys staged = new StagedKeys(allStaged, start, end, query.backwards(), stored.skipped);
         Comparator<ByteString> order = Keys.ORDER;
         if (query.backwards()) {
             stored.seekLast(start);
-            staged = staged.descendingSet();
+
             order = order.reversed();
         } else {
             stored.seek(start);
@@ -184,9 +183,9 @@ public final class Scans {
         long size = 0;
         for (int seen = 0; ; seen++) {
             ByteString storedKey = stored.key();
-            boolean isStaged =
-                    !staged.isEmpty() && (storedKey == null || order.compare(staged.first(), storedKey) <= 0);
-            ByteString key = isStaged ? staged.removeFirst() : storedKey;
+            ByteString stagedKey = staged.key();
+            boolean isStaged = stagedKey != null && (storedKey == null || order.compare(stagedKey, storedKey) <= 0);
+            ByteString key = isStaged ? stagedKey : storedKey;
             if (key == null
                     || (seen > 0
                             && (versions.size() >= query.limit() || size >= query.bytes() || seen >= KEYS_PER_PAGE))) {
@@ -196,11 +195,14 @@ public final class Scans {
             Stored newest = !wanted ? null : isStaged ? reader.newest(key) : new Stored(key, stored.value());
             Stored version = reader.around(newest, query.before()).before();
             if (run != null) {
-                run.pass(key, wanted && isDead(newest));
+                run.pass(key, wanted && liveUntil(newest) < query.before());
             }
             if (version != null && query.takes(version.commit(), version.isDeletion())) {
                 versions.add(version);
                 size += key.size() + (query.keysOnly() ? 0 : version.valueBytes());
+            }
+            if (isStaged) {
+                staged.next();
             }
             if (key.equals(storedKey)) {
                 stored.next();

@@ -16,6 +16,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -99,10 +100,10 @@ public final class Staging implements AutoCloseable {
         }
     }
 
-    /** The staged keys at the position, or null if there are too many to sort for one page of a listing. */
+    /** The staged keys at the position, with repeats, or null if there are too many for one page of a listing. */
     @Nullable
-    NavigableSet<ByteString> keysAt(long position) {
-        NavigableSet<ByteString> keys = new TreeSet<>(Keys.ORDER);
+    List<byte[]> keysAt(long position) {
+        List<byte[]> keys = new ArrayList<>();
         long held = roles.readLock();
         try {
             boolean all = active.keysAt(position, MAX_LISTED_KEYS, keys)

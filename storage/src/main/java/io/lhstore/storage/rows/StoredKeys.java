@@ -15,7 +15,7 @@ import org.rocksdb.RocksIterator;
 /** The newest versions in RocksDB between two keys: all of them, or those in some slots of the {@link ChangeIndex}. */
 final class StoredKeys implements AutoCloseable {
     private final @Nullable LongList slots;
-    private final @Nullable DeadSpans skipped;
+    final DeadSpans.@Nullable Jumps skipped;
 
     // Absent if there are no slots, as for most of a follower's reads.
     private final @Nullable View view;
@@ -31,7 +31,7 @@ final class StoredKeys implements AutoCloseable {
     private long unreachedSlot;
 
     /** The slots are in order, and null stands for all. Spans are skipped only within one row. */
-    StoredKeys(Database database, byte[] end, @Nullable LongList slots, @Nullable DeadSpans skipped) {
+    StoredKeys(Database database, byte[] end, @Nullable LongList slots, DeadSpans.@Nullable Jumps skipped) {
         this.skipped = skipped;
         this.end = end;
         this.slots = slots;
@@ -69,7 +69,7 @@ final class StoredKeys implements AutoCloseable {
         while (true) {
             ByteString found = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
             key = found == null || Keys.ORDER.compare(found, downTo) < 0 ? null : found;
-            DeadSpans.Span dead = key == null || skipped == null ? null : skipped.around(key);
+            DeadSpans.Span dead = key == null || skipped == null ? null : skipped.around(key.toByteArray());
             if (dead == null) {
                 return;
             }
@@ -100,8 +100,9 @@ final class StoredKeys implements AutoCloseable {
     /** Goes on to the first key that is in one of the slots, and is not skipped. */
     private void settle(RocksIterator at) throws RocksDBException {
         while (true) {
-            key = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
-            DeadSpans.Span dead = key == null || skipped == null ? null : skipped.around(key);
+            byte[] found = Database.hasEntry(at) ? at.key() : null;
+            key = found == null ? null : UnsafeByteOperations.unsafeWrap(found);
+            DeadSpans.Span dead = found == null || skipped == null ? null : skipped.around(found);
             if (dead != null) {
                 jump(at, dead.to());
                 continue;
