@@ -24,8 +24,8 @@ import org.HdrHistogram.Histogram;
  * many always wait, while the finished ones pile up. Items are numbered in their due order.
  */
 public final class Frontier implements Workload {
-    /** It outlasts the run, so no item may be claimed twice. */
-    private static final Duration LEASE = Duration.ofDays(30);
+    /** Short, so that the columns of past leases pile up too. */
+    private static final Duration LEASE = Duration.ofSeconds(20);
 
     private static final int LOADED_TOGETHER = 1000;
 
@@ -76,6 +76,7 @@ public final class Frontier implements Workload {
     public int run(long sequence, SplittableRandom random) {
         DueQueue queue = queues.get((int) (sequence % queues.size()));
         int reruns = 0;
+        long began = System.nanoTime();
         try {
             List<DueQueue.Claim> claims = queue.claim(batch, LEASE);
             claims.forEach(claim -> displacements.recordValue(Math.abs(take(claim) - claimed.getAndIncrement())));
@@ -88,7 +89,8 @@ public final class Frontier implements Workload {
             }
         } catch (RuntimeException e) {
             hasFailed = true;
-            checks.expect(!(e instanceof LeaseLostException), e::toString);
+            checks.expect(
+                    !(e instanceof LeaseLostException) || System.nanoTime() - began > LEASE.toNanos() / 2, e::toString);
             throw e;
         }
         return reruns;
@@ -97,7 +99,8 @@ public final class Frontier implements Workload {
     private long take(DueQueue.Claim claim) {
         long number = claim.due().toEpochMilli();
         checks.expect(
-                waiting.remove(number) && new String(claim.item(), UTF_8).endsWith("/" + number),
+                (waiting.remove(number) || claim.claims() > 1)
+                        && new String(claim.item(), UTF_8).endsWith("/" + number),
                 () -> "item " + number + " was claimed twice, or is damaged");
         return number;
     }
@@ -118,7 +121,8 @@ public final class Frontier implements Workload {
                                         .sum(),
                                 displacements.getValueAtPercentile(50),
                                 displacements.getValueAtPercentile(99)));
-        for (List<DueQueue.Claim> rest; !(rest = queues.getFirst().claim(LOADED_TOGETHER, LEASE)).isEmpty(); ) {
+        for (List<DueQueue.Claim> rest;
+                !(rest = queues.getFirst().claim(LOADED_TOGETHER, Duration.ofDays(1))).isEmpty(); ) {
             rest.forEach(this::take);
         }
         // A claim that failed may hold items, and an addition that failed may have added none.
