@@ -40,6 +40,7 @@ final class BatchIndex {
         for (Parsed page : all) {
             String canonical = canonicals.getOrDefault(page.hash, "");
             expected.put(Key.of(page.url, CONTENT), page.hash);
+            expected.put(Key.of(Indexer.PAGES, page.url), "");
             expected.put(Key.of(INDEX + page.url, HASH), page.hash);
             expected.put(Key.of(INDEX + page.url, LINKS), Page.format(page.links));
             expected.put(Key.of(INDEX + page.url, CANONICAL), canonical);
@@ -73,9 +74,16 @@ final class BatchIndex {
         Map<Key, String> missing = new HashMap<>(expected);
         List<String> differences = new ArrayList<>();
         snapshot.scan().forEach(entry -> {
+            String row = Indexer.text(entry.key().row());
+            if (row.endsWith("#index") || row.endsWith("#queue")) {
+                return;
+            }
             boolean content = Indexer.text(entry.key().column()).equals(CONTENT);
             String found = content ? Page.hash(entry.value()) : Indexer.text(entry.value());
-            String wanted = missing.remove(entry.key());
+            String wanted = missing.remove(
+                    row.startsWith(Indexer.PAGES + "#")
+                            ? Key.of(Indexer.PAGES, Indexer.text(entry.key().column()))
+                            : entry.key());
             if (!found.equals(wanted)) {
                 differences.add(entry.key() + (wanted == null ? " is left over" : " is wrong"));
             }

@@ -2,13 +2,16 @@ package io.lhstore.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lhstore.client.Columns;
 import io.lhstore.client.Entry;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.recipes.Combiner;
+import io.lhstore.client.recipes.Index;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *                in-links    how many such links there are                    the combiner
  *                score       the sum of their pages' weights                  the combiner
  * row hash:H     copy:URL    that page has this content; its canonical URL    "parse", "cluster"
+ * index "pages"  URL         the page is stored; one group for each host      the crawler
  * </pre>
  *
  * Only canonical pages' links count. Each step compares what it reads with what it wrote last time, so it does not matter
@@ -49,6 +53,7 @@ public final class Indexer {
     static final String SCORE = "score";
     static final String CLUSTER = "hash:";
     static final String COPY = "copy:";
+    static final String PAGES = "pages";
 
     /** They fit a transaction even with the longest URLs. */
     private static final int COPIES_PER_RUN = 1500;
@@ -58,10 +63,12 @@ public final class Indexer {
 
     private final Store store;
     private final Combiner sums;
+    private final Index pages;
 
     public Indexer(Store store) {
         this.store = store;
         this.sums = new Combiner(store, "sums");
+        this.pages = new Index(store, PAGES);
     }
 
     /** Before the first page is stored. */
@@ -75,23 +82,54 @@ public final class Indexer {
     /** Stores a page, or a new version of it. */
     public void store(String url, byte[] html) {
         store.transact(tx -> {
-            tx.put(Key.of(url, CONTENT), html);
+            store(tx, url, html);
             return url;
         });
     }
 
+    void store(Transaction tx, String url, byte[] html) {
+        tx.put(Key.of(url, CONTENT), html);
+        hostOf(url).put(tx, url, new byte[0]);
+    }
+
     public void remove(String url) {
         store.transact(tx -> {
-            tx.delete(Key.of(url, CONTENT));
+            remove(tx, url);
             return url;
         });
+    }
+
+    void remove(Transaction tx, String url) {
+        tx.delete(Key.of(url, CONTENT));
+        hostOf(url).delete(tx, url);
+    }
+
+    /** The stored URLs that start so, in order. A scan for the prefix would read every key of the store. */
+    public List<String> pagesUnder(String prefix) {
+        try (Snapshot snapshot = store.snapshot()) {
+            return hostOf(prefix)
+                    .list(snapshot, Columns.startingWith(prefix))
+                    .map(page -> text(page.key().column()))
+                    .toList();
+        }
+    }
+
+    private Index hostOf(String url) {
+        int path = url.indexOf('/', url.indexOf("//") + 2);
+        return pages.group(path < 0 ? url : url.substring(0, path));
     }
 
     /** Does this process's share of the work, until the workers are closed. */
     public List<Observers.Worker> work(int concurrency) {
         return List.of(
                 store.observers().run("parse", concurrency, (tx, key) -> parse(tx, text(key.row()))),
-                store.observers().run("cluster", concurrency, Indexer::cluster),
+                store.observers()
+                        .run(
+                                "cluster",
+                                concurrency,
+                                Observers.DEFAULT_RUN_DEADLINE,
+                                Isolation.SERIALIZABLE,
+                                Indexer::cluster),
                 store.observers()
                         .run(
                                 "invert",
@@ -117,11 +155,15 @@ public final class Indexer {
     }
 
     /** Moves the page to the cluster of its content, or out of the index. */
-    private static void parse(Transaction tx, String url) {
+    private void parse(Transaction tx, String url) {
         Map<Key, byte[]> stored = tx.getAll(List.of(Key.of(url, CONTENT), Key.of(INDEX + url, HASH)));
         byte[] html = stored.get(Key.of(url, CONTENT));
         String before = text(stored.get(Key.of(INDEX + url, HASH)));
         String hash = html == null ? "" : Page.hash(html);
+        if (html == null) {
+            // A sweep that deleted the page knew nothing of the index.
+            hostOf(url).delete(tx, url);
+        }
         if (hash.equals(before)) {
             return;
         }
@@ -139,7 +181,7 @@ public final class Indexer {
         tx.trigger("cluster", Key.of(CLUSTER + hash));
     }
 
-    /** Writing the copy's column too makes this conflict with a page that is leaving the cluster. */
+    /** It is serializable, so the URL that it hands out is still the first of the copies when it commits. */
     static void cluster(Transaction tx, Key cluster) {
         String canonical = null;
         int moved = 0;

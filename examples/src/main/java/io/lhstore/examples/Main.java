@@ -1,7 +1,6 @@
 package io.lhstore.examples;
 
 import io.lhstore.client.Observers;
-import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import java.io.IOException;
@@ -9,10 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.function.Consumer;
 
 /** Indexes a folder of HTML files as if it were a web site. */
 public final class Main {
@@ -21,9 +16,9 @@ public final class Main {
                    indexer crawl BASE_URL FOLDER   only store them, and remove those that are gone
                    indexer work                    only work, until stopped
                    indexer check BASE_URL FOLDER   wait for the workers, and compare with a batch computation
+                   indexer pages URL_PREFIX        the stored pages of one host that start so
                    indexer show URL""";
 
-    private static final int THREADS = 64;
     private static final int CONCURRENCY = Integer.getInteger("concurrency", 64);
     private static final Duration PATIENCE = Duration.ofHours(1);
     private static final int DIFFERENCES_SHOWN = 20;
@@ -47,6 +42,7 @@ public final class Main {
                 case "crawl/2" -> main.crawl(site(args));
                 case "work/0" -> main.work();
                 case "check/2" -> main.check(site(args));
+                case "pages/1" -> main.indexer.pagesUnder(args[1]).forEach(System.out::println);
                 case "show/1" -> main.show(args[1]);
                 default -> exit(2, USAGE);
             }
@@ -72,16 +68,8 @@ public final class Main {
     }
 
     private void crawl(Site site) {
-        List<String> gone;
-        try (Snapshot snapshot = store.snapshot()) {
-            gone = snapshot.scan(Scan.all().rowPrefix(site.base()).columnPrefix(Indexer.CONTENT))
-                    .map(entry -> Indexer.text(entry.key().row()))
-                    .filter(url -> !site.has(url))
-                    .toList();
-        }
-        inParallel(site.urls(), url -> indexer.store(url, site.read(url)));
-        inParallel(gone, indexer::remove);
-        System.out.println("stored " + site.urls().size() + " pages, and removed " + gone.size());
+        int gone = new Crawler(store, indexer, site).crawl();
+        System.out.println("stored " + site.urls().size() + " pages, and removed " + gone);
     }
 
     private void work() throws InterruptedException {
@@ -108,18 +96,6 @@ public final class Main {
                 summary.canonical().map(canonical -> "canonical " + canonical).orElse("not crawled") + ", score "
                         + summary.score());
         summary.inLinks().forEach((from, anchor) -> System.out.println(from + "\t" + anchor));
-    }
-
-    private static void inParallel(List<String> urls, Consumer<String> write) {
-        ExecutorService threads = Executors.newFixedThreadPool(THREADS);
-        try {
-            urls.stream()
-                    .map(url -> CompletableFuture.runAsync(() -> write.accept(url), threads))
-                    .toList()
-                    .forEach(CompletableFuture::join);
-        } finally {
-            threads.shutdownNow();
-        }
     }
 
     private static void exit(int code, String message) {

@@ -9,6 +9,8 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.examples.Indexer.Summary;
 import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -123,6 +125,20 @@ class IndexerTest {
         settle();
 
         assertThat(indexer.lookUp(SITE + "kept").inLinks()).isEmpty();
+    }
+
+    @Test
+    void aSecondCrawlFindsThePagesThatAreGone(@TempDir Path site) throws IOException {
+        for (String name : List.of("stays.html", "goes.html")) {
+            Files.writeString(site.resolve(name), name);
+        }
+        assertThat(new Crawler(store, indexer, new Site(SITE + "crawled", site)).crawl())
+                .isZero();
+        Files.delete(site.resolve("goes.html"));
+        assertThat(new Crawler(store, indexer, new Site(SITE + "crawled", site)).crawl())
+                .isEqualTo(1);
+        pages.put(SITE + "crawled/stays.html", "stays.html".getBytes(UTF_8));
+        assertThat(indexer.pagesUnder(SITE + "crawled/")).containsExactly(SITE + "crawled/stays.html");
     }
 
     @Test
