@@ -137,7 +137,7 @@ public final class Recorded {
                 });
     }
 
-    /** The first page of a span, in that direction. */
+    /** The first keys of a span, in that direction. */
     public CompletableFuture<List<Map.Entry<String, String>>> page(RowSpan span, boolean backwards, int limit) {
         ByteString row = RowSpan.rowOf(span.from());
         Request.Scan.Builder scan = Request.Scan.newBuilder()
@@ -145,7 +145,7 @@ public final class Recorded {
                 .setEnd(Objects.requireNonNull(span.end()))
                 .setBackwards(backwards)
                 .setLimit(limit);
-        return afterStart(txn.scan(span.from(), scan)).thenApply(page -> {
+        return afterStart(txn.scan(span.from(), scan)).thenCompose(page -> {
             RowSpan passed = page.resume().isEmpty()
                     ? span
                     : backwards ? new RowSpan(page.resume(), span.end()) : new RowSpan(span.from(), page.resume());
@@ -156,7 +156,13 @@ public final class Recorded {
             if (reads != null) {
                 reads.listed(passed);
             }
-            return entries;
+            if (page.resume().isEmpty() || entries.size() == limit) {
+                return CompletableFuture.completedFuture(entries);
+            }
+            RowSpan rest = backwards ? new RowSpan(span.from(), page.resume()) : new RowSpan(page.resume(), span.end());
+            return page(rest, backwards, limit - entries.size())
+                    .thenApply(more ->
+                            Stream.concat(entries.stream(), more.stream()).toList());
         });
     }
 

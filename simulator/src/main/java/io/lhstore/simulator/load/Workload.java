@@ -39,6 +39,8 @@ public final class Workload {
     private final Programs programs;
     private final History history = new History();
     private final Restorer restorer;
+    private final Queueing queue;
+    private final double queueShare;
     private final List<Worker> workers = new ArrayList<>();
     private final List<Long> timestamps = new ArrayList<>();
     private final double readShare;
@@ -58,6 +60,8 @@ public final class Workload {
         this.dice = world.newDice();
         this.programs = new Programs(dice, scenario.rows());
         this.restorer = new Restorer(cluster, history);
+        this.queue = new Queueing(dice);
+        this.queueShare = dice.oneOf(0, 0, 10, 30) / 100.0;
         this.readShare = dice.oneOf(20, 40, 70) / 100.0;
         this.importShare = dice.oneOf(0, 0, 3, 20) / 100.0;
         this.abandonShare = scenario.faults().contains(Fault.WORKER_DEATH) ? dice.oneOf(1, 3, 10) / 100.0 : 0;
@@ -140,6 +144,11 @@ public final class Workload {
         if (!mayWrite.getAsBoolean()) {
             return worker.transact(programs.reader(), false).thenAccept(timestamps::add);
         }
+        if (dice.chance(queueShare)) {
+            return dice.chance(abandonShare)
+                    ? worker.abandon(queue::claimAndAdd, dice.pick(List.of(CommitStage.values())))
+                    : queue.job(worker);
+        }
         if (dice.chance(abandonShare)) {
             return worker.abandon(programs.writer(), dice.pick(List.of(CommitStage.values())));
         }
@@ -188,6 +197,7 @@ public final class Workload {
     public void expectLosses() {
         lossy = true;
         programs.expectLosses();
+        queue.expectLosses();
     }
 
     public void stop() {
@@ -201,11 +211,14 @@ public final class Workload {
     }
 
     private void audit(Worker auditor) {
-        auditor.launch(() -> auditor.transact((client, txn) -> programs.audit(txn), true), succeeded -> {
-            if (!succeeded) {
-                audit(auditor);
-            }
-        });
+        auditor.launch(
+                () -> auditor.transact(
+                        (client, txn) -> queue.audit(txn).thenCompose(whole -> programs.audit(txn)), true),
+                succeeded -> {
+                    if (!succeeded) {
+                        audit(auditor);
+                    }
+                });
     }
 
     public @Nullable String unfinished() {
