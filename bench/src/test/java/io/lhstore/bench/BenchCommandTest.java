@@ -42,7 +42,9 @@ class BenchCommandTest {
                 "hot --pages 500 --scores 50",
                 "read --pages 500",
                 "bank --accounts 20",
-                "counter"
+                "counter",
+                "robots --serializable",
+                "queue --items 200"
             })
     void everyAnswerIsRight(String workload) throws IOException {
         JsonNode report = bench(workload, 0);

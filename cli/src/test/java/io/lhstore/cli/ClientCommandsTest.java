@@ -45,6 +45,10 @@ class ClientCommandsTest {
         cli.run("put", "@handle", "balance", "-5").ok();
         assertThat(cli.run("get", "@handle").ok()).isEqualTo("007\n");
         assertThat(cli.run("list", "@handle").ok()).isEqualTo("\t007\nbalance\t-5\n");
+        assertThat(cli.run("list", "@handle", "--backwards", "--limit", "1").ok())
+                .isEqualTo("balance\t-5\n");
+        assertThat(cli.run("list", "@handle", "--from", "balance").ok()).isEqualTo("balance\t-5\n");
+        assertThat(cli.run("list", "@handle", "--to", "balance").ok()).isEqualTo("\t007\n");
         cli.run("delete", "@handle", "balance").ok();
         cli.run("get", "@handle", "balance").fails(1, "not found");
     }

@@ -1,5 +1,6 @@
 package io.lhstore.simulator;
 
+import static com.google.protobuf.ByteString.copyFromUtf8;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -9,12 +10,15 @@ import io.lhstore.client.ConflictException;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.request.Coordinator;
+import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.load.Worker;
 import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -125,6 +129,43 @@ class SerializableFaultsTest extends Script {
         hold(Request.class, request -> request.getCommit().getCommit() == checked);
         put(X, "changed");
         assertThatThrownBy(() -> await(commit)).hasMessageContaining("what this one has read");
+    }
+
+    @Test
+    void aThinClientListsBackwardsAndIsToldWhichTurnItsReadsNeed() {
+        start(3, 2);
+        await(write(someone, "v", "row/a", "row/b", "row/c", "row/d"));
+        long start = timestamp();
+        Request.Builder listing = Request.newBuilder().setTimestamp(start);
+        Coordinate.Page.Builder page = listing.getCoordinateBuilder().getPageBuilder();
+        page.setRow(copyFromUtf8("row"))
+                .setFromColumn(copyFromUtf8("b"))
+                .setToColumn(copyFromUtf8("d"))
+                .setBackwards(true)
+                .setLimit(1);
+        List<String> columns = new ArrayList<>();
+        do {
+            Response answer = await(ask(leader(0), listing));
+            answer.getCoordinated()
+                    .getItemsList()
+                    .forEach(item -> columns.add(item.getColumn().toStringUtf8()));
+            page.setResume(answer.getResume());
+        } while (!page.getResume().isEmpty());
+        assertThat(columns).containsExactly("c", "b");
+
+        put("row/bb", "new");
+        Request.Builder order = Request.newBuilder().setTimestamp(start);
+        Coordinate.Commit.Builder commit = order.getCoordinateBuilder().getCommitBuilder();
+        commit.addWritesBuilder().getKeyBuilder().setRow(copyFromUtf8("count"));
+        commit.addReadsBuilder()
+                .setToColumn(page.getToColumn())
+                .getKeyBuilder()
+                .setRow(page.getRow())
+                .setColumn(page.getFromColumn());
+        Response refusal = await(ask(leader(0), order));
+        assertThat(refusal.getCode()).isEqualTo(Response.Code.CONFLICT);
+        assertThat(Coordinator.keyOf(refusal.getCoordinated().getReadTurn()))
+                .isEqualTo(RowSpan.rowTurn(Recorded.encode("row/")));
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.lhstore.checker.Attempt;
 import io.lhstore.checker.History;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
+import io.lhstore.client.Isolation;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
@@ -95,13 +96,14 @@ final class Worker {
         Deque<Attempt> attempts = new ArrayDeque<>();
         attempts.add(history.begin(name));
         try {
-            Transaction last = store.transact(transaction -> {
+            Isolation isolation = anyIsolation();
+            Transaction last = store.transact(isolation, transaction -> {
                 if (attempts.size() > 1) {
                     attempts.remove().aborted();
                     journal.count("rerun");
                 }
                 attempts.add(history.begin(name));
-                prepare(transaction, attempts.element());
+                prepare(transaction, isolation, attempts.element());
                 return transaction;
             });
             committed(attempts.element(), last.commitTimestamp());
@@ -115,8 +117,9 @@ final class Worker {
 
     private void commitOnce() {
         Attempt attempt = history.begin(name);
-        try (Transaction transaction = store.begin()) {
-            prepare(transaction, attempt);
+        Isolation isolation = anyIsolation();
+        try (Transaction transaction = store.begin(isolation)) {
+            prepare(transaction, isolation, attempt);
             committed(attempt, transaction.commit());
         } catch (RuntimeException e) {
             failed(attempt, e);
@@ -128,8 +131,9 @@ final class Worker {
         Crashes.Stage[] stages = Crashes.Stage.values();
         Crashes.Stage stage = stages[ThreadLocalRandom.current().nextInt(stages.length)];
         Attempt attempt = history.begin(name);
-        try (Transaction transaction = store.begin()) {
-            prepare(transaction, attempt);
+        Isolation isolation = anyIsolation();
+        try (Transaction transaction = store.begin(isolation)) {
+            prepare(transaction, isolation, attempt);
             String handle = Crashes.dieAt(transaction, stage);
             attempt.died(stage == Crashes.Stage.PRIMARY_COMMITTED);
             unsettled.add(new Unsettled(attempt, handle));
@@ -140,7 +144,14 @@ final class Worker {
         }
     }
 
-    private void prepare(Transaction transaction, Attempt attempt) {
+    private static Isolation anyIsolation() {
+        return ThreadLocalRandom.current().nextBoolean() ? Isolation.SERIALIZABLE : Isolation.SNAPSHOT;
+    }
+
+    private void prepare(Transaction transaction, Isolation isolation, Attempt attempt) {
+        if (isolation == Isolation.SERIALIZABLE) {
+            attempt.serializable();
+        }
         attempt.started(transaction.timestamp());
         new Observer(keys, attempt).readAndWriteSome(transaction);
         attempt.committing();
