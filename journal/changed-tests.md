@@ -234,3 +234,4 @@ The simulator now waits for the sweeps' own writer before it checks observers. A
 
 `LostEngineTest` hung once, and left no trace. One of its cases pauses a node and then waits for good until a commit blocks. But `LocalCluster.pause` returned once the signal was sent, and on a busy machine the node can
 serve that commit first. It now waits until the node has stopped. That this was the hang is a guess: 17 runs of the whole class before the change all passed.
+| `RocksRowsTest.theTombstonesOfAQueueRowGoSoonAfterTheSafePoint` | Listings now jump over recent deletions, so its listing no longer wants the deleted keys. It passes their tombstones as before, with the same limits. |
