@@ -100,7 +100,7 @@ public final class Queueing {
                             for (Item item : found) {
                                 QueueColumn holder = held.get(item.column.id());
                                 Violation.unless(
-                                        !item.column.equals(holder) || holder.leaseEnd() <= now,
+                                        !item.column.equals(holder) || item.column.leaseEnd() <= now,
                                         () -> item + " was claimed at " + now + ", while another held it");
                                 client.world.count("queue leases ended", item.column.leaseEnd() == 0 ? 0 : 1);
                                 claimed.add(
