@@ -8,6 +8,8 @@ the [manual](../README.md#manual) describes the product.
 - [A shorter commit, still without clocks](short-commit.md)
 - [Reads without leases](reads-without-leases.md). Superseded by short-commit.md.
 - [Hot rows: turns against back-off](hot-rows.md)
+- [Serializable transactions: a recheck at the commit timestamp](serializable.md)
+- [A queue and an index on hashed rows](ordered-work.md)
 - [Shared reads of a hot key](shared-reads.md)
 - [What grows while calls wait](bounded-waits.md)
 - [The safe point, as the control group sees it](safe-point.md). Partly superseded by clean-up-beside-a-lost-bucket.md.

@@ -69,9 +69,11 @@ final class Crawler {
     }
 
     private void visitAllDue() {
-        for (List<DueQueue.Claim> claims; !(claims = frontier.claim(CLAIMED_TOGETHER, LEASE)).isEmpty(); ) {
+        List<DueQueue.Claim> claims;
+        do {
+            claims = frontier.claim(CLAIMED_TOGETHER, LEASE);
             claims.forEach(this::visit);
-        }
+        } while (!claims.isEmpty());
     }
 
     private void visit(DueQueue.Claim claim) {

@@ -121,10 +121,11 @@ public final class Frontier implements Workload {
                                         .sum(),
                                 displacements.getValueAtPercentile(50),
                                 displacements.getValueAtPercentile(99)));
-        for (List<DueQueue.Claim> rest;
-                !(rest = queues.getFirst().claim(LOADED_TOGETHER, Duration.ofDays(1))).isEmpty(); ) {
+        List<DueQueue.Claim> rest;
+        do {
+            rest = queues.getFirst().claim(LOADED_TOGETHER, Duration.ofDays(1));
             rest.forEach(this::take);
-        }
+        } while (!rest.isEmpty());
         // A claim that failed may hold items, and an addition that failed may have added none.
         checks.expect(hasFailed || waiting.isEmpty(), () -> waiting.size() + " items are lost");
         return checks.verdict();
