@@ -204,7 +204,7 @@ public final class Node {
             upkeep.tick();
             context.source.tick();
             mender.tick();
-            context.rows.writeSoon();
+            context.rows.tick();
         }
     }
 

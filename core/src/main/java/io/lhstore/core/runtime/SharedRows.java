@@ -26,7 +26,7 @@ import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Batches the node's use of its rows. Changes are written a tick's worth at a time, and only after the log records
+ * Batches the node's use of its rows. Changes gather unless somebody waits for them, and are written only after the log records
  * that caused them are durable, so the rows are never ahead of the log.
  */
 public final class SharedRows {
@@ -50,6 +50,9 @@ public final class SharedRows {
     /** Reached only if a disk is slow. Most batches end sooner. */
     private static final int GATHER_MILLIS = 2;
 
+    /** Each write wakes two threads, and finds the writer's code and tables gone from the processor's cache. */
+    private static final int WRITE_EVERY_MILLIS = 50;
+
     private static final int BYTES_AT_ONCE = 32 << 10;
     private static final int ROW_OVERHEAD_BYTES = 64;
 
@@ -68,6 +71,7 @@ public final class SharedRows {
     private long writingBytes;
     private long bytesAtOnce;
     private boolean awaited;
+    private long writeAt;
     private int unfinishedReads;
 
     /** While the last batch has only keys and is running, the next keys gather until this time at most. */
@@ -170,6 +174,10 @@ public final class SharedRows {
     /** Runs the action once reads see all earlier changes. */
     public void afterWritten(Runnable action) {
         afterChanges.add(action);
+    }
+
+    public void tick() {
+        awaited |= clock.now() >= writeAt;
     }
 
     /** Somebody waits: don't gather for longer than this pass of the loop. */
@@ -325,6 +333,7 @@ public final class SharedRows {
         if (changes.isEmpty() && afterChanges.isEmpty()) {
             return;
         }
+        writeAt = clock.now() + WRITE_EVERY_MILLIS;
         RowBatch batch = changes;
         List<Runnable> actions = afterChanges;
         long bytes = changeBytes;

@@ -89,6 +89,7 @@ public final class Database {
     private final ScheduledExecutorService indexer =
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-index"));
     private final CompactionRoom room;
+    private final Level0Merges merges;
     private final DamagedCompactions damagedCompactions;
     private final Arena listening = Arena.ofAuto();
     private volatile @Nullable Salvager salvager;
@@ -143,6 +144,7 @@ public final class Database {
         lookups = new TableLookups(rocks, tuning.cache, tuning.cacheBytes, tuning.stageRecords());
         blockSizes = new BlockSizes(rocks, List.of(versions, notes));
         jobSizes = new JobSizes(rocks, versions, List.of(notes, state), tuning.stageBytes);
+        merges = new Level0Merges(rocks);
         room = new CompactionRoom(rocks, families, tuning, jobSizes, folder, disk);
         try {
             run(() -> {
@@ -295,6 +297,7 @@ public final class Database {
         try {
             room.compactRefusedInPieces();
             room.holdSpareRoom();
+            merges.review(jobSizes.mergedLevel0Bytes());
         } catch (RocksDBException | IOException | UncheckedIOException e) {
             // As when RocksDB has taken the same tables. A failure that matters also fails writes.
             LOG.debug("A step of compaction is put off", e);

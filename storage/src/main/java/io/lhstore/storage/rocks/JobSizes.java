@@ -31,7 +31,7 @@ public final class JobSizes {
     private final List<ColumnFamilyHandle> others;
     private final long stageBytes;
     private volatile long firstLevelBytes;
-    private int level0Tables;
+    private volatile int level0Tables;
 
     JobSizes(RocksDB rocks, ColumnFamilyHandle versions, List<ColumnFamilyHandle> others, long stageBytes) {
         this.rocks = rocks;
@@ -43,6 +43,15 @@ public final class JobSizes {
     /** The most that level 0 holds, and the level below it. Merging the two is the largest compaction. */
     public long firstLevelBytes() {
         return firstLevelBytes;
+    }
+
+    /** For {@link Level0Merges}. A small store keeps too few tables in level 0 for those. */
+    long mergedLevel0Bytes() {
+        return isLargeStore() ? firstLevelBytes / FEW_LEVEL0_TABLES : 0;
+    }
+
+    private boolean isLargeStore() {
+        return level0Tables == MANY_LEVEL0_TABLES;
     }
 
     public long tableBytes() {
@@ -71,7 +80,7 @@ public final class JobSizes {
 
     private void fitLevel0() throws RocksDBException {
         long stages = rocks.getLongProperty(versions, "rocksdb.live-sst-files-size") / stageBytes;
-        boolean isLarge = stages >= STAGES_OF_LARGE_STORE / (level0Tables == MANY_LEVEL0_TABLES ? 2 : 1);
+        boolean isLarge = stages >= STAGES_OF_LARGE_STORE / (isLargeStore() ? 2 : 1);
         int wanted = isLarge ? MANY_LEVEL0_TABLES : FEW_LEVEL0_TABLES;
         if (wanted != level0Tables) {
             rocks.setOptions(

@@ -76,6 +76,25 @@ class PiecewiseCompactionTest {
                 .files();
     }
 
+    @Test
+    void onlyTheSmallTablesAboveALargeOneAreMergedWithinLevel0() throws RocksDBException {
+        Level0Merges merges = new Level0Merges(database.rocks);
+        for (int stamp = 1; stamp <= 14; stamp++) {
+            merges.review(ROOM);
+            write(0, stamp == 2 ? 100 : 10, stamp);
+            database.flush();
+        }
+        List<String> before = tables(0).stream().map(SstFileMetaData::fileName).toList();
+        try (View view = new View(View.NEWEST, null)) {
+            byte[] newest = database.rocks.get(view.options, "000001".getBytes(US_ASCII));
+
+            merges.review(ROOM);
+
+            assertThat(tables(0)).map(SstFileMetaData::fileName).hasSize(3).endsWith(before.get(12), before.get(13));
+            assertThat(database.rocks.get(view.options, "000001".getBytes(US_ASCII))).isNotNull().isEqualTo(newest);
+        }
+    }
+
     private void assertThatAStepKeepsToItsRoom() throws RocksDBException {
         var before = database.rocks.getLiveFilesMetaData();
 
