@@ -70,7 +70,7 @@ class ImportFaultsTest extends Script {
             leader.crash();
             leader.start();
         }
-        seconds(when.equals("at once") ? 0 : 3);
+        seconds(when.equals("at once") ? 0 : 8);
 
         send(answered);
         assertThat(send(delayed).getCode()).isEqualTo(Code.CONFLICT);

@@ -19,7 +19,9 @@ public final class RecentPages {
         }
     }
 
-    private static final int KEPT_MILLIS = 1000;
+    /** A page that began before a forgotten one committed is refused, and those of many importers wait for seconds. */
+    private static final int KEPT_MILLIS = 5000;
+
     private static final int KEPT_PAGES = 128;
 
     /** Newest first. */
