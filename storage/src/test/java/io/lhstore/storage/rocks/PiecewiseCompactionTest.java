@@ -91,7 +91,9 @@ class PiecewiseCompactionTest {
             merges.review(ROOM);
 
             assertThat(tables(0)).map(SstFileMetaData::fileName).hasSize(3).endsWith(before.get(12), before.get(13));
-            assertThat(database.rocks.get(view.options, "000001".getBytes(US_ASCII))).isNotNull().isEqualTo(newest);
+            assertThat(database.rocks.get(view.options, "000001".getBytes(US_ASCII)))
+                    .isNotNull()
+                    .isEqualTo(newest);
         }
     }
 
