@@ -57,6 +57,7 @@ the [manual](../README.md#manual) describes the product.
 - [Full and stuck disks](bad-disks.md)
 - [Who may use the reserve](reserve.md)
 - [One link that fails](one-link.md)
+- [Changing replicas and settings under load](live-changes.md)
 
 ## Recovery, backup and restore
 
@@ -123,6 +124,7 @@ the [manual](../README.md#manual) describes the product.
 
 ## Clients and operators
 
+- [Rights to rows](rights.md)
 - [The client: one state machine, and how it reaches its threads](client.md)
 - [A client after an Error: replace the engine](lost-engines.md)
 - [A node takes a thin client's steps](coordinator.md)
