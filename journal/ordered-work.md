@@ -38,6 +38,21 @@ Neither rule was measured by itself. A claim that finds too few in its row reads
 
 The number of rows is stored. With a constructor's argument alone, a worker that was given a smaller number would silently never see some items.
 
+## The rate
+
+The aim was 10,000 claims a second from 200 workers on one machine, and **the default queue missed it on half of one**. Three nodes had ten cores and the generator six, with 10 minutes of retention, for 32 s after 12 s of warm-up.
+No run slowed down as it went, and no item was lost or claimed twice.
+
+| rows | items in a claim | items a second | claims with a conflict | places out of order, median and p99 |
+|--:|--:|---|--:|---|
+| 16 | 10 | 6,720; 7,600; 7,670 | 19% | 2,000 and 11,000 |
+| 128 | 10 | 9,980 | 4% | 5,600 and 35,000 |
+| 16 | 1 | 3,130 | 28% | 290 and 1,200 |
+| 256 | 1 | 4,170 | 8% | 3,700 and 24,000 |
+
+Each item is also finished and replaced in a transaction of its own, one after another, so a claim of ten is one of a worker's eleven transactions. Finishing a claim's items together was not timed, nor were more loops.
+The p99 is five times the workers' items in hand, which suggests that rows drift apart, and that the rule for catching up is too weak among separate workers.
+
 ## The index
 
 Terms are spread by CRC-32, which every language has. Dividing by ranges of terms would need splits, and rising terms would make one row hot. Since rows never split, 16 of them can't index 40 TB: groups, such as hosts, have rows of their own.

@@ -42,3 +42,15 @@ answered only when the row's locks have gone. Otherwise the holder's own listing
 | Overload | A recheck is a read, but is shed only with prewrites. Reads that wait for its sender's locks could otherwise keep it out. |
 | The upgrade | A node of 0.4.0 would ignore a commit's `reads`. Below level 5 the client therefore commits by itself, and its recheck is refused. |
 | Shared reads of a hot key | Relays spread the gets, but every recheck goes to the leader. One key's serializable readers are bounded by one loop. |
+
+## What it costs
+
+Three nodes on five cores and the generator on three, beside two other clusters on a quiet machine of 32 cores. Each pair ran for 10 s each on one new cluster. The first of a pair is still warming up, which
+weighs as much as the isolation does. So only the pairs with the serializable run first are a safe bound.
+
+| commits a second, serializable / snapshot | serializable first | snapshot first |
+|---|---|---|
+| `robots --concurrency 64` | 9,355 / 12,242; 13,371 / 15,309; 14,281 / 17,047 | 9,346 / 6,680; 14,647 / 12,922; 13,552 / 15,221 |
+| `crawl --pages 20000 --clients 200 --concurrency 128` | 5,281 / 5,853; 6,156 / 6,574; 6,139 / 6,222 | 6,118 / 4,553; 6,447 / 5,658; 5,969 / 5,659 |
+
+Snapshot isolation sends nothing new, and passes a few tests for an empty list. It was not timed against the code before.
