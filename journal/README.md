@@ -131,6 +131,7 @@ the [manual](../README.md#manual) describes the product.
 - [A flatter transaction engine](flat-engine.md)
 - [What the first cuts in the commit path add up to](flat-path-so-far.md)
 - [What passes between the parts of a commit](flat-path.md)
+- [Entries and syncs in step](cadence.md)
 - [The Python client](python-client.md)
 - [The launcher and the commands](command-line.md)
 - [What surrounds a node: its log's reader, its memory and its launcher](surroundings.md)
@@ -163,6 +164,7 @@ the [manual](../README.md#manual) describes the product.
 | [backup-packed-pages.patch](backup-packed-pages.patch) | `5bde250` |
 | [bucket-path-ring.patch](bucket-path-ring.patch) | `c396c31` |
 | [coordinator-variants.patch](coordinator-variants.patch) | `6fb4e82` |
+| [cadence-entries.patch](cadence-entries.patch) | `e0a01c0` |
 | [flat-path-held.patch](flat-path-held.patch) | `8e5d0cd` |
 | [scale-pace.patch](scale-pace.patch) | `d1c0f9a` |
 | [scale-stalls.patch](scale-stalls.patch) | `bda95fc` |

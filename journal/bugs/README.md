@@ -11,7 +11,7 @@ Many bugs would fit two, and nobody has checked the labels.
 | [Late, repeated or concurrent work](#late-repeated-or-concurrent-work) | 28 |
 | [A library or the system did something unexpected](#a-library-or-the-system-did-something-unexpected) | 28 |
 | [A stale or partial view was trusted](#a-stale-or-partial-view-was-trusted) | 27 |
-| [Two cases were taken for one](#two-cases-were-taken-for-one) | 25 |
+| [Two cases were taken for one](#two-cases-were-taken-for-one) | 26 |
 | [Input was misread or not checked](#input-was-misread-or-not-checked) | 25 |
 | [A record was missing or forgotten](#a-record-was-missing-or-forgotten) | 23 |
 | [Disk space was not counted or not freed](#disk-space-was-not-counted-or-not-freed) | 21 |
@@ -278,6 +278,7 @@ The evidence that the code went by fitted both.
 - [`node trust` trusted another node at the same address](trust-reaches-other-node.md)
 - [Two shortened logs of five lose commits](two-damaged-logs.md)
 - [Exit codes that tell the wrong thing](txn-exit-2-after-commit.md)
+- [One conflict made the frames between busy nodes urgent for good](urgency-spreads.md)
 
 ## Input was misread or not checked
 

@@ -23,11 +23,6 @@ public interface Workers {
     /** Runs the action on the node's thread, for waits that are shorter than a tick. */
     void after(long micros, Runnable action);
 
-    /** Whether buckets may make entries of the commands that have gathered. If not, the node gets a turn once they may. */
-    default boolean mayPropose() {
-        return true;
-    }
-
     /**
      * Whether a sync of the log may begin, which it then must. If not, the node gets a turn once it may.
      *

@@ -68,7 +68,6 @@ public final class Replicas {
     private final Claims claims = new Claims();
     private final Queue<Replica> awake = new ArrayDeque<>();
     private final Queue<Replica> reshaped = new ArrayDeque<>();
-    private final List<Replica> awaitingLog = new ArrayList<>();
 
     /** Only these are ticked between heartbeats. */
     private final Set<Replica> busy = new LinkedHashSet<>();
@@ -327,13 +326,6 @@ public final class Replicas {
         for (Replica replica = reshaped.poll(); replica != null; replica = reshaped.poll()) {
             mover.follow(replica);
         }
-        if (!awaitingLog.isEmpty() && context.log.wantsEntries()) {
-            for (Replica replica : awaitingLog) {
-                replica.awaitsLog = false;
-                replica.wake();
-            }
-            awaitingLog.clear();
-        }
         for (Replica replica = awake.poll(); replica != null; replica = awake.poll()) {
             replica.flush();
         }
@@ -395,15 +387,6 @@ public final class Replicas {
     void tickOften(Replica replica) {
         context.fitness.warmUp.served(context.now());
         busy.add(replica);
-    }
-
-    /** If not, it is flushed again once it may. */
-    boolean mayPropose(Replica replica) {
-        if (!replica.awaitsLog && !context.log.wantsEntries()) {
-            replica.awaitsLog = true;
-            awaitingLog.add(replica);
-        }
-        return !replica.awaitsLog;
     }
 
     void flushSoon(Replica replica) {

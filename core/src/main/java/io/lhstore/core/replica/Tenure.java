@@ -90,11 +90,6 @@ public final class Tenure {
         wake();
     }
 
-    /** Whether it is time to propose what has gathered. If not, the service is flushed once it is. */
-    public boolean mayPropose() {
-        return replica.mayPropose();
-    }
-
     public void propose(ByteString command, Runnable applied) {
         proposeUnhurried(command, null, applied);
         hurry();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Response;
 import org.junit.jupiter.api.Test;
 
 class HasteTest {
@@ -19,5 +20,14 @@ class HasteTest {
 
         assertThat(haste.coversRound(1)).isTrue();
         assertThat(haste.coversRound(2)).isFalse();
+    }
+
+    @Test
+    void aTurnIsUrgentOnlyIfOthersQueueForIt() {
+        Haste haste = new Haste(() -> 0);
+        Response.Builder grant = Response.newBuilder().setGrant(1);
+
+        assertThat(haste.covers(7, grant.build())).isFalse();
+        assertThat(haste.covers(7, grant.setContended(true).build())).isTrue();
     }
 }

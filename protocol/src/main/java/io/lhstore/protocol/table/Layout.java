@@ -41,6 +41,10 @@ public final class Layout {
 
     private Table header = Table.newBuilder().setBuckets(1).build();
     private final NavigableMap<Integer, Member> members = new TreeMap<>();
+
+    /** The same. A node looks up several for each frame. */
+    private final Map<Integer, Member> byId = new HashMap<>();
+
     /** By id: a version no older than the member's last change. */
     private long[] memberVersions = new long[0];
 
@@ -69,6 +73,7 @@ public final class Layout {
         // The first change from a rebuilt control group lists everything. What else the lost one added never was.
         if (version() == 0 || Generations.isReplaced(version(), table.getVersion())) {
             members.clear();
+            byId.clear();
             listings.clear();
             retired.clear();
             memberVersions = new long[0];
@@ -100,6 +105,7 @@ public final class Layout {
         }
         for (Member member : table.getMembersList()) {
             members.put(member.getId(), member);
+            byId.put(member.getId(), member);
             if (memberVersions.length <= member.getId()) {
                 memberVersions = Arrays.copyOf(memberVersions, member.getId() * 3 / 2 + 1);
             }
@@ -324,7 +330,7 @@ public final class Layout {
     }
 
     public @Nullable Member member(int id) {
-        return members.get(id);
+        return byId.get(id);
     }
 
     public @Nullable Placement placement(int group) {

@@ -1,60 +1,54 @@
 package io.lhstore.server.loop;
 
-import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.NullMarked;
 
 /**
- * Lets a loop under pressure do something only once in a <em>bar</em>. Bars go by the time of day, so all leaders propose
- * together, and all nodes sync once those entries have come. Clocks that disagree cost a commit up to two bars, and
- * nothing else. See journal/cadence.md.
+ * Lets a loaded loop sync only once in a <em>bar</em>. Bars go by the time of day, so a leader and its followers sync
+ * together. Clocks that disagree cost each sync at most a bar's wait. See journal/cadence.md.
  */
 @NullMarked
 final class Cadence {
-    /** At full pressure. Under less it is halved, so that nodes of unequal loads stay in step. */
-    static final long BAR_NANOS = 5_000_000;
+    /** Of a busy loop. One that is short of a core has bars of twice that, so the two stay in step. */
+    static final long BAR_NANOS = 4_000_000;
 
-    /** How far into a bar its sync begins. */
-    static final long SYNC_PERCENT = 25;
+    /** Bars lighten the load that they are for, so they outlast it by this long. */
+    static final long LASTING_NANOS = 400_000_000;
 
+    private final LongSupplier nanos;
     private final LongSupplier wallNanos;
-    private final LongConsumer turnAfter;
-    private final boolean isSync;
-    private long openedAt;
-    private long alarmAt;
-    private boolean open;
+    private long busyUntil;
+    private long shortUntil;
+    private long syncedAt;
+    private boolean syncsInThisTurn;
 
-    /** @param turnAfter has the loop take a turn after that many nanoseconds */
-    Cadence(boolean isSync, LongSupplier wallNanos, LongConsumer turnAfter) {
-        this.isSync = isSync;
+    Cadence(LongSupplier nanos, LongSupplier wallNanos) {
+        this.nanos = nanos;
         this.wallNanos = wallNanos;
-        this.turnAfter = turnAfter;
+        busyUntil = nanos.getAsLong();
+        shortUntil = busyUntil;
     }
 
-    /** If so, that holds for the rest of the turn. If not, the loop gets a turn once it does. */
-    boolean allows(double pressure) {
-        long bar = pressure >= 0.75 ? BAR_NANOS : pressure >= 0.4 ? BAR_NANOS / 2 : 0;
-        if (open || bar == 0) {
-            return true;
+    /** How long a sync should still wait. If that is 0, it is taken to begin, and so may all others of this turn. */
+    long untilSync() {
+        long now = nanos.getAsLong();
+        long bar = shortUntil - now > 0 ? 2 * BAR_NANOS : busyUntil - now > 0 ? BAR_NANOS : 0;
+        if (bar == 0 || syncsInThisTurn) {
+            return 0;
         }
-        long now = wallNanos.getAsLong();
-        long began = now - Math.floorMod(now - (isSync ? bar * SYNC_PERCENT / 100 : 0), bar);
-        open = openedAt < began || openedAt > now;
-        if (open) {
-            openedAt = now;
-        } else if (alarmAt != began + bar) {
-            alarmAt = began + bar;
-            turnAfter.accept(alarmAt - now);
+        long wall = wallNanos.getAsLong();
+        if (Math.floorDiv(wall, bar) == Math.floorDiv(syncedAt, bar)) {
+            return bar - Math.floorMod(wall, bar);
         }
-        return open;
+        syncedAt = wall;
+        syncsInThisTurn = true;
+        return 0;
     }
 
-    /** The turn that it asked for has come, though perhaps too soon by the time of day. */
-    void rang() {
-        alarmAt = 0;
-    }
-
-    void endTurn() {
-        open = false;
+    void endTurn(boolean busy, boolean shortOfCores) {
+        long until = nanos.getAsLong() + LASTING_NANOS;
+        busyUntil = busy ? until : busyUntil;
+        shortUntil = shortOfCores ? until : shortUntil;
+        syncsInThisTurn = false;
     }
 }

@@ -43,10 +43,9 @@ public final class NodeLoop extends PacedLoop {
     private final List<LongConsumer> turnListeners = new ArrayList<>();
     private final Vigil vigil = new Vigil(System::nanoTime, NodeLoop::offerCore);
     private final Thrift thrift = new Thrift();
-    private final Cadence proposals = new Cadence(false, NodeLoop::wallNanos, this::ringAfter);
-    private final Cadence syncs = new Cadence(true, NodeLoop::wallNanos, this::ringAfter);
+    private final Cadence cadence = new Cadence(System::nanoTime, NodeLoop::wallNanos);
     private volatile @Nullable Thread thread;
-    private boolean lingers;
+    private boolean awaitsSync;
 
     private volatile double pressure;
     private LongSupplier pace = () -> 0;
@@ -126,7 +125,7 @@ public final class NodeLoop extends PacedLoop {
     public void hurry() {
         if (inEventLoop()) {
             thrift.hurry();
-        } else if (!hasNode || thrift.pressure() > 0) {
+        } else if (thrift.pressure() > 0) {
             LockSupport.unpark(thread);
         }
     }
@@ -146,30 +145,16 @@ public final class NodeLoop extends PacedLoop {
         return vigil.polledNanos();
     }
 
-    /** See {@link Workers#mayPropose}. */
-    boolean mayPropose() {
-        return proposals.allows(thrift.isHurried() ? 0 : pressure);
-    }
-
     /** See {@link Workers#maySync}. */
     boolean maySync(boolean own) {
         boolean quiet = HAS_SPARE_CORES && clients() < FlushPolicy.CROWD && !policy().isBusy();
-        long wait = vigil.untilSync(own && quiet);
-        if (wait > 0 && !lingers) {
-            lingers = true;
-            var _ = schedule(() -> guard(() -> lingers = false), wait, TimeUnit.NANOSECONDS);
+        long lingers = vigil.untilSync(own && quiet);
+        long wait = lingers > 0 || thrift.isHurried() ? lingers : cadence.untilSync();
+        if (wait > 0 && !awaitsSync) {
+            awaitsSync = true;
+            var _ = schedule(() -> guard(() -> awaitsSync = false), wait, TimeUnit.NANOSECONDS);
         }
-        return wait <= 0 && syncs.allows(thrift.isHurried() ? 0 : pressure);
-    }
-
-    private void ringAfter(long nanos) {
-        var _ = schedule(
-                () -> guard(() -> {
-                    proposals.rang();
-                    syncs.rang();
-                }),
-                nanos,
-                TimeUnit.NANOSECONDS);
+        return wait <= 0;
     }
 
     private static long wallNanos() {
@@ -204,9 +189,10 @@ public final class NodeLoop extends PacedLoop {
     @Override
     protected void endTurn() {
         flushes.forEach(this::guard);
-        proposals.endTurn();
-        syncs.endTurn();
-        pressure = Math.max(thrift.pressure(), policy().crowdPressure());
+        boolean busy = policy().crowdPressure() >= 0.5;
+        // Nodes share a thread only for lack of cores.
+        cadence.endTurn(busy, thrift.pressure() >= 0.5 || (busy && flushes.size() > 1));
+        pressure = thrift.isHurried() ? 0 : Math.max(thrift.pressure(), policy().crowdPressure());
     }
 
     @Override

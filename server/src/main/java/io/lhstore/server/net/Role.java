@@ -30,12 +30,17 @@ public enum Role {
             return true;
         }
         // Comparing sizes also covers every field that is added to a frame later.
-        Frame.Builder plain = Frame.newBuilder().setCluster(frame.getCluster()).addAllRequests(frame.getRequestsList());
+        Frame.Builder plain = Frame.newBuilder().setCluster(frame.getCluster());
+        for (int i = 0; i < frame.getRequestsCount(); i++) {
+            if (frame.getRequests(i).getForwards() != 0) {
+                return false;
+            }
+            plain.addRequests(frame.getRequests(i));
+        }
         if (frame.hasToLoop()) {
             plain.setToLoop(frame.getToLoop());
         }
-        return plain.build().getSerializedSize() == frame.getSerializedSize()
-                && frame.getRequestsList().stream().allMatch(request -> request.getForwards() == 0);
+        return plain.build().getSerializedSize() == frame.getSerializedSize();
     }
 
     @Override

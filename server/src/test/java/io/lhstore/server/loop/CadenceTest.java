@@ -3,48 +3,43 @@ package io.lhstore.server.loop;
 import static io.lhstore.server.loop.Cadence.BAR_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class CadenceTest {
-    private long now = 1000 * BAR_NANOS + 10;
-    private final List<Long> alarms = new ArrayList<>();
-    private final Cadence proposals = new Cadence(false, () -> now, alarms::add);
+    private long now = 10;
+    private long day = 1000 * BAR_NANOS;
+    private final Cadence cadence = new Cadence(() -> now, () -> day + now);
 
-    private static boolean turn(Cadence cadence, double pressure) {
-        boolean allowed = cadence.allows(pressure);
-        assertThat(cadence.allows(pressure)).as("for the turn's next bucket").isEqualTo(allowed);
-        cadence.endTurn();
-        return allowed;
+    private void syncUnderLoad(boolean shortOfCores) {
+        cadence.endTurn(true, shortOfCores);
+        assertThat(cadence.untilSync()).isZero();
+        assertThat(cadence.untilSync()).as("for the thread's next node").isZero();
+        cadence.endTurn(false, false);
     }
 
     @Test
-    void aLoopUnderPressureWaitsForTheNextBarAndIsWokenOnce() {
-        assertThat(turn(proposals, 1)).isTrue();
-        assertThat(turn(proposals, 1)).isFalse();
-        assertThat(alarms).containsExactly(BAR_NANOS - 10);
-        now += alarms.getFirst();
-        assertThat(turn(proposals, 1)).isTrue();
-        assertThat(turn(proposals, 0)).as("once the pressure is gone").isTrue();
+    void aBusyLoopSyncsOnceInEachBarOfTheDay() {
+        syncUnderLoad(false);
+        assertThat(cadence.untilSync()).isEqualTo(BAR_NANOS - 10);
+        now = BAR_NANOS;
+        assertThat(cadence.untilSync()).isZero();
     }
 
     @Test
-    void aSyncWaitsForTheEntriesOfItsBar() {
-        Cadence syncs = new Cadence(true, () -> now, alarms::add);
-        turn(syncs, 1);
-        assertThat(turn(syncs, 1)).isFalse();
-        assertThat(alarms).containsExactly(BAR_NANOS * Cadence.SYNC_PERCENT / 100 - 10);
+    void barsAreLongerWhileCoresAreShort() {
+        syncUnderLoad(true);
+        assertThat(cadence.untilSync()).isEqualTo(2 * BAR_NANOS - 10);
     }
 
     @Test
-    void aClockThatStepsBackHoldsNothingUp() {
-        turn(proposals, 1);
-        turn(proposals, 1);
-        proposals.rang();
-        assertThat(turn(proposals, 1)).isFalse();
-        assertThat(alarms).hasSize(2);
-        now -= 100 * BAR_NANOS;
-        assertThat(turn(proposals, 1)).isTrue();
+    void barsEndSoonAfterTheLoadThoughTheClockStepsBack() {
+        syncUnderLoad(true);
+        day -= 500 * BAR_NANOS;
+        syncUnderLoad(true);
+        now += Cadence.LASTING_NANOS;
+        for (int turn = 0; turn < 2; turn++) {
+            assertThat(cadence.untilSync()).isZero();
+            cadence.endTurn(false, false);
+        }
     }
 }

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -91,6 +92,26 @@ class WorkersTest {
         workers.close();
         onLoop(() -> events.add("called"));
         assertThat(events).isEmpty();
+    }
+
+    @Test
+    void loopsShareThreadsOnlyBeyondWhatTheCoresKeepBusy() {
+        List<NodeLoop> thin = NodeLoop.forLoops(15, 8);
+        List<NodeLoop> usual = NodeLoop.forLoops(2, 16);
+        assertThat(thin).hasSize(15);
+        assertThat(thin.stream().distinct()).hasSize(3);
+        assertThat(usual).doesNotHaveDuplicates();
+        Stream.concat(thin.stream(), usual.stream())
+                .forEach(each -> each.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly());
+    }
+
+    @Test
+    void aTurnFlushesEveryNodeOfItsThread() {
+        onLoop(() -> {
+            loop.endTurnsWith(() -> events.add("first"), nanos -> {});
+            loop.endTurnsWith(() -> events.add("second"), nanos -> {});
+        });
+        await().untilAsserted(() -> assertThat(events).containsExactly("first", "second"));
     }
 
     @Test

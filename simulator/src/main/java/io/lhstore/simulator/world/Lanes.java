@@ -35,24 +35,12 @@ final class Lanes implements Workers {
     private final List<Task> stuck = new ArrayList<>();
     private List<Lane> hung = List.of();
     private boolean resting;
-    private boolean gathering;
 
     Lanes(World world, Dice dice, Supplier<Hardware> hardware, Owner owner) {
         this.world = world;
         this.dice = dice;
         this.hardware = hardware;
         this.owner = owner;
-    }
-
-    @Override
-    public boolean mayPropose() {
-        long bar = owner.syncSpacing();
-        boolean may = bar == 0 || world.now() % bar < bar / 4;
-        if (!may && !gathering) {
-            gathering = true;
-            after(bar - world.now() % bar, () -> gathering = false);
-        }
-        return may;
     }
 
     @Override

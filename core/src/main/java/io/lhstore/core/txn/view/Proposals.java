@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers a bucket's commands into log entries. A batch that somebody waits for is proposed as soon as the log wants it.
+ * Gathers a bucket's commands into log entries. A batch that somebody waits for is proposed in this pass of the loop.
  * Any other, such as secondary commits, rides with the next one or goes with the next heartbeat.
  */
 public final class Proposals {
@@ -59,7 +59,7 @@ public final class Proposals {
         return open;
     }
 
-    /** Has the open batch proposed as if a call waited for it. */
+    /** Has the open batch proposed in this pass of the loop, although no call waits for it. */
     public void hurry() {
         hurried = true;
         tenure.wake();
@@ -111,7 +111,7 @@ public final class Proposals {
 
     public void flush(boolean all) {
         Batch batch = open;
-        if (batch != null && (all || ((hurried || !batch.untilApplied.isEmpty()) && tenure.mayPropose()))) {
+        if (batch != null && (all || hurried || !batch.untilApplied.isEmpty())) {
             propose(batch);
             if (hurried || batch.bytes >= Limits.WORTH_SENDING_BYTES || !batch.untilApplied.isEmpty()) {
                 tenure.hurry();
