@@ -11,6 +11,7 @@ the [manual](../README.md#manual) describes the product.
 - [Serializable transactions: a recheck at the commit timestamp](serializable.md)
 - [A queue and an index on hashed rows](ordered-work.md)
 - [Shared reads of a hot key](shared-reads.md)
+- [The pace of repair and growth](copy-pace.md)
 - [What grows while calls wait](bounded-waits.md)
 - [The safe point, as the control group sees it](safe-point.md). Partly superseded by clean-up-beside-a-lost-bucket.md.
 - [Clean-up beside a bucket that has no quorum](clean-up-beside-a-lost-bucket.md)

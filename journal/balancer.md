@@ -51,7 +51,7 @@ than the twice-the-minimum that its test allows (17,399 copies for 8,550). The t
 ## Balance is not in a hurry
 
 With eight moves a node, about 70 snapshots ran at once on a real cluster that had just grown, and operations waited up to
-2 s on an overloaded machine; with one, 0.4 s. So balance gets two moves a node, and only repair and drains get eight.
+2 s on an overloaded machine; with one, 0.4 s. So balance gets two moves a node, and only repair and drains get eight. Since copies [yield to writers](copy-pace.md), both get eight.
 
 That made growth from 3 nodes to 60 cost 20,623 copies for 8,550 needed. The old nodes could no longer shed fast enough,
 so half-filled new nodes gave to emptier ones and were filled again. Now a node below the mean gives nothing while any

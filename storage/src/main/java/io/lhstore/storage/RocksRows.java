@@ -181,6 +181,11 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
+    public void expectCopy(Range range) {
+        writer.expectCopy(range);
+    }
+
+    @Override
     public void flush() {
         database.run(writer::flush);
     }

@@ -199,6 +199,12 @@ class RowsModelTest {
                 change instanceof Version version && (version.commit() > asOf || version.commit() < asOf - 20_000));
         changes.addFirst(new Clear(range));
         int cut = 1 + random.nextInt(changes.size());
+        if (cut % 2 == 0) {
+            write(List.of(changes.removeFirst()));
+            rows.expectCopy(range);
+            // An export may repeat its last few.
+            write(changes.subList(0, --cut));
+        }
         write(changes.subList(0, cut));
         checkKey(anyKey());
         checkScan(key("row0", ""), Range.ALL);

@@ -144,7 +144,7 @@ public final class UpkeepCommands {
                 "  lhstore configure",
                 "  lhstore configure --retention 10m --bucket-size 1GiB",
                 "  lhstore configure --replicas 5",
-                "  lhstore configure --set snapshot-bytes-per-second=256MiB"
+                "  lhstore configure --set bulk-percent=40"
             })
     public static final class Configure extends AdminCommand {
         @Option(

@@ -134,6 +134,9 @@ public interface Rows {
      */
     void write(long sequence, List<RowChange> changes);
 
+    /** Between two writes: the range is empty, and is about to get an export's changes. That only spares lookups. */
+    default void expectCopy(Range range) {}
+
     /** Returns once all earlier writes are durable. */
     void flush();
 

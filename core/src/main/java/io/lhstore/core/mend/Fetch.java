@@ -7,14 +7,12 @@ import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.runtime.SharedRows;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.MendAnswer;
 import io.lhstore.protocol.wire.MendRequest;
 import io.lhstore.protocol.wire.PeerMessage;
-import io.lhstore.protocol.wire.RowChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -89,6 +87,11 @@ final class Fetch implements SharedRows.Watcher {
     @Override
     public void changedLater(Supplier<List<RowChange>> changes) {
         noted.add(changes);
+    }
+
+    @Override
+    public boolean watches(Range range) {
+        return span.overlaps(Span.of(range));
     }
 
     void receive(int from, MendAnswer received) {
@@ -178,8 +181,7 @@ final class Fetch implements SharedRows.Watcher {
     private Outcome mendWith(MendAnswer sound) {
         context.raiseSafePoint(sound.getSafePoint(), sound.getDeletionsFrom());
         List<RowChange> rows = new ArrayList<>();
-        RowChunks.changes(Messages.parse(RowChunk.parser(), sound.getRows()))
-                .forEach(row -> context.rows.receive(row, rows::add));
+        RowChunks.decode(sound.getRows()).forEach(row -> context.rows.receive(row, rows::add));
         Span mended = span;
         List<Supplier<List<RowChange>>> since = List.copyOf(noted);
         context.rows.changeLater(1, sound.getRows().size(), () -> {

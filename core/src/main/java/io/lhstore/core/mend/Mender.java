@@ -7,6 +7,7 @@ import io.lhstore.core.io.Mending;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.pace.CopyPace;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
@@ -258,7 +259,7 @@ public final class Mender implements Mending {
             case Fetch.Mended(long bytes) -> {
                 context.count(Counter.MENDS);
                 context.counters.add(Counter.MENDED_BYTES, bytes);
-                nextAt = context.now() + 1000 * bytes / context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
+                nextAt = context.now() + 1000 * bytes / CopyPace.steadyBytesPerSecond(context.settings);
                 awaitWrite();
             }
             case Fetch.Failed(Span span, List<Integer> unheard) -> {

@@ -5,10 +5,8 @@ import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.chunks.RowChunks;
-import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.MendAnswer;
-import io.lhstore.protocol.wire.RowChunk;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.NullMarked;
@@ -25,8 +23,7 @@ final class Splice {
 
     /** What a donor would have answered that is as far as the export, or {@link #NO_USE}. */
     static MendAnswer of(MendAnswer earlier, long through, Rows rows, Rows.Export own) {
-        List<RowChange> joined =
-                new ArrayList<>(RowChunks.changes(Messages.parse(RowChunk.parser(), earlier.getRows())));
+        List<RowChange> joined = new ArrayList<>(RowChunks.decode(earlier.getRows()));
         joined.removeIf(row -> row instanceof Version version && version.commit() > through);
         if (joined.stream().noneMatch(row -> isStillListed(row, through, rows))) {
             return NO_USE;

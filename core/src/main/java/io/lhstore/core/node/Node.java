@@ -233,6 +233,7 @@ public final class Node {
                 .setLineage(context.lineage())
                 .setStart(starts.own().getNumber())
                 .setTableVersion(context.layout.version())
+                .setCopyLimit(context.copyPace.isLimited() ? context.copyPace.bytesPerSecond() : 0)
                 .setRefilling(membership.isRefilling())
                 .setLinkAgents(context.surroundings.linkAgents())
                 .setDiskFull(context.disk.isFull())

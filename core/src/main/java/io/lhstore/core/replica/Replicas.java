@@ -1,7 +1,7 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.io.Encoding;
-import io.lhstore.core.replica.chunks.RowChunks;
+import io.lhstore.core.pace.CopyPace;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog;
 import io.lhstore.core.runtime.Period;
@@ -83,7 +83,7 @@ public final class Replicas {
                 context.settings.get(Setting.HEARTBEAT_MILLIS),
                 context.settings.get(Setting.ELECTION_MILLIS),
                 context.settings.getInt(Setting.BATCH_BYTES),
-                () -> context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND) / SNAPSHOT_RATES_PER_CATCH_UP);
+                () -> CopyPace.steadyBytesPerSecond(context.settings) / SNAPSHOT_RATES_PER_CATCH_UP);
         events = new EventLog(context::now, LoggerFactory.getLogger(Replicas.class)::info);
         leases = new LeaseQuota(context.every(Setting.HEARTBEAT_MILLIS));
         fallbacks = new Fallbacks(context);
@@ -354,7 +354,7 @@ public final class Replicas {
                 replica.raft()
                         .replayVote(record.getVote().getTerm(), record.getVote().getNode());
             case INSTALL -> replica.beginInstall(record.getInstall().getLevel());
-            case ROWS -> RowChunks.changes(record.getRows()).forEach(context.rows::receive);
+            case ROWS -> receiver.write(replica, record.getRows());
             case INSTALLED -> replica.install(record.getInstalled());
             case DISCARD -> replica.discard();
             case EMPTIED -> replica.forks.setEmptied(record.getEmptied());

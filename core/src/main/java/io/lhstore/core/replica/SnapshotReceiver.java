@@ -2,10 +2,10 @@ package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Mending.Keeping;
+import io.lhstore.core.pace.Allowance;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
-import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
@@ -14,13 +14,15 @@ import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.PeerMessage;
-import io.lhstore.protocol.wire.RowChunk;
 import io.lhstore.protocol.wire.Snapshot;
 import io.lhstore.protocol.wire.SnapshotAck;
 import io.lhstore.protocol.wire.SnapshotPart;
 import io.lhstore.raft.Raft;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.TreeMap;
 
 /** Installs snapshots. Every step goes through the log, so a crash at any point replays to the same place. */
@@ -36,9 +38,13 @@ final class SnapshotReceiver {
         }
     }
 
+    private record Receipt(int sender, PeerMessage ack, int bytes, long arrivedAt) {}
+
     private final Context context;
     private final Replicas replicas;
     private final Map<Integer, Install> installs = new TreeMap<>();
+    private final Queue<Receipt> receipts = new ArrayDeque<>();
+    private final Allowance allowance = new Allowance();
 
     SnapshotReceiver(Context context, Replicas replicas) {
         this.context = context;
@@ -86,12 +92,32 @@ final class SnapshotReceiver {
                         .setRefused(!accepted))
                 .build();
         // Waiting for the rows, and not only the log, keeps a transfer from outrunning a slow disk.
-        context.rows.afterWritten(() -> context.outbox.send(from, ack));
+        Receipt receipt = new Receipt(from, ack, part.getRows().size(), context.now());
+        context.rows.afterWritten(() -> {
+            if (receipt.bytes == 0) {
+                context.outbox.send(from, ack);
+            } else {
+                receipts.add(receipt);
+                acknowledge();
+            }
+        });
         context.rows.writeSoon();
+    }
+
+    /** Each answer brings the next part, so this sets the pace of all senders together. None waits until its part is repeated. */
+    private void acknowledge() {
+        long overdue = context.now() - context.settings.get(Setting.ELECTION_MILLIS) * 3 / 4;
+        while (!receipts.isEmpty() && (!allowance.isUsedUp() || receipts.element().arrivedAt < overdue)) {
+            Receipt receipt = receipts.remove();
+            allowance.spend(allowance.isUsedUp() ? 0 : receipt.bytes);
+            context.outbox.send(receipt.sender, receipt.ack);
+        }
     }
 
     /** Gives up installs whose sender fell silent, or that a restart cut short. */
     void tick() {
+        allowance.earn(context.now(), context.copyPace.bytesPerSecond(), 0);
+        acknowledge();
         long silence = 6 * context.settings.get(Setting.ELECTION_MILLIS) + context.pace.answerAllowance();
         installs.values().removeIf(install -> context.now() - install.heardAt > silence);
         for (Replica replica : List.copyOf(replicas.active())) {
@@ -137,6 +163,10 @@ final class SnapshotReceiver {
                 () -> "taking a snapshot of about %d bytes from node %d, at entry %d"
                         .formatted(offer.getBytes(), from, offer.getPoint().getIndex()));
         replica.beginInstall(offer.getLevel());
+        Range range = replica.range();
+        if (range != null) {
+            context.rows.expectCopy(range);
+        }
         Install install = new Install(offer);
         install.heardAt = context.now();
         installs.put(replica.group(), install);
@@ -175,14 +205,20 @@ final class SnapshotReceiver {
         }
     }
 
+    /** The node's thread does not look inside. */
+    void write(Replica replica, ByteString chunk) {
+        context.rows.receiveLater(
+                Objects.requireNonNullElse(replica.range(), Range.ALL), chunk.size(), () -> RowChunks.decode(chunk));
+    }
+
     private void store(Replica replica, Install install, SnapshotPart part) {
         install.received++;
         install.state = install.state.concat(part.getState());
         context.raiseSafePoint(part.getSafePoint(), part.getDeletionsFrom());
         if (!part.getRows().isEmpty()) {
-            RowChunk chunk = Messages.parse(RowChunk.parser(), part.getRows());
-            replica.log(LogRecord.newBuilder().setRows(chunk));
-            RowChunks.changes(chunk).forEach(context.rows::receive);
+            replica.log(LogRecord.newBuilder().setRows(part.getRows()));
+            write(replica, part.getRows());
+            context.copyPace.copied(part.getRows().size());
         }
         if (part.getLast()) {
             installs.remove(replica.group());

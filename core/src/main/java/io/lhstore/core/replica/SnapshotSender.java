@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.pace.Allowance;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.RowFeed;
 import io.lhstore.core.runtime.Context;
@@ -45,8 +46,7 @@ final class SnapshotSender {
     /** By group, until when the receiver of its last snapshot may still be taking the entries after it. */
     private final Map<Integer, Long> catchingUpUntil = new HashMap<>();
 
-    private long allowance;
-    private long allowanceAt;
+    private final Allowance allowance = new Allowance();
 
     SnapshotSender(Context context) {
         this.context = context;
@@ -101,6 +101,11 @@ final class SnapshotSender {
                 || transfers.stream().anyMatch(transfer -> transfer.replica == replica);
     }
 
+    /** Commits wait behind a part, on the link and in its receiver's log. */
+    private int chunkBytes() {
+        return context.copyPace.isLimited() ? partBytes / 4 : partBytes;
+    }
+
     private long oldestMillis() {
         long oldest = 0;
         for (Transfer transfer : transfers) {
@@ -132,9 +137,9 @@ final class SnapshotSender {
             context.unsentLockBytes += transfer.unsentState.keptBytes();
         }
         context.disk.observeCopyAge(oldestMillis());
-        long earned = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND) * (context.now() - allowanceAt) / 1000;
-        allowance = Math.min(Math.max(partBytes, earned), allowance + earned);
-        allowanceAt = context.now();
+        context.copyPace.tick(1 + context.siblings.ids().size());
+        long limit = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
+        allowance.earn(context.now(), Math.min(limit, context.copyPace.bytesPerSecond()), partBytes);
         if (!waiting.isEmpty()) {
             long patience = 3 * context.settings.get(Setting.HEARTBEAT_MILLIS);
             waiting.values().removeIf(askedAt -> context.now() - askedAt > patience);
@@ -176,7 +181,7 @@ final class SnapshotSender {
         void offer(Machine machine) {
             Range range = replica.range();
             if (range != null) {
-                rows = new RowFeed(context, range, partBytes, this::proceed);
+                rows = new RowFeed(context, range, SnapshotSender.this::chunkBytes, this::proceed);
             }
             send(SnapshotPart.newBuilder()
                     .setTerm(replica.raft().term())
@@ -232,7 +237,7 @@ final class SnapshotSender {
             if (ended || unacknowledged != null || (rows != null && !rows.isReady())) {
                 return;
             }
-            if (allowance < 0) {
+            if (allowance.isUsedUp()) {
                 // A receiver gives up on a silent sender, so a long wait for the allowance is bridged by empty parts.
                 if (context.now() - sentAt > resendMillis) {
                     send(SnapshotPart.newBuilder());
@@ -270,7 +275,8 @@ final class SnapshotSender {
             attempts++;
             sentAt = context.now();
             bytesSent += part.getSerializedSize();
-            allowance -= part.getSerializedSize();
+            allowance.spend(part.getSerializedSize());
+            context.copyPace.copied(part.getRows().size());
             context.counters.add(Counter.SNAPSHOT_BYTES, part.getSerializedSize());
             context.outbox.send(
                     destination.node,

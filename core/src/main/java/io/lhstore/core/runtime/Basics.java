@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import io.lhstore.core.pace.CopyPace;
 import io.lhstore.core.pace.Pace;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
@@ -18,6 +19,7 @@ public sealed class Basics permits PeerContext {
     public final RandomGenerator random;
     public final Clock clock;
     public final Pace pace;
+    public final CopyPace copyPace;
     public final Counters counters = new Counters();
     public final Layout layout = new Layout();
     public final Siblings siblings = new Siblings(layout);
@@ -31,6 +33,7 @@ public sealed class Basics permits PeerContext {
         this.random = random;
         clock = new Clock(settings.get(Setting.HEARTBEAT_MILLIS));
         pace = new Pace(settings, clock::now);
+        copyPace = new CopyPace(clock::now);
     }
 
     /** This node's id, or 0 until it is in a cluster. */

@@ -36,6 +36,9 @@ public final class SharedRows {
 
         /** It may call the supplier on any thread. */
         void changedLater(Supplier<List<RowChange>> changes);
+
+        /** If not, it need not keep what a snapshot brings there, which could fill the heap. */
+        boolean watches(Range range);
     }
 
     /** How often a read that no call waits for tries a hole again. */
@@ -154,14 +157,38 @@ public final class SharedRows {
         change(version);
     }
 
+    /** See {@link Rows#expectCopy}. Not in a replay, when the rows may be ahead of the changes. */
+    public void expectCopy(Range range) {
+        inOrder(
+                rows -> {
+                    rows.expectCopy(range);
+                    return range;
+                },
+                _ -> {});
+    }
+
     /** From a snapshot, whose sender may not have made its markers yet. */
-    public void receive(RowChange change) {
-        receive(change, this::change);
+    public void receiveLater(Range range, int bytes, Supplier<List<RowChange>> later) {
+        Excused excused = layout.excused();
+        Supplier<List<RowChange>> received = () -> {
+            List<RowChange> all = new ArrayList<>();
+            later.get().forEach(change -> receive(change, excused, all::add));
+            return all;
+        };
+        if (watcher != null && watcher.watches(range)) {
+            watcher.changedLater(received);
+        }
+        changes.defer(received, bytes);
+        changeBytes += bytes;
     }
 
     /** The same for changes that are made elsewhere. */
     public void receive(RowChange change, Consumer<RowChange> changes) {
-        if (change instanceof RowChange.Version version && layout.excused().concerns(version.start())) {
+        receive(change, layout.excused(), changes);
+    }
+
+    private static void receive(RowChange change, Excused excused, Consumer<RowChange> changes) {
+        if (change instanceof RowChange.Version version && excused.concerns(version.start())) {
             changes.accept(markerOf(version));
         }
         changes.accept(change);
@@ -292,17 +319,17 @@ public final class SharedRows {
 
     /** The export holds exactly the changes made before this call. */
     public void export(Span span, Consumer<Rows.Export> opened) {
-        open(rows -> rows.export(span), opened);
+        inOrder(rows -> rows.export(span), opened);
     }
 
     /** The same for {@link Rows#commits}. */
     public void commits(Range range, Consumer<Rows.Export> opened) {
-        open(rows -> rows.commits(range), opened);
+        inOrder(rows -> rows.commits(range), opened);
     }
 
-    private void open(Function<Rows, Rows.Export> export, Consumer<Rows.Export> opened) {
+    private <T> void inOrder(Function<Rows, T> step, Consumer<T> done) {
         startWrite();
-        log.afterSync(() -> environment.workers().run(Lane.WRITE, () -> export.apply(environment.rows()), opened));
+        log.afterSync(() -> environment.workers().run(Lane.WRITE, () -> step.apply(environment.rows()), done));
     }
 
     public void flush() {

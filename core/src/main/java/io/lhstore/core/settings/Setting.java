@@ -44,7 +44,8 @@ public enum Setting {
     TAIL_DISK_BYTES(16L << 30, 0, Most.PEBIBYTE),
     /** The size of a log entry, an append, a part of a snapshot or a page, unless one value is larger. */
     BATCH_BYTES(1 << 20, 64, 8 << 20),
-    SNAPSHOT_BYTES_PER_SECOND(64L << 20, 1024, 1L << 40),
+    /** At the most. While transactions run, a node finds a lower rate by itself. */
+    SNAPSHOT_BYTES_PER_SECOND(1L << 30, 1024, 1L << 40),
     /** The share of the time in which wide scans, backups and restores may use the disk while transactions run. */
     BULK_PERCENT(20, 1, 100),
     /** Snapshots that a node sends at once. It receives twice as many. */
@@ -84,7 +85,7 @@ public enum Setting {
     /** Splits that may be under way at once, or one for each node if that is more. */
     SPLITS_AT_ONCE(64, 0, Most.MILLION),
     /** Moves for the sake of balance that a node may be sending, and as many that it may be receiving. */
-    MOVES_PER_NODE(2, 0, Most.MILLION),
+    MOVES_PER_NODE(8, 0, Most.MILLION),
     /** The same for repair and drains, which are in a hurry. */
     REPAIRS_PER_NODE(8, 1, Most.MILLION),
     /** A move gets another target after this long, plus an allowance for its size. */

@@ -126,10 +126,12 @@ final class Prewrites {
 
     /** An owner that hears OK may ask for a commit timestamp, and use it unchecked. */
     private void acknowledge(Call call, Batch lockBatch) {
-        lease.afterEarlierLeases(call, () -> cells.proposals.afterApplied(lockBatch, call, () -> locked(call)));
+        long began = context.now();
+        lease.afterEarlierLeases(call, () -> cells.proposals.afterApplied(lockBatch, call, () -> locked(call, began)));
     }
 
-    private void locked(Call call) {
+    private void locked(Call call, long began) {
+        context.copyPace.lockTook(context.now() - began);
         ByteString key = call.request().getKey();
         Excused excused = context.layout.excused();
         // A lock below the safe point was taken while its bucket was excused.

@@ -50,6 +50,7 @@ final class LoopFigures {
         figures.put("leaders", node.getLeaderCount());
         figures.put("groups_benched", node.getBenchedCount());
         figures.put("locks", node.getLockCount());
+        figures.put("snapshot_limit_bytes", node.getCopyLimit());
         figures.put("data_bytes", node.getBytes());
         figures.put("log_retained_bytes", node.getLogBytes());
         figures.put("disk_full", node.getDiskFull() ? 1 : 0);

@@ -10,7 +10,9 @@ import io.lhstore.protocol.wire.Table;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Measures the controller in a large cluster, and prints a line for each phase. */
@@ -65,10 +67,13 @@ public final class ControlScale {
         cluster.file.bytes += cluster.file.bytes / 33;
         phase("3% more data at once", () -> cluster.settle(900_000));
         IntStream.rangeClosed(1, NODES_PER_MACHINE).forEach(id -> cluster.setAlive(NODES_PER_MACHINE + id, false));
+        cluster.nodes.forEach(node -> node.sentBytes = node.takenBytes = 0);
         phase("a machine is destroyed", () -> {
             cluster.run(Settings.DEFAULTS.get(Setting.REPAIR_MILLIS));
             return Settings.DEFAULTS.get(Setting.REPAIR_MILLIS) + cluster.runUntil(this::isRepaired, 3_600_000);
         });
+        printShares("sent", node -> node.sentBytes);
+        printShares("took", node -> node.takenBytes);
         phase("and the rest is evened out", () -> cluster.settle(3_600_000));
         System.out.println(Evenness.of(cluster));
         for (int i = 0; i < NODES_PER_MACHINE; i++) {
@@ -77,6 +82,14 @@ public final class ControlScale {
         phase("a machine joins", () -> cluster.settle(3_600_000));
         System.out.printf("%d buckets became %d on %s%n", before, cluster.layout.buckets(), Evenness.of(cluster));
         tableSize();
+    }
+
+    private void printShares(String verb, ToLongFunction<ModelNode> bytes) {
+        LongSummaryStatistics all =
+                cluster.nodes.stream().mapToLong(bytes).filter(some -> some > 0).summaryStatistics();
+        System.out.printf(
+                "%d nodes %s %.0f GB, the busiest %.1f%n",
+                all.getCount(), verb, (double) all.getSum() / 1e9, (double) all.getMax() / 1e9);
     }
 
     private boolean isRepaired() {

@@ -126,6 +126,8 @@ final class ModelFile {
                 group.learner = 0;
                 group.reconfigured(entry);
                 snapshots++;
+                node(group.leader).sentBytes += bytes(group);
+                learner.takenBytes += bytes(group);
             }
         } else if (group.leader != first && node(first).alive) {
             lead(group, first);

@@ -19,6 +19,8 @@ final class ModelNode {
     /** Snapshots to it never finish. */
     boolean refusesSnapshots;
 
+    long sentBytes;
+    long takenBytes;
     boolean diskFull;
     long view;
     int nextInRotation;

@@ -1,7 +1,6 @@
 package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
@@ -16,11 +15,13 @@ import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.values.ValueLog;
+import io.lhstore.storage.values.ValuesAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -37,6 +38,7 @@ public final class RangeExport implements Rows.Export {
     private final Database database;
     private final VersionReader reader;
     private final ValueLog values;
+    private final ValuesAhead valuesAhead;
     private final HoleLedger ledger;
     private final Range range;
     private final RowWriter.Pinned pinned;
@@ -76,6 +78,7 @@ public final class RangeExport implements Rows.Export {
         keysLeft = span;
         nextNote = span.from().toByteArray();
         range = span.positions();
+        valuesAhead = new ValuesAhead(values, range);
         this.pinned = pinned;
         this.safePoint = safePoint;
         this.commitsOnly = commitsOnly;
@@ -125,11 +128,17 @@ public final class RangeExport implements Rows.Export {
 
     /** After a failure it goes on with new iterators, and may give the last few versions or markers again. */
     private Chunk fill(Chunk chunk) throws RocksDBException {
+        boolean isNew = cursor == null;
         if (cursor == null) {
             cursor = new Cursor(Staging.join(pinned.snapshot()));
         }
         try {
-            addVersions(cursor, chunk);
+            if (isNew) {
+                cursor.keys.seek(keysLeft.from());
+            }
+            while (addVersions(cursor, chunk)) {
+                // Values that were lost have left their room to others.
+            }
             addMarkers(cursor.notes, chunk);
             return chunk;
         } catch (RocksDBException e) {
@@ -139,15 +148,31 @@ public final class RangeExport implements Rows.Export {
         }
     }
 
-    private void addVersions(Cursor from, Chunk chunk) throws RocksDBException {
-        for (Stored stored; chunk.room > 0 && (stored = from.nextVersion()) != null; ) {
-            RowChange change =
-                    commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : stored.load(values);
-            if (change != null) {
-                chunk.add(change, stored.key);
-            } else if (ledger.since(pinned.holes()).isWholeFrom(stored.key, stored.commit())) {
-                reader.noteLost(stored);
+    /** The disk reads the chunk's large values side by side. Returns false if no version was left. */
+    private boolean addVersions(Cursor from, Chunk chunk) throws RocksDBException {
+        List<Stored> found = new ArrayList<>();
+        try {
+            Stored stored;
+            for (long room = chunk.room; room > 0 && (stored = from.nextVersion()) != null; ) {
+                found.add(stored);
+                room -= CHANGE_OVERHEAD_BYTES + stored.key.size() + (commitsOnly ? 0 : stored.valueBytes());
+                if (stored.isLarge() && !commitsOnly) {
+                    valuesAhead.willRead(stored.address(), stored.key, stored.valueBytes());
+                }
             }
+        } finally {
+            found.forEach(stored -> add(stored, chunk));
+        }
+        return !found.isEmpty();
+    }
+
+    private void add(Stored stored, Chunk chunk) {
+        RowChange change =
+                commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : stored.load(values);
+        if (change != null) {
+            chunk.add(change, stored.key);
+        } else if (ledger.since(pinned.holes()).isWholeFrom(stored.key, stored.commit())) {
+            reader.noteLost(stored);
         }
     }
 
@@ -191,10 +216,9 @@ public final class RangeExport implements Rows.Export {
 
     private final class Cursor {
         private final Snapshot snapshot;
-        private final View view;
         private final Slice notesEnd = new Slice(Database.after(range.last()));
         private final ReadOptions notesOptions = new ReadOptions().setIterateUpperBound(notesEnd);
-        private final RocksIterator keys;
+        private final StoredVersions keys;
         private final RocksIterator notes;
 
         private ByteString key = ByteString.EMPTY;
@@ -207,10 +231,8 @@ public final class RangeExport implements Rows.Export {
 
         Cursor(Snapshot snapshot) {
             this.snapshot = snapshot;
-            view = View.until(Database.after(range.last()), snapshot);
-            keys = database.rocks.newIterator(view.options.setFillCache(false));
+            keys = new StoredVersions(database, View.NEWEST, range.last(), snapshot);
             notes = database.rocks.newIterator(database.notes, notesOptions.setSnapshot(snapshot));
-            keys.seek(keysLeft.from().toByteArray());
             notes.seek(nextNote);
         }
 
@@ -220,19 +242,28 @@ public final class RangeExport implements Rows.Export {
             while (window.isEmpty()) {
                 if (!laterWindows.isEmpty()) {
                     walkBackFrom(reader.at(key, laterWindows.popLong(), snapshot), false);
-                } else if (Database.hasEntry(keys)) {
-                    key = UnsafeByteOperations.unsafeWrap(keys.key());
-                    if (!span.contains(key)) {
-                        return null;
-                    }
-                    keysLeft = keysLeft.startingAt(key);
-                    walkBackFrom(new Stored(key, keys.value()), true);
-                    keys.next();
-                } else {
+                } else if (!nextKey()) {
                     return null;
                 }
             }
             return window.removeFirst();
+        }
+
+        /** Only a key with several entries takes lookups. */
+        private boolean nextKey() throws RocksDBException {
+            ByteString next = keys.key();
+            if (next == null || !span.contains(next)) {
+                return false;
+            }
+            key = next;
+            keysLeft = keysLeft.startingAt(key);
+            Stored newest = Objects.requireNonNull(keys.next(key)).version();
+            if (keys.skip(key)) {
+                walkBackFrom(newest, true);
+            } else if (newest != null) {
+                window.add(newest);
+            }
+            return true;
         }
 
         /** Fills the window. On the way to the oldest version, it keeps of each full window only where it began. */
@@ -256,7 +287,6 @@ public final class RangeExport implements Rows.Export {
         void close() {
             keys.close();
             notes.close();
-            view.close();
             notesOptions.close();
             notesEnd.close();
         }

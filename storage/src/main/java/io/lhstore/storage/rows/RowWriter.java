@@ -13,6 +13,7 @@ import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.memory.CommitBounds;
 import io.lhstore.storage.memory.LookAhead;
+import io.lhstore.storage.memory.Refills;
 import io.lhstore.storage.memory.SizeSample;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Note;
@@ -56,6 +57,7 @@ public final class RowWriter {
     private final ByteBuffer value = ByteBuffer.allocate(Stored.MAX_BYTES);
 
     private final CommitBounds bounds;
+    private final Refills refills = new Refills();
     private final LookAhead ahead;
     private final AtomicLong drainedStamp = new AtomicLong();
     private final AtomicLong flushedStamp = new AtomicLong();
@@ -146,6 +148,10 @@ public final class RowWriter {
     /** The changes through this stamp are durable. */
     public long flushedStamp() {
         return flushedStamp.get();
+    }
+
+    public synchronized void expectCopy(Range empty) {
+        refills.begin(empty);
     }
 
     public synchronized void write(long sequence, List<RowChange> changes) throws RocksDBException {
@@ -240,13 +246,14 @@ public final class RowWriter {
         // A version that is written again must not hide the later ones that are already there.
         // One at the bound has no later one, which spares a lookup to the keys of a restore, who share their commit.
         boolean mayHide = version.commit() < bound || (version.commit() == bound && version.value() == null);
-        if (knownStored || (mayHide && isStored(version))) {
+        boolean isNext = refills.isNext(key, version.commit());
+        if (knownStored || (mayHide && !isNext && isStored(version))) {
             return;
         }
         if (watched != null) {
             watched.add(key);
         }
-        stage(key, version);
+        stage(key, version, !isNext);
         oldestStaged = Math.min(oldestStaged, version.commit());
         if (version.value() == null) {
             lastDeletionStamp = stamp;
@@ -335,7 +342,7 @@ public final class RowWriter {
                 return 0;
             }
         }
-        stage(key, version);
+        stage(key, version, true);
         return ValueFile.HEADER_BYTES + Stored.bytesOf(version);
     }
 
@@ -363,12 +370,12 @@ public final class RowWriter {
         return nextStamp(0);
     }
 
-    private void stage(FlatKey key, Version version) {
+    private void stage(FlatKey key, Version version, boolean mayBeReadSoon) {
         makeRoom();
         long next = nextStamp(version.commit());
         Stored.encode(version, next, values, value.clear());
         staging.active().add(key, next, value.flip());
-        reader.written(key, value);
+        reader.written(key, value, mayBeReadSoon);
     }
 
     private void stage(State state, byte[] bytes) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
 
 /** All that RocksDB has of the versions up to a stamp: key by key, each key's newest first. It sees no stage. */
@@ -38,13 +39,19 @@ final class StoredVersions implements AutoCloseable {
     /** Such an iterator follows each key with its stamp, and with RocksDB's own sequence number. */
     private static final int SUFFIX_BYTES = 2 * Long.BYTES;
 
+    private static final int STEPS_PER_SEEK = 16;
+
     private final Slice oldest = new Slice(Stored.stampBytes(0));
     private final View view;
     private final RocksIterator entries;
     private @Nullable Entry ahead;
 
     StoredVersions(Database database, long stamp, long lastPosition) {
-        view = View.until(Database.after(lastPosition), stamp, null);
+        this(database, stamp, lastPosition, null);
+    }
+
+    StoredVersions(Database database, long stamp, long lastPosition, @Nullable Snapshot snapshot) {
+        view = View.until(Database.after(lastPosition), stamp, snapshot);
         entries = database.rocks.newIterator(view.options.setIterStartTs(oldest).setFillCache(false));
     }
 
@@ -85,6 +92,17 @@ final class StoredVersions implements AutoCloseable {
             ahead = read();
         } while (ahead != null && ahead.key.equals(key) && ahead.stamp >= entry.stamp);
         return entry;
+    }
+
+    /** Passes the key's other entries. Returns whether it had any. */
+    boolean skip(ByteString key) throws RocksDBException {
+        int passed = 0;
+        while (next(key) != null) {
+            if (++passed == STEPS_PER_SEEK) {
+                seek(key.concat(ByteString.copyFrom(new byte[1])));
+            }
+        }
+        return passed > 0;
     }
 
     private @Nullable Entry read() throws RocksDBException {

@@ -106,9 +106,13 @@ public final class VersionReader implements AutoCloseable {
 
     /** To be called for each version that is staged. */
     void written(FlatKey key, ByteBuffer value) {
+        written(key, value, true);
+    }
+
+    void written(FlatKey key, ByteBuffer value, boolean mayBeReadSoon) {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
         boolean isNew = filter.add(key);
-        cache.written(key, value, isNew);
+        cache.written(key, value, isNew && mayBeReadSoon);
         // An empty value only removes a deletion.
         if (value.limit() > 0) {
             deadSpans.written(key);

@@ -398,7 +398,8 @@ public final class ValueLog implements AutoCloseable {
         }
     }
 
-    private @Nullable ValueFile fileOf(long address) {
+    @Nullable
+    ValueFile fileOf(long address) {
         return files.get(ValueFile.idOf(address));
     }
 

@@ -2,6 +2,7 @@ package io.lhstore.core.control.placement;
 
 import io.lhstore.core.control.members.NodeLoad;
 import io.lhstore.core.control.members.Roster;
+import io.lhstore.core.pace.CopyPace;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Placement;
@@ -85,7 +86,7 @@ public final class Repair {
         List<NodeLoad> target = plan.hosts(placement);
         long patience = settings.get(Setting.MOVE_PATIENCE_MILLIS)
                 + NodeLoad.moveAllowance(target, roster.get(placement.getReplicasList()))
-                + plan.bytes(bucket) * SNAPSHOT_SLOWDOWN * 1000 / settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
+                + plan.bytes(bucket) * SNAPSHOT_SLOWDOWN * 1000 / CopyPace.steadyBytesPerSecond(settings);
         boolean overdue = move.isOverdue(plan.now(), patience);
         Predicate<NodeLoad> sound =
                 host -> move.newcomers().contains(host) ? host.takesBuckets() && !overdue : host.keepsBuckets();

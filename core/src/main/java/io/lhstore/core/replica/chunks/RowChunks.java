@@ -3,6 +3,7 @@ package io.lhstore.core.replica.chunks;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.wire.RowChunk;
 import io.lhstore.protocol.wire.SnapshotPartOrBuilder;
 import java.util.List;
@@ -14,6 +15,10 @@ public final class RowChunks {
 
     static ByteString encode(List<RowChange> changes) {
         return of(changes).toByteString();
+    }
+
+    public static List<RowChange> decode(ByteString chunk) {
+        return changes(Messages.parse(RowChunk.parser(), chunk));
     }
 
     public static RowChunk of(List<RowChange> changes) {

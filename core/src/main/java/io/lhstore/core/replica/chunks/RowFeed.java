@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowFeed {
     private final Context context;
-    private final int chunkBytes;
+    private final IntSupplier chunkBytes;
+    private final Runnable ready;
 
     // The chunks that are left are those that are parked, then the one in memory, and then the export's.
     private final Deque<SharedSpill.Parked> parked = new ArrayDeque<>();
@@ -36,13 +38,14 @@ public final class RowFeed {
 
     private boolean closed;
 
-    public RowFeed(Context context, Range range, int chunkBytes, Runnable opened) {
+    public RowFeed(Context context, Range range, IntSupplier chunkBytes, Runnable ready) {
+        this.ready = ready;
         this.context = context;
         this.chunkBytes = chunkBytes;
         context.rows.export(Span.of(range), open -> {
             export = open;
             if (resume()) {
-                opened.run();
+                ready.run();
             }
         });
     }
@@ -64,7 +67,23 @@ public final class RowFeed {
                 }
             });
         } else {
-            takeUnparked(done);
+            takeUnparked(chunk -> {
+                done.accept(chunk);
+                // The heap may have no room for two of the largest values.
+                if (chunk != null && !chunk.isEmpty() && chunk.size() <= 2 * chunkBytes.getAsInt()) {
+                    readNext();
+                }
+            });
+        }
+    }
+
+    /** While the last chunk travels. */
+    private void readNext() {
+        if (!closed && export != null) {
+            takeUnparked(chunk -> {
+                inMemory = chunk;
+                ready.run();
+            });
         }
     }
 
@@ -84,7 +103,8 @@ public final class RowFeed {
             return;
         }
         busy = true;
-        context.rows.inBulk(_ -> Chunk.of(open.next(chunkBytes)), (Chunk chunk) -> {
+        int bytes = chunkBytes.getAsInt();
+        context.rows.inBulk(_ -> Chunk.of(open.next(bytes)), (Chunk chunk) -> {
             isSpoiled = !chunk.holes.stream().allMatch(context.rows.mending()::isLost);
             if (resume()) {
                 done.accept(isSpoiled ? null : chunk.encoded);

@@ -1,0 +1,53 @@
+package io.lhstore.core.pace;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+@NullMarked
+class CopyPaceTest {
+    private long now;
+    private int loops = 1;
+    private final CopyPace pace = new CopyPace(() -> now);
+
+    /** Copies as fast as it may, up to {@code most} MiB/s. The rate decides how long locks take. Returns the limit. */
+    private long run(int seconds, long most, int locksPerTick, DoubleUnaryOperator millis) {
+        for (int tick = 0; tick < 100 * seconds; tick++) {
+            now += 10;
+            long rate = Math.min(most, pace.bytesPerSecond() >> 20);
+            if (rate > 0) {
+                pace.copied((rate << 20) / 100);
+            }
+            for (int i = 0; i < locksPerTick; i++) {
+                pace.lockTook((long) (millis.applyAsDouble((double) rate) + (double) i / locksPerTick));
+            }
+            pace.tick(loops);
+        }
+        return pace.bytesPerSecond() >> 20;
+    }
+
+    @Test
+    void itRisesUntilWritersFeelItAndIsFreeOnceTheyAreGone() {
+        DoubleUnaryOperator sharedDisk = rate -> 5 / (1 - rate / 500);
+        run(20, 0, 10, sharedDisk);
+        assertThat(run(10, 490, 10, sharedDisk)).isBetween(120L, 180L);
+        run(1, 490, 0, sharedDisk);
+        assertThat(pace.isLimited()).isFalse();
+    }
+
+    @Test
+    void aLoadThatGrowsHoldsCopiesToTheLeastRateOfAProcessOnlyForAWhile() {
+        loops = 4;
+        run(20, 0, 10, _ -> 3);
+        run(10, 300, 10, _ -> 3);
+        assertThat(run(5, 300, 10, _ -> 9)).isEqualTo(8);
+        assertThat(run(120, 300, 10, _ -> 9)).isGreaterThan(100);
+    }
+
+    @Test
+    void aLimitThatIsNotUsedDoesNotRise() {
+        assertThat(run(30, 50, 10, _ -> 3)).isBetween(50L, 125L);
+    }
+}
