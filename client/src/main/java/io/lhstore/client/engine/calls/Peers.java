@@ -238,7 +238,7 @@ public final class Peers {
     /** @param ownPause how long this process has just been held up, which is not the peers' fault */
     void watchSilence(long ownPause) {
         for (Peer peer : open) {
-            if (peer.line.watchedAt != timers.now()) {
+            if (peer.waiting > 0 && peer.line.watchedAt != timers.now()) {
                 watchBacklog(peer.line, peer.address);
             }
             peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
@@ -259,8 +259,9 @@ public final class Peers {
         long unflushed = 0;
         for (Peer peer : line.peers) {
             waiting += peer.waiting;
-            unflushed +=
-                    peer.outbox.stream().mapToLong(Request::getSerializedSize).sum();
+            for (Request request : peer.outbox) {
+                unflushed += request.getSerializedSize();
+            }
         }
         long backlog = timers.now() < line.crowdedUntil && waiting > 0 ? transport.backlogBytes(address) : 0;
         long arrived = line.queuedBytes - backlog - unflushed;
