@@ -87,18 +87,55 @@ run was started after all had stopped, on the same build, and none of its 34 mil
 *What makes the spells, and which of a commit's legs take the time?* One machine has neither the spells nor a gap. This is the quarter with a dedicated relay. Each process records its calls' times by the second, and each machine
 its threads, stolen time and packets. All switch their gap together every 10 s, so that one run compares the gaps on the same machines.
 
+The spells were [a bug](bugs/new-bucket-is-excused.md), which this run narrowed to the bulk workers. Between them, at 8db31372, the median call took 13 ms for the start, 28 for a prewrite and 28 for the decision. A sync was only 0.7 to 1.7 ms of that.
+The storage machines were half busy, and yet their loops waited for a core about as long as they ran. Hosts took a tenth of a machine's time on average, and 20 to 40% of the worst one's. That machine's prewrites took twice as long as the others', and so made the p99.
+
+The instrument is [a patch](full-load-probes.patch). Below, "a usual second" is the median over seconds and workers' machines.
+
 ## A rehearsal at full size
 
 *Does a cluster of 600 loops found itself, split and carry 150,000 a second at all, and which gap suits it?* A quarter has a quarter of the connections on each machine, and so says little of the packets.
 It is four minutes long, with both faults, and switches between the gaps as above.
 
+It founded itself in 17 s, split 301 times in 8 s, and a closed loop of 24,000 did 167,737 a second. It then carried 150,000 for 20 s and **collapsed**, with no fault given, so we stopped it. That was at d8358782, and showed:
+
+- The spells' cause, in the first profile of one.
+- That a node which is behind [falls further behind](bugs/waiting-calls-fill-the-loop.md).
+- That a machine which lost half its time to its host kept leaders for 16 s, while its prewrites took 300 to 700 ms. Each of its 15 loops was judged by itself.
+
+It said nothing of the gaps. We had not connected the switch, and noticed only because all four variants sent the same number of packets.
+
 ## Half
 
 *Are the spells gone, and do shorter gaps on busy links, or shorter waits for syncs and turns, lower the latency?* Half is the least at which a machine has too many connections to write to all of them often.
 
+The spells were gone. At 9d91efde with the fixes, 20 + 20 machines, 75,000 a second, switched every 5 s for 110 s:
+
+| | a usual second's p50, p99, ms | closed loop, thousands a second | a storage machine's writes to sockets a second | its loops' wait for a core, in cores |
+|---|--:|--:|--:|--:|
+| A gap of four round trips | 125, 282 | 58 to 87 | 5,034 | 1.8 |
+| **[Shorter on busy links](gap.md#busy-links)** | 117, 247 | 83 to 89 | 6,405 | 1.9 |
+| Half of that | 132, 341 | 69 to 79 | 11,401 | 2.3 |
+| And 3 ms between syncs, not 6 | 132, 298 | 78 to 82 | 10,810 | 2.7 |
+| And 0.5 ms between turns, not 1.5 | 164, 396 | 60 to 74 | 9,153 | 4.1 |
+
+**Our guess was that machines which are half idle can afford shorter waits. It was wrong.** We take it that waking an idle virtual core is what costs, since it must wait for the host.
+
 ## Fewer wake-ups
 
 *Shorter waits made it slower. Do loops that share threads, and longer waits, make it faster?* A wake-up is far dearer on those machines than on ours. A quarter is enough, since this concerns what happens within a machine.
+
+Yes. At 9ba3be52, where 15 loops share threads, a commit cost the nodes 721 µs, and their loops waited for a core a fifth as long as they ran.
+
+| | a usual second's p50, p99, ms | cores for the logs; for writing rows |
+|---|--:|--:|
+| As it was | 85, 138 | 0.57; 0.21 |
+| Rows written every 50 ms | 86, 133 | 0.58; 0.16 |
+| That, with [bars](cadence.md) of 2.5 ms | 91, 150 | 0.74; 0.16 |
+| With bars of 8 ms | 84, 131 | 0.51; 0.16 |
+| With proposals that wait for no bar | 80, 138 | 0.59; 0.16 |
+
+Over the whole run p99 was 250 ms, against a limit of 131. It was about 120 until value files began to be cleaned, and 160 afterwards, with four seconds of up to 860.
 
 ## What is left
 

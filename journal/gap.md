@@ -26,6 +26,13 @@ A write counts as a fortieth of a round trip at least. A link with no close writ
 
 The most is four round trips, since a commit's sixteen hops then stay within the 50 round trips that its p99 may take. The thresholds were reasoned, and not tuned.
 
+## Busy links
+
+A machine's links are unequal. With 40 machines on each side, one to a mate or a relay carries about seven times the frames of one to a workers' machine, and half of a commit's legs. For a given number of packets,
+the frames' total wait is least if each gap falls with the square root of its link's rate. So that is the rule, from four round trips at two frames a round trip down to one. It [took 8 ms off p50](full-load.md#half), for a quarter more packets.
+
+Nodes without buckets never space their writes. A relay's answers each stand for many transactions, and the agents have spaced the questions already. That was not timed by itself.
+
 ## Hot rows
 
 A turn's holder marks its requests `urgent`. On the node, `Haste` marks the frames with their answers, with the group's next round of replication, and with the followers' answers to that.

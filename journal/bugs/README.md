@@ -80,6 +80,7 @@ It held where it was written, and not where a second mechanism met it.
 
 A shared queue, lock or limit let some work hold up the rest.
 
+- [A node that was behind spent its time looking at what waited](waiting-calls-fill-the-loop.md)
 - [After a backup, reads of a `Counter` grew slower for 8 days](backup-slows-counter.md)
 - [Large transactions starved small ones](bulk-writers-starve-small-ones.md)
 - [An executor that runs tasks on its caller deadlocked a store](caller-runs-executor-deadlocks.md)
@@ -252,6 +253,7 @@ One node's table, one bucket or a deposed leader spoke for the whole cluster.
 
 The evidence that the code went by fitted both.
 
+- [A bucket that had just split off was taken for lost](new-bucket-is-excused.md)
 - [`status` advised `init` over the members of a living cluster](advice-init-over-cluster.md)
 - [Through a link agent, a healthy node seems down](agent-calls-a-rebooted-node-down.md)
 - [One transaction's outcome settled another's lock](borrowed-start.md)
