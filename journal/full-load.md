@@ -137,6 +137,10 @@ Yes. At 9ba3be52, where 15 loops share threads, a commit cost the nodes 721 µs,
 
 Over the whole run p99 was 250 ms, against a limit of 131. It was about 120 until value files began to be cleaned, and 160 afterwards, with four seconds of up to 860.
 
+## The whole
+
+*With those fixes, does the whole scenario pass?* Ten minutes at 150,000 a second with both faults, and two at 195,000.
+
 ## What is left
 
 - **The tail comes in spells of 10 to 15 s,** at another place in each run. Between them p99 is about 100 to 150 ms. We have not traced one. Hosts that take a machine's cores away (16% in one sample), compactions and moving leaders are the suspects.
