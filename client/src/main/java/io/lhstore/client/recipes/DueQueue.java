@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  * it commits. One claim holds it at a time, and it can be claimed again once that one's lease has ended. Times are those of
  * the cluster's clock. Thread-safe.
  *
- * <p>Items are spread over rows, and a claim takes the earliest of one. So they come in due order only to within about the
+ * <p>Items are spread over rows, and a claim takes the earliest of one. So a typical item is out of due order by about the
  * number of rows or of workers, times the items in a claim. Finished items cost later claims nothing.
  *
  * <pre>{@code
