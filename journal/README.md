@@ -103,8 +103,9 @@ the [manual](../README.md#manual) describes the product.
 - [Towards the full load: 24 machines, and a quarter with link agents](full-load.md)
 - [Falling behind: what the run on 600 machines met](falling-behind.md)
 - [What each regulator gains by itself](regulators.md)
-- [Admission: a queue that the node keeps at its clients](admission.md). Partly superseded by falling-behind.md.
-- [Permits: a flood keeps the peak](permits.md)
+- [Admission: a queue that the node keeps at its clients](admission.md). Superseded by shares.md.
+- [Permits: a flood keeps the peak](permits.md). Superseded by shares.md.
+- [Shares: priorities, fairness and overload by one mechanism](shares.md)
 - [One owner for admission, for kinds of key, and for a node's health](one-admission.md)
 - [The link agent](link.md)
 - [The gap between writes](gap.md)

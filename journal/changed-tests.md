@@ -235,3 +235,7 @@ The simulator now waits for the sweeps' own writer before it checks observers. A
 `LostEngineTest` hung once, and left no trace. One of its cases pauses a node and then waits for good until a commit blocks. But `LocalCluster.pause` returned once the signal was sent, and on a busy machine the node can
 serve that commit first. It now waits until the node has stopped. That this was the hang is a guess: 17 runs of the whole class before the change all passed.
 | `RocksRowsTest.theTombstonesOfAQueueRowGoSoonAfterTheSafePoint` | Listings now jump over recent deletions, so its listing no longer wants the deleted keys. It passes their tombstones as before, with the same limits. |
+
+[Shares](shares.md) replaced the start delay and the coordinators' permits. `SharesTest` has the cases of `StartDelayTest` and `PermitLineTest` that still apply, and `AskingForPermitsTest` those of `BusyNodesTest`.
+`SlowNodesTest` withholds permits where it faked a delay. `HoldingBackTest` reads the wait for a permit where it read the delay, with the same limits. `PermitsTest` floods the direct path too. It checks few locks in place of no start delay, and no further permits in place of a limit at rest.
+`CoordinatorFaultsTest` lost its case of a leader's delay that reaches a thin client, since that behaviour is gone: such a client waits at its coordinator, which `PermitsTest` checks.

@@ -111,6 +111,7 @@ A shared queue, lock or limit let some work hold up the rest.
 - [Ten items that stayed in a queue undid the jump over old deletions](stuck-items-slow-listing.md)
 - [A sweep starves behind a key whose writers keep dying](sweep-starves-behind-dying-writers.md)
 - [A sweep's step held up a node's other buckets](sweep-waits-for-a-bucket-without-quorum.md)
+- [A sweep rested for as long as a fault had lasted](sweep-rests-as-long-as-its-fault.md)
 - [One node got few of the table's pages, and fell ever further behind](table-pages-starve-a-node.md)
 - [Many turns were taken one by one, and held while their holder queued](turns-held-while-queueing.md)
 - [A log that nobody reads stops the cluster](unread-log-stops-cluster.md)

@@ -156,7 +156,7 @@ class Cluster:
             if response is not None and response.coordinated.start_delay_millis:
                 delay = response.coordinated.start_delay_millis / 1000 * random.uniform(0.5, 1.5)
                 await asyncio.sleep(min(delay, deadline - self.now()))
-                request.coordinate.waited = True
+                request.coordinate.waited_millis += int((self.now() - now) * 1000)
             elif not (held and (request.coordinate.read.turns or request.coordinate.HasField("ask_room"))):
                 # One that has waited for a turn or for room would be out of the queue while it backed off.
                 failures += 1

@@ -15,10 +15,12 @@ import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -176,6 +178,7 @@ public final class Store implements AutoCloseable {
         private boolean turns = Options.DEFAULT.turns();
         private Options.Path path = Options.DEFAULT.path();
         private int maxTransactions = Options.DEFAULT.maxTransactions();
+        private Options.@Nullable SlowListener onSlow;
         private ClientTag client = ThisProgram.TAG;
         private @Nullable Tls tls;
         private @Nullable String link = System.getenv("LHSTORE_LINK");
@@ -212,6 +215,21 @@ public final class Store implements AutoCloseable {
         /** The default is {@link Priority#NORMAL}. */
         public Builder priority(Priority priority) {
             client = client.withBatch(Objects.requireNonNull(priority, "priority") == Priority.BATCH);
+            return this;
+        }
+
+        /**
+         * Tells the listener of each transaction that has taken so long or longer, once it has ended in any way. It runs on
+         * another thread, perhaps on several at once. While a thousand of its calls have not returned, it is told no more.
+         */
+        public Builder onSlow(Duration threshold, Consumer<? super SlowTransaction> listener) {
+            if (threshold.isNegative() || threshold.compareTo(Duration.ofDays(365)) > 0) {
+                throw new IllegalArgumentException("the threshold must be between zero and a year");
+            }
+            onSlow = new Options.SlowListener(
+                    threshold.toMillis(),
+                    Instant::now,
+                    Threads.aside(Objects.requireNonNull(listener, "listener"), 1000));
             return this;
         }
 
@@ -288,7 +306,8 @@ public final class Store implements AutoCloseable {
             ClientTag named = tls == null
                     ? client
                     : tls.rights().map(Rights::name).map(client::withName).orElse(client);
-            Options options = new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path, named);
+            Options options =
+                    new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path, named, onSlow);
             return new Store(
                     new Lanes(addresses, tls, agentAt(link), options), executor, new AsyncCalls(maxTransactions));
         }

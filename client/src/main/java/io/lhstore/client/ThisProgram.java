@@ -4,10 +4,8 @@ import io.lhstore.protocol.request.ClientTag;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.jspecify.annotations.NullMarked;
 
 /** What a store tells the nodes of itself, unless it is given a name. */
-@NullMarked
 final class ThisProgram {
     static final ClientTag TAG =
             new ClientTag(name(), host() + "/" + ProcessHandle.current().pid(), false);

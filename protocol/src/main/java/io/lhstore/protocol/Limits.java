@@ -53,8 +53,8 @@ public final class Limits {
     /** In a larger cluster, neither clients nor nodes ask the oracle itself. */
     public static final int NODES_WITHOUT_RELAYS = 32;
 
-    /** A store keeps its backlog out of a line for permits that is this long. A shorter one could run dry. */
-    public static final int LONG_LINE_MILLIS = 50;
+    /** A node answers a request for permits within this time, if only with none. */
+    public static final int PERMIT_WAIT_MILLIS = 2000;
 
     private Limits() {}
 }

@@ -140,7 +140,8 @@ final class LoopServer implements AutoCloseable {
 
     /** Asks the loop now. The result waits for its answer, and is for any other thread. */
     Supplier<Readings> read() {
-        var info = loop.ask(() -> node.inspect(Request.Inspect.getDefaultInstance()));
+        var info = loop.ask(() -> node.inspect(
+                Request.Inspect.newBuilder().setActivity(Metrics.CLIENTS).build()));
         return () -> {
             Map<String, Long> figures = new HashMap<>(folder.metrics());
             figures.put("loop_polled_seconds_total", TimeUnit.NANOSECONDS.toSeconds(loop.polledNanos()));

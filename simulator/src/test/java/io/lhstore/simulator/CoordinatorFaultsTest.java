@@ -311,22 +311,6 @@ class CoordinatorFaultsTest extends Script {
     }
 
     @Test
-    void aBusyLeadersStartDelayReachesAThinClient() {
-        Host coordinator = startWithRelay();
-        Host busy = leader(0);
-        cluster.wires.tap((from, to, frame) -> from.equals(busy.port())
-                ? frame.toBuilder().setStartDelayMillis(70).build()
-                : frame);
-        await(ask(coordinator, read(timestamp(), PRIMARY)));
-        Response refusal = await(ask(coordinator, read(0, PRIMARY)));
-        assertThat(refusal.getCode()).isEqualTo(Code.OVERLOADED);
-        assertThat(refusal.getCoordinated().getStartDelayMillis()).isEqualTo(70);
-        Request.Builder again = read(0, PRIMARY);
-        again.getCoordinateBuilder().setWaited(true);
-        assertThat(await(ask(coordinator, again)).getCode()).isEqualTo(Code.OK);
-    }
-
-    @Test
     void badRequestsAreRefusedAndLockNothing() {
         start(3, BUCKETS);
         long start = timestamp();

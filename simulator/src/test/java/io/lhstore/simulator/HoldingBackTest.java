@@ -168,11 +168,10 @@ class HoldingBackTest extends Script {
 
         int[] beside = {0};
         int flood = commitsOf(clients, 8, () -> {
-            // The delay swings with a period of about a second.
             int samples = 30;
             long delays = 0;
             for (int i = 0; i < samples; i++) {
-                delays += flooded.inspect().getStartDelayMillis();
+                delays += flooded.inspect().getPermitWaitMillis();
                 assertThat(flooded.inspect().getQueueMillis()).isLessThan(100);
                 world.run(100 * MILLI);
             }
@@ -183,7 +182,7 @@ class HoldingBackTest extends Script {
         assertThat(beside[0]).isGreaterThan(rate(client(), calm) * 9 / 10);
 
         seconds(5);
-        assertThat(flooded.inspect().getStartDelayMillis()).isZero();
+        assertThat(flooded.inspect().getPermitWaitMillis()).isZero();
         assertThat(rate(clients.getFirst(), 0)).isGreaterThan(rate(client(), 0) * 9 / 10);
     }
 

@@ -3,9 +3,13 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.admin.survey.NodeTrouble;
+import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.request.ClientTag;
+import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Worker;
@@ -13,15 +17,26 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Wires.Weather;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A crowd floods a few nodes, which coordinate for it. */
+/** Clients flood a few nodes. */
 class PermitsTest extends Script {
     private static final int BUCKETS = 6;
 
     private int columns;
+
+    /** Of the next crowd, whose transactions have so many keys. */
+    private Options options = Options.DEFAULT;
+
+    private int keysEach = 1;
 
     /** Clients that each keep so many transactions going. */
     private final class Crowd {
@@ -31,12 +46,14 @@ class PermitsTest extends Script {
         private boolean stopped;
         private int commits;
         private int failures;
+        private final int size = keysEach;
+        private final List<Long> times = new ArrayList<>();
 
         Crowd(int clients, int atOnce, long thinking, IntStream buckets) {
             this.thinking = thinking;
             rows = buckets.mapToObj(bucket -> keyIn(bucket, BUCKETS, "row")).toList();
             workers = IntStream.range(0, clients)
-                    .mapToObj(i -> new Worker(client(), true))
+                    .mapToObj(i -> new Worker(client(options), true))
                     .toList();
             // One by one, as a backlog builds up. A store that starts hundreds at once commits them itself.
             for (int i = 0; i < atOnce; i++) {
@@ -49,19 +66,23 @@ class PermitsTest extends Script {
         }
 
         private void next(Worker worker) {
-            if (stopped) {
+            if (stopped || over) {
                 return;
             }
-            String key = rows.get(++columns % rows.size()) + columns;
+            List<String> keys = Stream.generate(() -> rows.get(++columns % rows.size()) + columns)
+                    .limit(size)
+                    .toList();
+            long began = world.now();
             worker.launch(
                     () -> worker.transact(
-                            (client, txn) -> txn.get(List.of(key))
+                            (client, txn) -> txn.get(keys)
                                     .thenCompose(_ -> client.sleep(thinking))
-                                    .thenRun(() -> txn.write(key, "v" + ++columns)),
+                                    .thenRun(() -> keys.forEach(key -> txn.write(key, "v" + ++columns))),
                             true),
                     committed -> {
                         commits += committed ? 1 : 0;
                         failures += committed ? 0 : 1;
+                        times.add(world.now() - began);
                         next(worker);
                     });
         }
@@ -72,6 +93,12 @@ class PermitsTest extends Script {
             return commits;
         }
 
+        long p99() {
+            times.clear();
+            seconds(2);
+            return times.stream().sorted().toList().get(times.size() * 99 / 100);
+        }
+
         void stop() {
             stopped = true;
             until("its transactions end", () -> workers.stream().noneMatch(Worker::isBusy));
@@ -79,8 +106,15 @@ class PermitsTest extends Script {
         }
     }
 
+    private boolean over;
+
+    @AfterEach
+    void endLoad() {
+        over = true;
+    }
+
     private void start(double speed, long oneWay) {
-        settings = settings.with(Setting.SLOW_MILLIS, 0).with(Setting.LEAST_PERMITS, 64);
+        settings = settings.with(Setting.SLOW_MILLIS, 0).with(Setting.LEAST_SHARE, 32);
         start(3, BUCKETS);
         cluster.crowd = 1000;
         cluster.wires.setWeather(new Weather(0, 0, Latency.steady(oneWay)));
@@ -99,9 +133,11 @@ class PermitsTest extends Script {
                 .isPresent();
     }
 
-    @Test
-    void aFloodKeepsThePeakOnTheCoordinatedPathWithNoStartDelay() {
+    @ParameterizedTest
+    @EnumSource(names = {"CHOSEN", "DIRECT"})
+    void aFloodKeepsThePeak(Options.Path path) {
         start(0.15, MILLI);
+        options = options.with(path);
         Crowd calm = new Crowd(60, 2);
         seconds(1);
         int peak = calm.rate();
@@ -115,16 +151,18 @@ class PermitsTest extends Script {
             int rate = flood.rate();
             commits += rate;
             assertThat(rate).isGreaterThan(peak * 95 / 100);
-            assertThat(cluster.hosts()).allMatch(host -> host.inspect().getStartDelayMillis() == 0);
+            assertThat(cluster.hosts()).allMatch(host -> host.inspect().getLockCount() < 200);
         }
-        assertThat(counted("coordinated_commits") - before).isGreaterThan(commits * 9L / 10);
+        assertThat(counted("coordinated_commits") - before > commits * 9L / 10).isEqualTo(path == Options.Path.CHOSEN);
         assertThat(statusWarns()).isTrue();
 
         flood.stop();
         seconds(2);
-        assertThat(cluster.hosts())
-                .as("forgets")
-                .allMatch(host -> host.inspect().getPermits() == 1024);
+        long given = counted("permits");
+        Crowd later = new Crowd(4, 1);
+        assertThat(later.rate()).isPositive();
+        later.stop();
+        assertThat(counted("permits")).as("forgets").isEqualTo(given);
         assertThat(statusWarns()).isFalse();
     }
 
@@ -166,6 +204,64 @@ class PermitsTest extends Script {
         List.of(paused, flood, thinkers).forEach(Crowd::stop);
     }
 
+    private Crowd job(boolean batch) {
+        options = Options.DEFAULT.with(new ClientTag("job", "", batch));
+        keysEach = 100;
+        return new Crowd(2, 12);
+    }
+
+    @Test
+    void aBatchJobHardlyDelaysOthersAndGoesOn() {
+        start(1, MILLI);
+        Crowd crawl = new Crowd(4, 1);
+        long usual = crawl.p99();
+
+        Crowd job = job(true);
+        seconds(1);
+        assertThat(crawl.p99()).isLessThan(2 * usual);
+        assertThat(job.rate()).isGreaterThan(10);
+        assertThat(statusWarns()).isFalse();
+        List.of(job, crawl).forEach(Crowd::stop);
+    }
+
+    @Test
+    void aRunawayProgramHurtsItselfFirst() {
+        start(0.1, MILLI);
+        Crowd crawl = new Crowd(2, 1);
+        Crowd job = job(false);
+        seconds(5);
+        assertThat(job.workers)
+                .allMatch(worker -> worker.client.engine.statistics().delayedMillis() > 5000);
+        assertThat(crawl.workers)
+                .allMatch(worker -> worker.client.engine.statistics().delayedMillis() == 0);
+        assertThat(crawl.p99()).isLessThan(job.p99() / 2);
+        List.of(job, crawl).forEach(Crowd::stop);
+    }
+
+    @Test
+    void aThinClientWaitsAtItsCoordinatorAndKeepsItsPlace() {
+        start(0.15, MILLI);
+        cluster.socketQueueMillis = 100;
+        Crowd flood = new Crowd(200, 2);
+        seconds(2);
+        Request.Builder read = Request.newBuilder().setClient(options.client().pack());
+        read.getCoordinateBuilder().setTimeoutMillis(40).getReadBuilder();
+        String busiest = cluster.hosts().stream()
+                .map(Host::inspect)
+                .max(Comparator.comparingInt(NodeInfo::getPermitWaitMillis))
+                .orElseThrow()
+                .getMember()
+                .getAddress();
+        Client thin = client();
+        assertThatThrownBy(() -> await(on(thin, () -> thin.engine.call(busiest, read.build(), 600))))
+                .hasMessageContaining("no permits");
+        read.getCoordinateBuilder().setWaitedMillis(10_000);
+        assertThat(await(on(thin, () -> thin.engine.call(busiest, read.build(), 600)))
+                        .getTimestamp())
+                .isPositive();
+        flood.stop();
+    }
+
     @Test
     void longRoundTripsAreNotCapped() {
         start(2.0, 25 * MILLI);
@@ -175,7 +271,7 @@ class PermitsTest extends Script {
         assertThat(crowd.rate())
                 .as("of 350 at once, with under nine round trips each")
                 .isGreaterThan(350 * 1000 / (9 * 50));
-        assertThat(counted("permit_waits")).isZero();
+        assertThat(counted("permits")).isZero();
         crowd.stop();
     }
 }

@@ -109,8 +109,7 @@ class SerializableFaultsTest extends Script {
     @Test
     void eachCopyOfACoordinatedCommitChecksForItsOwnTimestamp() {
         start(3, 2);
-        Client thin = client(
-                new Options(30_000, true, false, true, 4096, Options.Path.COORDINATED, Options.DEFAULT.client()));
+        Client thin = client(Options.DEFAULT.with(Options.Path.COORDINATED));
         Recorded txn = begin(thin).serializable();
         await(on(thin, () -> txn.get(List.of(X, Y))));
         Hold<Request> order =
@@ -221,8 +220,7 @@ class SerializableFaultsTest extends Script {
     void beforeTheUpgradeHasEndedNothingGoesUnchecked() {
         featureLevel = 4;
         start(3, 2);
-        Client thin = client(
-                new Options(30_000, true, false, true, 4096, Options.Path.COORDINATED, Options.DEFAULT.client()));
+        Client thin = client(Options.DEFAULT.with(Options.Path.COORDINATED));
         Hold<Request> orders =
                 hold(Request.class, request -> request.getCoordinate().hasCommit());
         Recorded txn = begin(thin).serializable();

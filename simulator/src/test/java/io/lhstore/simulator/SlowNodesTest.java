@@ -187,13 +187,19 @@ class SlowNodesTest extends Script {
     }
 
     @Test
-    void nobodyWaitsForTheStartDelayOfANodeThatIsSetAside() {
+    void nobodyWaitsForAPermitOfANodeThatIsSetAside() {
         startLoad(5);
         Host slow = leader(0);
         String key = keyIn(0, BUCKETS, "seldom");
         put(key, "kept");
         Wires.Tap tap = (from, to, frame) -> from.equals(slow.port()) && to.equals(someone.port)
-                ? frame.toBuilder().setStartDelayMillis(10_000).build()
+                ? frame.toBuilder()
+                        .setRationed(-1)
+                        .clearResponses()
+                        .addAllResponses(frame.getResponsesList().stream()
+                                .filter(response -> response.getPermits() == 0)
+                                .toList())
+                        .build()
                 : frame;
         cluster.wires.tap(tap);
         get(key);

@@ -7,6 +7,7 @@ import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.FileOptions;
 import io.lhstore.cli.shared.Table;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.Outcome;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Location;
 import io.lhstore.client.admin.Lock;
@@ -14,6 +15,7 @@ import io.lhstore.client.admin.Verification;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -66,14 +68,24 @@ public final class AdminCommands {
 
     @Command(
             name = "locks",
-            description = "Show the current locks, oldest first.",
-            footer = "  lhstore locks --limit 10")
+            description = "Show the current locks and their owners, oldest first, or end a transaction.",
+            footer = {"  lhstore locks --limit 10", "  lhstore locks --abort 1886840000000000000"})
     public static final class Locks extends AdminCommand {
         @Option(names = "--limit", paramLabel = "N", description = "Default: 100.")
         int limit = 100;
 
+        @Option(
+                names = "--abort",
+                paramLabel = "START",
+                description = "Roll back the transaction with this start, unless it has committed.")
+        @Nullable
+        Long abort;
+
         @Override
         public int run(Admin admin) {
+            if (abort != null) {
+                return abort(admin, abort);
+            }
             if (limit < 1) {
                 throw new BadInputException("--limit must be at least 1");
             }
@@ -82,7 +94,7 @@ public final class AdminCommands {
                 System.out.println("no locks");
                 return Exit.DONE;
             }
-            Table table = new Table("AGE", "START", "BUCKET", "NODE", "ROW", "COLUMN", "PRIMARY ROW");
+            Table table = new Table("AGE", "START", "BUCKET", "NODE", "ROW", "COLUMN", "PRIMARY ROW", "OWNER", "HOST");
             locks.forEach(lock -> table.add(
                     lock.ageMillis() + " ms",
                     lock.start(),
@@ -90,8 +102,26 @@ public final class AdminCommands {
                     lock.node(),
                     lock.key().row(),
                     lock.key().column(),
-                    lock.primary().row()));
+                    lock.primary().row(),
+                    lock.owner(),
+                    lock.host()));
             table.print();
+            return Exit.DONE;
+        }
+
+        private static int abort(Admin admin, long start) {
+            if (start < 1) {
+                throw new BadInputException("--abort takes a START that `lhstore locks` shows");
+            }
+            Optional<Outcome> outcome = admin.abort(start);
+            if (outcome.isEmpty() || outcome.get().committed()) {
+                return new Exit(
+                                Exit.CHECK_FAILED,
+                                "the transaction " + start
+                                        + (outcome.isEmpty() ? " holds no lock" : " has already committed"))
+                        .report();
+            }
+            System.out.println("rolled back " + start);
             return Exit.DONE;
         }
     }

@@ -23,10 +23,15 @@ import picocli.CommandLine.Option;
             "",
             "Rates are for one second, estimated from a sample of the last 10 to 20 s."
         },
-        footer = {"  lhstore top", "  watch lhstore top --limit 3"})
+        footer = {"  lhstore top", "  lhstore top --clients", "  watch lhstore top --limit 3"})
 public final class TopCommand extends AdminCommand {
     @Option(names = "--limit", paramLabel = "N", description = "Lines in each list, up to 100. Default: 5.")
     int limit = 5;
+
+    @Option(
+            names = "--clients",
+            description = "Instead, show the load of each client's name, over the last few seconds.")
+    boolean clients;
 
     @Override
     public int run(Admin admin) {
@@ -34,6 +39,20 @@ public final class TopCommand extends AdminCommand {
             throw new BadInputException("--limit must be from 1 to 100");
         }
         Top top = admin.top(limit);
+        if (clients) {
+            print(
+                    "busiest clients",
+                    new Table("NAME", "PRIORITY", "REQUESTS/S", "BYTES/S", "CONFLICTS/S", "WAITING"),
+                    top.clients(),
+                    client -> List.of(
+                            client.name(),
+                            client.priority().name().toLowerCase(Locale.ROOT),
+                            rate(client.requests()),
+                            Table.size((long) client.bytes()),
+                            rate(client.conflicts()),
+                            rate(client.waiting())));
+            return Exit.DONE;
+        }
         printRows("rows with the most conflicts", "CONFLICTS/S", top.conflicts());
         printRows("rows written most", "WRITES/S", top.writes());
         printRows("rows read most", "READS/S", top.reads());

@@ -1,6 +1,7 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.Key;
+import io.lhstore.client.Outcome;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.UnavailableException;
@@ -227,24 +228,22 @@ public final class Admin {
 
     /** The oldest locks first, from the nodes that answer. */
     public List<Lock> locks(int limit) {
-        List<Lock> locks = new ArrayList<>();
-        Survey survey =
-                cluster.survey(Request.Inspect.newBuilder().setLocks(limit).build());
-        for (NodeInfo info : survey.infos()) {
-            for (NodeInfo.Lock lock : info.getLocksList()) {
-                locks.add(new Lock(
-                        Key.decode(lock.getKey()),
-                        Key.decode(lock.getPrimary()),
-                        lock.getStart(),
-                        lock.getAgeMillis(),
-                        lock.getBucket(),
-                        Loops.nodeOf(info.getMember().getId(), survey.layout())));
-            }
-        }
-        return locks.stream()
-                .sorted(Comparator.comparingLong(Lock::ageMillis).reversed())
-                .limit(limit)
-                .toList();
+        return new Locks(cluster, driver).oldest(limit);
+    }
+
+    /**
+     * Rolls back, for good, the transaction that began at {@code start} and holds locks, unless it has committed.
+     *
+     * @return empty if it holds no lock
+     */
+    public Optional<Outcome> abort(long start) {
+        return new Locks(cluster, driver).abort(start);
+    }
+
+    /** The last three minutes, oldest first, from the nodes that answer. */
+    public List<Top.Period> history() {
+        return Top.history(
+                cluster.survey(Request.Inspect.newBuilder().setHistory(true).build()));
     }
 
     /** From the nodes that answer, with at most this many items in each list but that of the nodes. */

@@ -1,18 +1,20 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.Key;
+import io.lhstore.client.Priority;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.NodeInfo;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +33,41 @@ public record Top(
         List<Node> nodes,
         List<Bucket> buckets,
         List<OpenSnapshot> snapshots,
-        Latency latency) {
+        Latency latency,
+        List<Client> clients) {
+    /**
+     * The load of all clients with one name and priority. The counts are for one second, over the last few.
+     *
+     * @param waiting how many of its transactions and requests wait at a time, for their share of a node or for a lock
+     */
+    public record Client(
+            String name, Priority priority, double requests, double bytes, double conflicts, double waiting) {
+        private Client plus(Client other) {
+            return new Client(
+                    name,
+                    priority,
+                    requests + other.requests,
+                    bytes + other.bytes,
+                    conflicts + other.conflicts,
+                    waiting + other.waiting);
+        }
+    }
+
+    /**
+     * What the cluster did in two seconds.
+     *
+     * @param latencyCounts by the bounds of {@link Latency}
+     */
+    public record Period(long commits, long reads, long conflicts, List<Long> latencyCounts) {
+        private Period plus(Period other) {
+            return new Period(
+                    commits + other.commits,
+                    reads + other.reads,
+                    conflicts + other.conflicts,
+                    sum(latencyCounts, other.latencyCounts));
+        }
+    }
+
     /**
      * A hot row.
      *
@@ -73,7 +109,47 @@ public record Top(
                         .sorted(Comparator.comparingLong(OpenSnapshot::timestamp))
                         .limit(limit)
                         .toList(),
-                latency(infos));
+                latency(infos),
+                greatest(clients(infos).stream(), Client::requests, limit));
+    }
+
+    private static Collection<Client> clients(List<NodeInfo> infos) {
+        Map<List<Object>, Client> clients = new LinkedHashMap<>();
+        infos.stream()
+                .flatMap(info -> info.getActivity().getClientsList().stream())
+                .map(one -> new Client(
+                        one.getName(),
+                        one.getBatch() ? Priority.BATCH : Priority.NORMAL,
+                        one.getRequests(),
+                        one.getBytes(),
+                        one.getConflicts(),
+                        one.getWaiting()))
+                .forEach(client -> clients.merge(List.of(client.name, client.priority), client, Client::plus));
+        return clients.values();
+    }
+
+    static List<Period> history(Survey survey) {
+        Map<Integer, Period> byAge = new TreeMap<>(Comparator.reverseOrder());
+        for (NodeInfo info : survey.infos()) {
+            for (int age = 0; age < info.getActivity().getHistoryCount(); age++) {
+                Activity.Period one = info.getActivity().getHistory(age);
+                byAge.merge(
+                        age,
+                        new Period(one.getCommits(), one.getReads(), one.getConflicts(), one.getLatencyCountsList()),
+                        Period::plus);
+            }
+        }
+        return List.copyOf(byAge.values());
+    }
+
+    /** Only the first loop of a process has a histogram. */
+    private static List<Long> sum(List<Long> counts, List<Long> more) {
+        if (counts.size() != more.size()) {
+            return counts.isEmpty() ? more : counts;
+        }
+        return IntStream.range(0, counts.size())
+                .mapToObj(bin -> counts.get(bin) + more.get(bin))
+                .toList();
     }
 
     /** A row whose leader has just changed is counted on both nodes. */
@@ -138,16 +214,12 @@ public record Top(
 
     private static Latency latency(List<NodeInfo> infos) {
         List<Double> bounds = List.of();
-        List<Long> counts = new ArrayList<>();
+        List<Long> counts = List.of();
         for (NodeInfo info : infos) {
             Activity.Load load = info.getActivity().getLoad();
-            if (counts.isEmpty()) {
-                bounds = load.getLatencyBoundsList();
-                counts.addAll(load.getLatencyCountsList());
-            } else if (load.getLatencyBoundsList().equals(bounds)) {
-                for (int bin = 0; bin < counts.size(); bin++) {
-                    counts.set(bin, counts.get(bin) + load.getLatencyCounts(bin));
-                }
+            bounds = counts.isEmpty() ? load.getLatencyBoundsList() : bounds;
+            if (load.getLatencyBoundsList().equals(bounds)) {
+                counts = sum(counts, load.getLatencyCountsList());
             }
         }
         return new Latency(bounds, counts);

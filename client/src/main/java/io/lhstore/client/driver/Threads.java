@@ -8,10 +8,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,22 @@ public final class Threads {
     }
 
     private Threads() {}
+
+    /** Runs the listener where it holds up no network thread, and drops what comes while so many of its calls are unfinished. */
+    public static <T> Consumer<T> aside(Consumer<? super T> listener, int mostAtOnce) {
+        Semaphore room = new Semaphore(mostAtOnce);
+        return event -> {
+            if (room.tryAcquire()) {
+                BLOCKING.execute(() -> {
+                    try {
+                        listener.accept(event);
+                    } finally {
+                        room.release();
+                    }
+                });
+            }
+        };
+    }
 
     /** A store has opened, or with -1 closed. */
     static synchronized void countStores(int change) {

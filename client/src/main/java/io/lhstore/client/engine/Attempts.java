@@ -3,9 +3,11 @@ package io.lhstore.client.engine;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Gates;
+import io.lhstore.client.engine.timing.Timelines;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** What the attempts at one transaction share: their admission, their turns and their deadline. */
 final class Attempts {
@@ -21,6 +23,7 @@ final class Attempts {
     private static final long NOT_YET = Long.MIN_VALUE;
 
     final Turns turns;
+    final Timelines.@Nullable Timeline timeline;
     private final Engine engine;
     private final Admission admission;
     private long deadline;
@@ -35,6 +38,7 @@ final class Attempts {
         this.admission = admission;
         this.engine = engine;
         this.turns = new Turns(engine);
+        this.timeline = engine.newTimeline();
     }
 
     CompletableFuture<Void> admit(long firstDeadline) {
@@ -83,6 +87,9 @@ final class Attempts {
             end();
             return CompletableFuture.failedFuture(failure);
         }
+        if (timeline != null) {
+            timeline.rerun();
+        }
         failures += newTurn ? 0 : 1;
         int counted = engine.options.turns() ? failures - FREE_FAILURES : failures;
         CompletableFuture<Void> rested = new CompletableFuture<>();
@@ -113,6 +120,9 @@ final class Attempts {
 
     void end() {
         ended = true;
+        if (timeline != null) {
+            timeline.end(false);
+        }
         turns.releaseAll();
         if (admitted) {
             admitted = false;

@@ -6,7 +6,6 @@ import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Statistics;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Backoff;
-import io.lhstore.client.engine.calls.BusyNodes;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.HostedCalls;
@@ -14,11 +13,13 @@ import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.calls.Peer;
 import io.lhstore.client.engine.calls.Peers;
+import io.lhstore.client.engine.calls.Permits;
 import io.lhstore.client.engine.calls.RemoteCalls;
 import io.lhstore.client.engine.calls.Router;
 import io.lhstore.client.engine.calls.Tally;
 import io.lhstore.client.engine.calls.Timers;
 import io.lhstore.client.engine.calls.Transport;
+import io.lhstore.client.engine.timing.Timelines;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Frame;
@@ -46,8 +47,8 @@ public final class Engine {
     public final Calls calls;
     final Oracle oracle;
     final Renewals renewals;
-    final BusyNodes busyNodes;
-    final Windows windows;
+    final Permits permits;
+
     final Delegation delegation = new Delegation(this);
     final LargeCommits largeCommits = new LargeCommits(timers);
     final Admission admission;
@@ -56,6 +57,7 @@ public final class Engine {
     /** For the reads of snapshots, call by call, since a snapshot may stay open for hours. */
     final Admission readAdmission;
 
+    private final @Nullable Timelines timelines;
     private final Peers peers;
     private final Router router;
     private final RemoteCalls remote;
@@ -79,10 +81,11 @@ public final class Engine {
         this.remote = new RemoteCalls(
                 timers, peers, router, backoff, tally, options.client().pack());
         this.calls = node == null ? remote : new HostedCalls(timers, backoff, tally, node);
+        this.timelines = options.onSlow() == null ? null : new Timelines(timers, options.onSlow());
+        calls.watcher = timelines;
         this.oracle = new Oracle(timers, calls, cluster);
-        this.busyNodes = new BusyNodes(timers, random, router::leaderOf, tally);
-        this.windows = new Windows(this, router::leaderOf, transport::mayStart);
-        this.renewals = new Renewals(timers, calls, busyNodes);
+        this.permits = new Permits(calls, router, tally, options.client().pack(), transport::mayStart);
+        this.renewals = new Renewals(timers, calls, permits);
         this.admission =
                 new Admission(timers, tally, options.maxTransactions(), restraint::toHold, transport::mayStart);
         this.runAdmission =
@@ -103,8 +106,7 @@ public final class Engine {
     public void receive(String address, Frame frame) {
         Peer peer = peers.at(address);
         peer.receivedWhole(timers.now());
-        busyNodes.heard(peer, frame.getStartDelayMillis());
-        busyNodes.heardOfLine(peer, frame.getPermitWaitMillis());
+        permits.heard(peer, frame.getRationed(), frame.getPressure());
         delegation.heard(frame.getInvitesCoordination());
         remote.receive(peer, frame);
     }
@@ -128,10 +130,11 @@ public final class Engine {
 
     /** Sends what has gathered: as a rule one frame for each node. */
     public void flush() {
-        windows.admit();
+
         admission.admit();
         runAdmission.admit();
         readAdmission.admit();
+        permits.admit();
         largeCommits.admit();
         oracle.flush();
         calls.flush();
@@ -144,26 +147,31 @@ public final class Engine {
         tally.threads = engines;
     }
 
+    Timelines.@Nullable Timeline newTimeline() {
+        return timelines == null ? null : timelines.new Timeline();
+    }
+
     /** This only allocates, so any thread may call it. */
     public Txn snapshot() {
-        return new Txn(this, null, busyNodes.new Ticket());
+        return new Txn(this, null, permits.new Ticket(true));
     }
 
     /** Like {@link #snapshot}, for a caller that means to write. */
     public Txn begin() {
-        Txn txn = snapshot();
+        Txn txn = new Txn(this, null, permits.new Ticket(false));
         txn.awaitsFirstRead = true;
+        txn.timeOn(newTimeline());
         return txn;
     }
 
     /** Like {@link #begin}, for a caller that follows each failure with {@link Txn#rerun}. It may have to queue. */
     public Txn beginRerunnable() {
-        return new Txn(this, new Attempts(this, admission), busyNodes.new Ticket());
+        return new Txn(this, new Attempts(this, admission), permits.new Ticket(false));
     }
 
     /** The same for a run of an observer. */
     public Txn beginRun() {
-        return new Txn(this, new Attempts(this, runAdmission), busyNodes.new Ticket());
+        return new Txn(this, new Attempts(this, runAdmission), permits.new Ticket(false));
     }
 
     /** Fails with an {@link IllegalArgumentException} for a time to come, at which commits could still appear. */
@@ -207,11 +215,16 @@ public final class Engine {
                     parsed.requireCluster(router.cluster);
                     return call(check, deadline);
                 })
-                .thenApply(response -> switch (response.getCode()) {
-                    case OK -> new Outcome(true, response.getTimestamp());
-                    case ROLLED_BACK -> new Outcome(false, 0);
-                    default -> throw failure(response);
-                });
+                .thenApply(Engine::outcomeOf);
+    }
+
+    /** From the answer to {@link Commit#settling}. */
+    public static Outcome outcomeOf(Response verdict) {
+        return switch (verdict.getCode()) {
+            case OK -> new Outcome(true, verdict.getTimestamp());
+            case ROLLED_BACK -> new Outcome(false, 0);
+            default -> throw failure(verdict);
+        };
     }
 
     /** Sends any request, with the usual retries: to the address if there is one, else by its key, else anywhere. */
@@ -255,14 +268,14 @@ public final class Engine {
 
     /** Fails what has not reached its commit, and completes once the rest, and all clean-up, has been delivered. */
     public CompletableFuture<Void> close() {
-        windows.close();
+
         admission.close();
         runAdmission.close();
         readAdmission.close();
         largeCommits.close();
         oracle.close();
         CompletableFuture<Void> delivered = calls.close();
-        busyNodes.close();
+        permits.close();
         return delivered;
     }
 

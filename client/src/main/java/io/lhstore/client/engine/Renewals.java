@@ -1,10 +1,10 @@
 package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.client.engine.calls.BusyNodes;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Chain;
+import io.lhstore.client.engine.calls.Permits;
 import io.lhstore.client.engine.calls.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
@@ -34,12 +34,12 @@ final class Renewals {
 
     private final Timers timers;
     private final Calls calls;
-    private final BusyNodes busyNodes;
+    private final Permits permits;
     private final Timers.Chore checker;
     private final Chain<Owner> owners = new Chain<>();
 
-    Renewals(Timers timers, Calls calls, BusyNodes busyNodes) {
-        this.busyNodes = busyNodes;
+    Renewals(Timers timers, Calls calls, Permits permits) {
+        this.permits = permits;
         this.timers = timers;
         this.calls = calls;
         this.checker = timers.chore(CHECK_MILLIS, this::renewDue);
@@ -59,7 +59,7 @@ final class Renewals {
 
     private boolean renewDue() {
         // Where a store or a node is behind, all commits need renewing, so each renewal must cost less.
-        boolean behind = calls.allowanceMillis() > Limits.LOCK_RENEWAL_MILLIS || busyNodes.isAnyBusy();
+        boolean behind = calls.allowanceMillis() > Limits.LOCK_RENEWAL_MILLIS || permits.isAnyOverloaded();
         int period = (behind ? LONG_PERIOD_MILLIS : Limits.LOCK_RENEWAL_MILLIS) - CHECK_MILLIS;
         for (Owner owner : owners.toList()) {
             if (timers.now() - owner.renewedAt >= period) {

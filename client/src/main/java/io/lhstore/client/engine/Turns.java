@@ -54,6 +54,8 @@ public final class Turns {
 
     /** Others queue for a turn that it holds. */
     private boolean awaited;
+    /** For a coordinator: whose turns these are. */
+    public ByteString client = ByteString.EMPTY;
 
     public Turns(Engine engine) {
         this.engine = engine;
@@ -296,6 +298,7 @@ public final class Turns {
     private Request.Builder request(ByteString key, boolean release) {
         return Calls.request(key, ticket)
                 .setUrgent(awaited)
+                .setClient(client)
                 .setTurn(Request.Turn.newBuilder().setRelease(release));
     }
 }

@@ -4,9 +4,10 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
-import io.lhstore.client.engine.calls.BusyNodes;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Gates;
+import io.lhstore.client.engine.calls.Permits;
+import io.lhstore.client.engine.timing.Timelines;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.RowSpan;
@@ -18,7 +19,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,7 +36,7 @@ public final class Txn {
     private final @Nullable Attempts attempts;
 
     /** Absent for a rerun, which has waited already, and may hold turns that others wait for. */
-    private final BusyNodes.@Nullable Ticket ticket;
+    private final Permits.@Nullable Ticket ticket;
 
     private final Turns turns;
     private final Start start;
@@ -45,6 +45,7 @@ public final class Txn {
     private final Set<ByteString> contended = new LinkedHashSet<>();
 
     private @Nullable Commit commit;
+    private Timelines.@Nullable Timeline timeline;
     /** The first keys that it has read while a node would take its commit. One of them must be that commit's primary. */
     private final List<ByteString> primaries = new ArrayList<>(0);
 
@@ -60,12 +61,22 @@ public final class Txn {
     /** It met a conflict or outlived its snapshot, so it did not and will not commit. */
     private boolean beaten;
 
-    public Txn(Engine engine, @Nullable Attempts attempts, BusyNodes.@Nullable Ticket ticket) {
+    public Txn(Engine engine, @Nullable Attempts attempts, Permits.@Nullable Ticket ticket) {
         this.ticket = ticket;
         this.engine = engine;
         this.attempts = attempts;
         this.turns = attempts == null ? new Turns(engine) : attempts.turns;
         this.start = new Start(engine);
+        timeOn(attempts == null ? null : attempts.timeline);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void timeOn(Timelines.@Nullable Timeline line) {
+        timeline = line;
+        if (line != null) {
+            start.read(timestamp -> Gates.OPEN.thenRun(() -> line.startsAt(timestamp)));
+            start.then(timestamp -> Gates.OPEN.thenRun(line::issued));
+        }
     }
 
     public CompletableFuture<Long> start() {
@@ -88,6 +99,10 @@ public final class Txn {
         CompletableFuture<Void> ready = Gates.isOpen(admitted)
                 ? room(firstKeys, deadline)
                 : admitted.thenCompose(entered -> room(firstKeys, deadline));
+        if (timeline != null) {
+            timeline.begin();
+            ready = ready.thenRun(timeline::admitted);
+        }
         if (Gates.isOpen(ready)) {
             takeStart.run();
         } else {
@@ -159,42 +174,18 @@ public final class Txn {
         private final List<ByteString> keys;
         private final long deadline;
         private Coordinated answer = Coordinated.getDefaultInstance();
-        private Windows.@Nullable Window window;
 
         FirstRead(List<ByteString> keys, long deadline) {
             this.keys = keys;
             this.deadline = deadline;
         }
 
-        @SuppressWarnings("FutureReturnValueIgnored")
         void ask() {
-            Windows.Window wanted = engine.windows.of(keys.get(0));
-            if (wanted == null) {
-                engine.delegation.firstRead(keys, 0, deadline, this);
-                return;
-            }
-            long since = engine.timers.now();
-            wanted.enter(deadline).whenComplete((entered, refusal) -> {
-                if (refusal != null) {
-                    start.failed(refusal);
-                } else {
-                    window = wanted;
-                    Objects.requireNonNull(ticket).credit(engine.timers.now() - since);
-                    engine.delegation.firstRead(keys, wanted.lineMillis(), deadline, this);
-                }
-            });
+            engine.delegation.read(keys, 0, deadline, this);
         }
 
         @Override
         public void take(Response response) {
-            if (window != null) {
-                window.leave();
-                window = null;
-            }
-            if (response.getCode() == Response.Code.ROLLED_BACK) {
-                ask();
-                return;
-            }
             answer = response.getCoordinated();
             if (response.getCode() == Response.Code.OK) {
                 start.issued(response.getTimestamp());
@@ -279,8 +270,12 @@ public final class Txn {
         }
         return engine.readAdmission
                 .enter(deadline)
-                .thenCompose(admitted -> atStart(keys, deadline, true, step)
-                        .whenComplete((result, failure) -> engine.readAdmission.leave()));
+                .thenCompose(admitted -> atStart(keys, deadline, true, step).whenComplete((result, failure) -> {
+                    engine.readAdmission.leave();
+                    if (ticket != null) {
+                        ticket.endRead();
+                    }
+                }));
     }
 
     private @Nullable StoreException readFailure(Response response) {
@@ -377,6 +372,9 @@ public final class Txn {
     }
 
     private void ended(@Nullable Throwable failure) {
+        if (timeline != null && failure == null) {
+            timeline.end(true);
+        }
         beaten = isDefeat(failure);
         engine.tally.conflicts += failure instanceof ConflictException ? 1 : 0;
         if (beaten && attempts != null) {
@@ -419,6 +417,9 @@ public final class Txn {
         if (!closed) {
             closed = true;
             start.close();
+            if (ticket != null) {
+                ticket.giveBack();
+            }
             turns.releaseAll();
         }
     }
@@ -428,6 +429,8 @@ public final class Txn {
         endAttempt();
         if (attempts != null) {
             attempts.end();
+        } else if (timeline != null) {
+            timeline.end(false);
         }
     }
 }

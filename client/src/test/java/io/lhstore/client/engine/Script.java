@@ -60,8 +60,8 @@ public final class Script implements Transport {
     public long cluster = 7;
 
     long now;
-    /** What the bucket's leader asks of new transactions. */
-    public int startDelayMillis;
+    /** Whom the bucket's leader rations. */
+    public long rationed;
     /** What has still to reach the bucket's leader. */
     long backlogBytes;
 
@@ -180,7 +180,7 @@ public final class Script implements Transport {
         answer(sent, Response.newBuilder().setCode(code));
     }
 
-    void answer(Sent sent, Response.Builder response) {
+    public void answer(Sent sent, Response.Builder response) {
         engine.receive(
                 String.valueOf(sent.node),
                 Frame.newBuilder()
@@ -189,7 +189,7 @@ public final class Script implements Transport {
                         .setSupportedLevel(FeatureLevel.SUPPORTED)
                         .setBuckets(buckets)
                         .setTableVersion(table.getVersion())
-                        .setStartDelayMillis(sent.node == 1 ? startDelayMillis : 0)
+                        .setRationed(sent.node == 1 ? rationed : 0)
                         .addResponses(response.setId(sent.request.getId()))
                         .build());
     }

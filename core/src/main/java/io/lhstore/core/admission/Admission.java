@@ -4,33 +4,35 @@ import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's budgets. It keeps its queues short by {@link Permits} and by asking clients for a {@link StartDelay}, and refuses work where that is
+ * A node's budgets. It keeps its queues short by {@link Shares}, and refuses work where that is
  * not enough to bound its memory and its disk.
  */
 public final class Admission {
-    /** Permits aim at this part of the queue at which the start delay begins. */
-    private static final double PERMITS_SHARE = 0.3;
+    /** Reads wait for a disk even when it has time to spare. */
+    private static final int DISK_PATIENCE = 2;
 
     public final Reserve reserve;
     public final BulkQueue bulk;
     public final LockIntake intake;
-    public final Permits permits;
+    public final Shares shares;
     final LockMemory locks;
     final ValueRoom values;
 
     private final Context context;
     private final RequestRoom requests;
-    private final StartDelay startDelay;
+
     private final Network network;
     private final long requestLimit;
     private final long backlogLimit;
@@ -43,14 +45,10 @@ public final class Admission {
         requestLimit = context.settings.get(Setting.REQUEST_LIMIT);
         backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
         tickMillis = context.settings.get(Setting.TICK_MILLIS);
-        startDelay = new StartDelay(context.settings.get(Setting.QUEUE_MILLIS));
-        permits = new Permits(
-                PERMITS_SHARE * context.settings.get(Setting.QUEUE_MILLIS),
-                context.settings.get(Setting.LEAST_PERMITS),
-                backlogLimit / 2);
-        requests = new RequestRoom(context);
+        shares = new Shares(context.settings, context.counters, context::now);
+        requests = new RequestRoom(context, shares);
         reserve = new Reserve(context, environment.rows());
-        bulk = new BulkQueue(context);
+        bulk = new BulkQueue(context, shares);
         values = new ValueRoom(context);
         intake = new LockIntake(context, replicas, reserve);
         locks = new LockMemory(context, replicas, intake, reserve);
@@ -58,14 +56,24 @@ public final class Admission {
 
     /** Counts the call as in progress until it leaves. If it may not go on, answers it and returns false. */
     public boolean enter(Claim call) {
-        if (call.priority == Priority.READ || call.priority == Priority.LOCK) {
-            startDelay.countRequest();
-        }
         Refusal refusal = requests.take(call);
         if (refusal != null) {
             call.reply(context.refuse(refusal));
         }
         return refusal == null;
+    }
+
+    /** Serves a client's request for permits. */
+    public void givePermits(long connection, Request request) {
+        Request.AskPermits wish = request.getAskPermits();
+        shares.ask(
+                request, Math.max(1, wish.getCount()), wish.getWaitedMillis(), Limits.PERMIT_WAIT_MILLIS, granted -> {
+                    Response answer = Response.newBuilder()
+                            .setId(request.getId())
+                            .setPermits(granted)
+                            .build();
+                    context.outbox.reply(connection, answer, answer, () -> {});
+                });
     }
 
     public void leave(Claim call) {
@@ -93,18 +101,11 @@ public final class Admission {
 
     /** A tick waits for the loop as long as a frame in a socket's buffer does. */
     public void tick() {
-        long monotonicMillis = context.clock.monotonic();
-        long late = Math.max(0, monotonicMillis - tickedAt - tickMillis);
-        tickedAt = monotonicMillis;
-        long elsewhere = Math.max(context.disk.readQueueMillis(), context.surroundings.socketQueueMillis());
-        permits.sample(context.now(), Math.max(late, elsewhere));
-        startDelay.sample(
-                tickedAt,
-                Math.max(late, elsewhere),
-                startDelay.millis() == 0 || !context.peers.manyAskForDelay(context.now()));
-        if (startDelay.millis() > 0) {
-            context.count(Counter.START_DELAY_TICKS);
-        }
+        long millis = context.clock.monotonic() - tickedAt;
+        tickedAt += millis;
+        long elsewhere =
+                Math.max(context.disk.readQueueMillis() / DISK_PATIENCE, context.surroundings.socketQueueMillis());
+        shares.tick(Math.max(0, millis), Math.max(millis - tickMillis, elsewhere));
         bulk.tick();
         values.tick();
     }
@@ -117,31 +118,11 @@ public final class Admission {
                 .setDiskAtFloor(reserve.isAtFloor())
                 .setLockFavoured(rule.favoured())
                 .setLockCutoff(rule.cutoff())
-                .setPermitWaitMillis(permitWaitMillis())
-                .setQueueMicros(permits.queueMicros())
-                .setStartDelayMillis(startDelay.millis());
+                .setRationed(shares.rationed())
+                .setPressure(shares.pressure());
     }
 
     public void heard(Frame peers) {
         locks.note(peers.getFrom(), new LockRule(peers.getLockFavoured(), peers.getLockCutoff()));
-        if (peers.getQueueMicros() != 0) {
-            permits.heard(context.now(), peers.getQueueMicros());
-        }
-    }
-
-    public int permitWaitMillis() {
-        return permits.waitMillis(context.now());
-    }
-
-    public int permitLimit() {
-        return permits.limit();
-    }
-
-    public int startDelayMillis() {
-        return startDelay.millis();
-    }
-
-    public int queueMillis() {
-        return startDelay.standingMillis();
     }
 }

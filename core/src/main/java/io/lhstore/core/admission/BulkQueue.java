@@ -25,15 +25,17 @@ public final class BulkQueue {
     private record Waiting(Call call, Runnable start) {}
 
     private final Context context;
+    private final Shares shares;
     private final Queue<Waiting> waiting = new ArrayDeque<>();
     private final TimeShare share = new TimeShare();
     private int running;
     private long windowStart;
     private long operationsBefore;
-    private long ownRequests;
+
     private boolean yielding;
 
-    BulkQueue(Context context) {
+    BulkQueue(Context context, Shares shares) {
+        this.shares = shares;
         this.context = context;
     }
 
@@ -60,11 +62,6 @@ public final class BulkQueue {
         };
     }
 
-    /** So many reads or prewrites are bulk work themselves, and no reason to yield. */
-    public void discount(int requests) {
-        ownRequests += requests;
-    }
-
     void tick() {
         share.tick(isYielding(), running > 0, (double) context.settings.get(Setting.BULK_PERCENT));
         if (share.isUsedUp()) {
@@ -87,8 +84,7 @@ public final class BulkQueue {
     public boolean isYielding() {
         long elapsed = context.now() - windowStart;
         if (elapsed >= WINDOW_MILLIS) {
-            long operations =
-                    context.counters.get(Counter.READS) + context.counters.get(Counter.PREWRITES) - ownRequests;
+            long operations = shares.normalRequests();
             yielding = (operations - operationsBefore) * WINDOW_MILLIS > FEW * elapsed;
             operationsBefore = operations;
             windowStart = context.now();

@@ -2,11 +2,12 @@ package io.lhstore.core.admission;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
 import org.jspecify.annotations.Nullable;
 
-/** Bounds the requests in progress on a node, and their bytes. */
+/** Bounds the requests in progress on a node, and their bytes. Batch work leaves half to any others. */
 @SuppressWarnings("EnumOrdinal") // The array never leaves this class, and every request is counted in it.
 final class RequestRoom {
     /** Prewrites up to this size may pass the backlog, by one part in so many of its limit. */
@@ -15,13 +16,15 @@ final class RequestRoom {
     private static final int PASSING_PARTS = 16;
 
     private final Context context;
+    private final Shares shares;
     private final long requestLimit;
     private final long byteLimit;
     private final long[] bytesByPriority = new long[Priority.values().length];
     private long requests;
     private long passedBytes;
 
-    RequestRoom(Context context) {
+    RequestRoom(Context context, Shares shares) {
+        this.shares = shares;
         this.context = context;
         requestLimit = context.settings.get(Setting.REQUEST_LIMIT);
         byteLimit = context.settings.get(Setting.BACKLOG_BYTES);
@@ -34,6 +37,12 @@ final class RequestRoom {
         long before = bytesByPriority[priority.ordinal()];
         bytesByPriority[priority.ordinal()] += claim.bytes;
         requests++;
+        if ((requests > requestLimit / 2 || before > byteLimit / 2)
+                && claim.isWork()
+                && shares.isYielding()
+                && ClientTag.isBatch(claim.request().getClient())) {
+            return new Refusal(Reason.BATCH, "node " + context.self() + " has no room for more batch work");
+        }
         if (priority == Priority.LOCK
                 ? !admitsLock(claim.bytes, before)
                 : claim.bytes > 0 && exceeds(before, byteLimit, priority.bytePercent)) {

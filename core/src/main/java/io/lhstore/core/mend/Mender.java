@@ -3,6 +3,7 @@ package io.lhstore.core.mend;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.Reserve;
 import io.lhstore.core.io.Holes;
+import io.lhstore.core.io.KeyText;
 import io.lhstore.core.io.Mending;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Hole;

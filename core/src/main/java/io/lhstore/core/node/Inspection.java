@@ -63,14 +63,24 @@ final class Inspection {
                 info.addReplicas(described);
             }
         }
+        buckets(replicas)
+                .flatMap(bucket -> bucket.lockWarning().stream())
+                .limit(1)
+                .forEach(info.getConditionBuilder()::addWarnings);
         if (what.getLocks() > 0) {
-            replicas.all().stream()
-                    .flatMap(
-                            replica -> replica.service() instanceof BucketService bucket ? bucket.locks() : Stream.of())
+            buckets(replicas)
+                    .flatMap(BucketService::locks)
+                    .filter(lock -> what.getLocksOf() == 0 || lock.getStart() == what.getLocksOf())
                     .sorted(Comparator.comparingLong(NodeInfo.Lock::getStart))
                     .limit(what.getLocks())
                     .forEach(info::addLocks);
         }
+    }
+
+    private static Stream<BucketService> buckets(Replicas replicas) {
+        return replicas.all().stream()
+                .flatMap(
+                        replica -> replica.service() instanceof BucketService bucket ? Stream.of(bucket) : Stream.of());
     }
 
     private static NodeInfo.Replica describe(Replica replica, Machine machine) {

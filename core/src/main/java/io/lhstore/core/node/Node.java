@@ -1,12 +1,14 @@
 package io.lhstore.core.node;
 
 import com.google.protobuf.MessageLite;
+import io.lhstore.core.activity.Activities;
+import io.lhstore.core.activity.RecentActivity;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
+import io.lhstore.core.io.KeyText;
 import io.lhstore.core.io.Surroundings;
-import io.lhstore.core.mend.KeyText;
 import io.lhstore.core.mend.Mender;
 import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.oracle.Oracle;
@@ -71,6 +73,7 @@ public final class Node {
     private final HighWater highWater;
     private final RecoveryDuties recovery;
     private final Activities activities;
+    private final RecentActivity recent;
 
     /**
      * Replays the log on the calling thread.
@@ -92,7 +95,8 @@ public final class Node {
         compatibility = new Compatibility(context, self);
         directory = new Directory(context, replicas);
         router = new Router(context, replicas, directory, admission, environment.workers());
-        coordination = new Coordination(context, router, directory, admission);
+
+        coordination = new Coordination(context, router, admission);
         sweeper = new Sweeper(context, replicas, coordination, admission);
         membership = new Membership(self, seeds, context, replicas);
         starts = new Starts(context, environment.network());
@@ -103,7 +107,8 @@ public final class Node {
                 context, replicas, environment.log(), oracleWatch, admission.reserve, admission.bulk::isYielding);
         mender = new Mender(context, replicas, admission.reserve);
         context.rows.mendWith(mender);
-        activities = new Activities(context, replicas);
+        activities = new Activities(context, replicas, admission.shares);
+        recent = new RecentActivity(context);
         recovery = new RecoveryDuties(context, replicas, highWater, succession::adopt);
         checkpoints.recover();
         if (settings.isOn(Setting.TRUST_DISK)) {
@@ -203,6 +208,7 @@ public final class Node {
             recovery.tick();
             upkeep.tick();
             context.source.tick();
+            recent.tick();
             mender.tick();
             context.rows.tick();
         }
@@ -210,6 +216,7 @@ public final class Node {
 
     /** Call after each run of the other calls and of finished disk work. The longer the run, the less each costs. */
     public void flush() {
+        admission.shares.flush();
         do {
             context.log.runReadyActions();
             coordination.flush();
@@ -239,10 +246,8 @@ public final class Node {
                 .setDiskFull(context.disk.isFull())
                 .setScrub(context.disk.scrub())
                 .setCondition(reporter.condition())
-                .setPermitWaitMillis(admission.permitWaitMillis())
-                .setPermits(admission.permitLimit())
-                .setQueueMillis(admission.queueMillis())
-                .setStartDelayMillis(admission.startDelayMillis())
+                .setPermitWaitMillis(admission.shares.permitWaitMillis())
+                .setQueueMillis(admission.shares.queueMillis())
                 .setLogBytes(checkpoints.logBytes())
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
@@ -266,6 +271,9 @@ public final class Node {
         Inspection.describe(replicas, what, info);
         if (what.getActivity() != 0) {
             info.setActivity(activities.describe(what.getActivity()));
+        }
+        if (what.getHistory()) {
+            info.getActivityBuilder().addAllHistory(recent.periods());
         }
         return info.build();
     }
@@ -343,6 +351,8 @@ public final class Node {
                 : answerForThisNode(request, forAny);
         if (response == null && request.hasTakeWork()) {
             dispatcher.serve(connection, request, forAny);
+        } else if (response == null && request.hasAskPermits()) {
+            admission.givePermits(connection, request);
         } else if (response == null && request.hasCoordinate()) {
             highWater.note(request.getTimestamp());
             coordination.serve(connection, request);
@@ -384,7 +394,7 @@ public final class Node {
         }
         return switch (operation) {
             case PING -> Response.newBuilder();
-            case INSPECT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
+            case INSPECT, FIND_TO_ABORT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
             case INIT -> init(request.getAdmin().getInit());
             case ADOPT -> succession.serve(request.getAdmin().getAdopt());
             case ERRAND -> context.surroundings.run(request.getAdmin().getErrand());

@@ -1,11 +1,10 @@
 package io.lhstore.core.routing;
 
 import io.lhstore.core.admission.Admission;
-import io.lhstore.core.admission.Permits;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.request.Operation;
@@ -16,7 +15,6 @@ import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.Impairment;
-import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -40,17 +38,13 @@ public final class Coordination {
     /** With fewer, a node has time for its clients' frames, and a coordinator only adds a hop. */
     private static final int LEAST_CLIENTS = 128;
 
-    /** The objects of a parsed key. */
-    private static final int KEY_BYTES = 112;
-
-    /** Clients take a request for lost soon after. */
-    private static final int LONGEST_WAIT_MILLIS = 2000;
+    /** A later read of so many keys needs a permit too, or one snapshot could take any share. */
+    private static final int MANY_KEYS = 64;
 
     private final Context context;
     private final Router router;
-    private final Directory directory;
+
     private final Admission admission;
-    private final Permits permits;
 
     private Coordinator.@Nullable Factory factory;
     private @Nullable Run run;
@@ -80,12 +74,11 @@ public final class Coordination {
         }
     }
 
-    public Coordination(Context context, Router router, Directory directory, Admission admission) {
+    public Coordination(Context context, Router router, Admission admission) {
         this.context = context;
         this.router = router;
-        this.directory = directory;
+
         this.admission = admission;
-        permits = admission.permits;
     }
 
     public void use(Coordinator.Factory factory) {
@@ -111,7 +104,7 @@ public final class Coordination {
             reply.accept(answer);
         } else if (factory == null) {
             reply.accept(Response.newBuilder().setCode(Code.UNSUPPORTED));
-        } else if (!hasWaited && inviting && !permits.isOpen() && isStart(request)) {
+        } else if (!hasWaited && admission.shares.rations(request.getClient()) && needsPermit(request)) {
             awaitPermit(connection, request);
         } else {
             context.count(
@@ -119,7 +112,7 @@ public final class Coordination {
             Coordinator coordinator = engage(factory);
             Refusal refusal = admission.judge(request.getCoordinate(), coordinator);
             if (refusal == null) {
-                coordinator.serve(request, withPermit(request, reply));
+                coordinator.serve(request, reply);
             } else {
                 reply.accept(context.refuse(refusal));
             }
@@ -127,49 +120,33 @@ public final class Coordination {
     }
 
     /** A rerun has waited already, and others may be waiting for its turns. */
-    private static boolean isStart(Request request) {
+    private static boolean needsPermit(Request request) {
         Coordinate order = request.getCoordinate();
-        return request.getTimestamp() == 0 && order.hasRead() && order.getTicket() == 0;
+        return order.hasRead()
+                && !order.getWaited()
+                && order.getTicket() == 0
+                && (request.getTimestamp() == 0 || order.getRead().getKeysCount() > MANY_KEYS);
     }
 
     private void awaitPermit(long connection, Request request) {
-        context.count(Counter.PERMIT_WAITS);
         long generation = context.generation();
-        int timeout = request.getCoordinate().getTimeoutMillis();
-        long longest = timeout > 0 ? Math.min(timeout / 2, LONGEST_WAIT_MILLIS) : LONGEST_WAIT_MILLIS;
-        long bytes = request.getSerializedSize()
-                + (long) KEY_BYTES * request.getCoordinate().getRead().getKeysCount();
-        permits.await(context.now(), context.now() + longest, bytes, free -> {
+        Coordinate order = request.getCoordinate();
+        int patience = order.getTimeoutMillis() > 0
+                ? Math.min(order.getTimeoutMillis() / 2, Limits.PERMIT_WAIT_MILLIS)
+                : Limits.PERMIT_WAIT_MILLIS;
+        admission.shares.ask(request, 1, order.getWaitedMillis(), patience, granted -> {
             if (generation != context.generation()) {
                 return;
             }
-            if (free || !request.getCoordinate().getAsksAgain() || request.getId() == 0) {
+            if (granted > 0) {
                 serve(connection, request, true);
             } else {
-                reply(
-                        connection,
-                        Response.newBuilder()
-                                .setId(request.getId())
-                                .setCode(Code.ROLLED_BACK)
-                                .build(),
-                        null);
+                Response.Builder refusal = context.refuse(new Refusal(
+                        Reason.PERMITS, "node " + context.self() + " has no permits for so many new transactions"));
+                refusal.getCoordinatedBuilder().setStartDelayMillis(1);
+                reply(connection, refusal.setId(request.getId()).build(), null);
             }
         });
-    }
-
-    private Consumer<Response.Builder> withPermit(Request request, Consumer<Response.Builder> reply) {
-        if (!inviting) {
-            return reply;
-        } else if (isStart(request)) {
-            permits.take(context.now());
-        }
-        if (!request.getCoordinate().hasCommit()) {
-            return reply;
-        }
-        return response -> {
-            permits.giveBack();
-            reply.accept(response);
-        };
     }
 
     private void reply(long connection, Response response, @Nullable Request again) {
@@ -207,16 +184,7 @@ public final class Coordination {
         if (problem != null) {
             return Response.newBuilder().setCode(Code.INVALID).setDetail(problem);
         }
-        Coordinate order = request.getCoordinate();
-        if (order.hasNodes()) {
-            return Response.newBuilder().setCoordinated(nodes());
-        }
-        int delay = request.getTimestamp() == 0 && !order.getWaited() && order.getTicket() == 0 ? startDelay(order) : 0;
-        return delay == 0
-                ? null
-                : context.refuse(new Refusal(
-                                Reason.START_DELAY, "a node asks new transactions to wait " + delay + " ms"))
-                        .setCoordinated(Coordinated.newBuilder().setStartDelayMillis(delay));
+        return request.getCoordinate().hasNodes() ? Response.newBuilder().setCoordinated(nodes()) : null;
     }
 
     private Coordinated.Builder nodes() {
@@ -231,16 +199,6 @@ public final class Coordination {
             }
         }
         return Coordinated.newBuilder().addAllNodes(processes);
-    }
-
-    /** The longest of this node and the first keys' leaders, which the client does not hear itself. */
-    private int startDelay(Coordinate order) {
-        int delay = admission.startDelayMillis();
-        for (KeyName name : order.getRead().getKeysList()) {
-            int leader = directory.leaderOf(context.layout.owner(Keys.hash(Coordinator.keyOf(name))));
-            delay = Math.max(delay, context.peers.startDelayMillis(leader, context.now()));
-        }
-        return delay;
     }
 
     /** Whether clients that could go either way should leave their small transactions to a coordinator. */
@@ -267,11 +225,11 @@ public final class Coordination {
 
     public boolean hasWork() {
         Run current = current();
-        return permits.hasNext() || (current != null && (current.served || !current.answers.isEmpty()));
+        return current != null && (current.served || !current.answers.isEmpty());
     }
 
     public void flush() {
-        permits.flush();
+
         Run current = current();
         if (current == null) {
             return;

@@ -6,6 +6,7 @@ import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A call, with where it came from and where it has got to. */
@@ -36,6 +37,9 @@ final class RoutedCall extends Claim implements Runnable {
     Consumer<Answer> coordinator;
 
     private boolean answered;
+
+    @Nullable
+    Supplier<@Nullable String> holdup;
 
     int group;
 
@@ -130,6 +134,19 @@ final class RoutedCall extends Claim implements Runnable {
             router.outbox().reply(sender, response.build(), request, this);
         } else {
             router.outbox().send((int) sender, response.build(), request, this);
+        }
+    }
+
+    @Override
+    public void heldUpBy(Supplier<@Nullable String> cause) {
+        holdup = cause;
+    }
+
+    /** Its bucket may have found another leader meanwhile. */
+    @Override
+    protected void resume() {
+        if (forwardedTo == 0) {
+            router.route(this);
         }
     }
 

@@ -190,7 +190,9 @@ public final class Router {
             if (call.forwardedTo != 0) {
                 checkForward(call);
             } else if (context.now() - call.arrivedAt > holdMillis(call)) {
-                call.reply(Code.RETRY, Waits.explain(call.group, directory.replica(call.group)));
+                String holder = call.holdup == null ? null : call.holdup.get();
+                call.reply(
+                        Code.RETRY, holder != null ? holder : Waits.explain(call.group, directory.replica(call.group)));
             } else if (call.via != null && call.via.isLeaderless() && mayGoRound(call)) {
                 route(call);
             }
@@ -209,6 +211,7 @@ public final class Router {
     void finish(RoutedCall call, Response.Builder response) {
         Request request = call.request();
         forget(call);
+        admission.shares.answered(call, response, call.holdup == null ? 0 : context.now() - call.arrivedAt);
         if (call.group == Groups.ORACLE) {
             directory.uplinks.note(call.forwardedTo, response.getCode() == Code.OK);
         }
@@ -287,7 +290,7 @@ public final class Router {
                 .setDetail(FeatureLevel.advice(level));
     }
 
-    private void route(RoutedCall call) {
+    void route(RoutedCall call) {
         call.group = directory.groupOf(call.request());
         Replica replica = directory.replica(call.group);
         if (call.request().getGet().getRelays() != 0
@@ -299,7 +302,9 @@ public final class Router {
         if (replica != null) {
             call.viaEpoch = replica.epoch();
             if (replica.service() != null) {
-                replica.serve(call);
+                if (admission.shares.letsIn(call)) {
+                    replica.serve(call);
+                }
                 return;
             }
         }

@@ -2,6 +2,8 @@ package io.lhstore.core.runtime;
 
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A request in progress. Only its first reply counts, since it may have been sent back for waiting too long. */
 public interface Call {
@@ -11,6 +13,9 @@ public interface Call {
 
     /** A preview is passed on, and leaves the call unanswered. */
     void reply(Response.Builder response);
+
+    /** It waits for another transaction. If that lasts, its sender is told the cause, which is null once that is gone. */
+    default void heldUpBy(Supplier<@Nullable String> cause) {}
 
     default void reply(Response.Code code) {
         reply(Response.newBuilder().setCode(code));

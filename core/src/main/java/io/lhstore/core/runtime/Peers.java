@@ -9,7 +9,6 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 /** What this node has lately seen of the others, and of itself where a method says so. All of it is a hint. */
 public final class Peers {
     private static final long MEMORY_MILLIS = 3000;
-    private static final long DELAY_MEMORY_MILLIS = 2000;
 
     /** A dead node's last frames can arrive after the news of its death, and must not clear it of suspicion. */
     private static final long LAST_WORDS_MILLIS = 50;
@@ -35,7 +34,7 @@ public final class Peers {
         long heardAt;
         long missedAt;
         long strainedUntil;
-        int startDelayMillis;
+
         boolean deletionsWait;
         boolean diskAtFloor;
 
@@ -62,7 +61,7 @@ public final class Peers {
         int node = frame.getFrom();
         Peer peer = peer(node);
         peer.heardAt = now;
-        peer.startDelayMillis = frame.getStartDelayMillis();
+
         peer.deletionsWait = frame.getDeletionsWait();
         peer.diskAtFloor = frame.getDiskAtFloor();
         for (int i = 0; i < frame.getSilentCount(); i++) {
@@ -145,25 +144,6 @@ public final class Peers {
     public boolean isStrained(int node, long now) {
         Peer peer = peer(node);
         return now < peer.strainedUntil || now - peer.heardAt >= FLAG_MILLIS;
-    }
-
-    /** What that node asks of new transactions. */
-    public int startDelayMillis(int node, long now) {
-        Peer peer = peer(node);
-        return now - peer.heardAt <= DELAY_MEMORY_MILLIS ? peer.startDelayMillis : 0;
-    }
-
-    /** Whether a third of the nodes that were heard lately do. */
-    public boolean manyAskForDelay(long now) {
-        int heard = 0;
-        int asking = 0;
-        for (Peer peer : peers.values()) {
-            if (peer.heardAt > 0 && now - peer.heardAt <= DELAY_MEMORY_MILLIS) {
-                heard++;
-                asking += peer.startDelayMillis > 0 ? 1 : 0;
-            }
-        }
-        return asking > 0 && 3 * asking >= heard;
     }
 
     public boolean anyFull() {

@@ -48,10 +48,8 @@ public enum Counter {
     REPORTS_PAST_RELAY,
     /** Requests that were sent back and not forwarded, since the node's table was late. */
     FORWARDS_WITHHELD,
-    /** Ticks in which the node asked clients to hold back new transactions. */
-    START_DELAY_TICKS,
-    /** New transactions that had to wait for a permit. */
-    PERMIT_WAITS,
+    /** Given to the new transactions of rationed clients. */
+    PERMITS,
     /** Heartbeats at which the node allowed for a slow disk or link, its own or a partner's. */
     SLOW_PACE_BEATS,
     ANSWERS_HELD,

@@ -50,10 +50,10 @@ public enum Setting {
     BULK_PERCENT(20, 1, 100),
     /** Snapshots that a node sends at once. It receives twice as many. */
     SNAPSHOTS_AT_ONCE(4, 1, Most.MILLION),
-    /** While work waits in the node for longer than this, clients hold back the new transactions that need it. */
-    QUEUE_MILLIS(30, 1, Most.CENTURY),
-    /** However long work waits, a node that coordinates for a crowd lets so many transactions in at once. */
-    LEAST_PERMITS(128, 1, Most.MILLION),
+    /** When work keeps waiting for longer, the clients that ask the most are rationed. */
+    QUEUE_MILLIS(15, 1, Most.CENTURY),
+    /** However long work waits, a name may have so many small reads and prewrites in a tick. */
+    LEAST_SHARE(128, 1, Most.MILLION),
     /** Beyond this many requests in progress, reads are refused; beyond half as many again, prewrites too. */
     REQUEST_LIMIT(50_000, 16, 1000 * Most.MILLION),
     /** Beyond this many bytes on their way to the disk, prewrites are refused. */

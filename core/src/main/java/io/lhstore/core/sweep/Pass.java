@@ -58,7 +58,7 @@ final class Pass {
     private int mostKeys = MOST_KEYS;
     private boolean stepping;
     private boolean ended;
-    private int startDelayMillis;
+
     private long steppedAt;
     private long lapsedLease;
 
@@ -116,14 +116,13 @@ final class Pass {
         }
     }
 
-    void tick(double percent, int startDelayMillis) {
-        this.startDelayMillis = startDelayMillis;
+    void tick(double percent) {
         share.tick(bulk.isYielding(), stepping, percent);
         passOverLeaderless();
         goRound();
         if (lap != null) {
             // The pass itself is waiting, so this takes no more than its share.
-            lap.tick(percent, startDelayMillis);
+            lap.tick(percent);
         }
         if (current == null && search.isDue()) {
             current = next();
@@ -174,11 +173,7 @@ final class Pass {
     }
 
     private void step() {
-        if (stepping
-                || ended
-                || plan.getLease() == lapsedLease
-                || share.isUsedUp()
-                || context.now() - steppedAt < startDelayMillis) {
+        if (stepping || ended || plan.getLease() == lapsedLease || share.isUsedUp()) {
             return;
         }
         if (current != null && !isWanted(current)) {
@@ -306,11 +301,6 @@ final class Pass {
         }
 
         @Override
-        public void sending(int requests) {
-            bulk.discount(requests);
-        }
-
-        @Override
         public void succeeded(int more, long counted, @Nullable ByteString resume) {
             cursor = resume == null ? ByteString.EMPTY : resume;
             keys += counted;
@@ -330,7 +320,8 @@ final class Pass {
             // turn too.
             long unfinished =
                     parts.values().stream().filter(part -> !part.isDone()).count();
-            restsUntil = context.now() + Math.max(1, (context.now() - steppedAt) * unfinished);
+            long took = context.now() - steppedAt;
+            restsUntil = context.now() + took * Math.max(0, unfinished - 1) + Math.clamp(took, 1, HELD_UP_MILLIS);
             endStep();
         }
 

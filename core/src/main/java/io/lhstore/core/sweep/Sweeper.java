@@ -39,7 +39,7 @@ public final class Sweeper {
         // Each has a share of its own, so one that waits for a lock or a bucket holds up no other.
         double percent = (double) context.settings.get(Setting.BULK_PERCENT) / Math.max(1, passes.size());
         for (Pass pass : passes.values()) {
-            pass.tick(percent, admission.startDelayMillis());
+            pass.tick(percent);
         }
     }
 

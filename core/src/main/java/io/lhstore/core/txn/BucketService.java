@@ -23,12 +23,16 @@ import io.lhstore.core.txn.view.Lease;
 import io.lhstore.core.txn.view.ReadMarks;
 import io.lhstore.core.txn.view.SafePoint;
 import io.lhstore.core.txn.view.Waiters;
+import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -235,6 +239,7 @@ public final class BucketService implements Service {
     }
 
     public Stream<NodeInfo.Lock> locks() {
+        Map<ByteString, ClientTag> tags = new HashMap<>();
         return cells.all().stream()
                 .filter(cell -> cell.lock != null)
                 .map(cell -> NodeInfo.Lock.newBuilder()
@@ -243,7 +248,21 @@ public final class BucketService implements Service {
                         .setStart(cell.lock.getStart())
                         .setAgeMillis(context.now() - cell.lockedAt)
                         .setBucket(number)
+                        .setOwner(
+                                cell.owner.isEmpty()
+                                        ? ""
+                                        : tags.computeIfAbsent(cell.owner, ClientTag::unpack)
+                                                .name())
+                        .setHost(tags.computeIfAbsent(cell.owner, ClientTag::unpack)
+                                .host())
                         .build());
+    }
+
+    /** Of a lock that has kept others waiting for long. */
+    public Optional<String> lockWarning() {
+        return resolver.longInTheWay()
+                .map(cell -> cell.describeLock(context.now()) + ", and others wait for it: `lhstore locks --abort "
+                        + Objects.requireNonNull(cell.lock).getStart() + "` ends that");
     }
 
     /** For a recovery: no transaction that started before takes a lock here any more. */

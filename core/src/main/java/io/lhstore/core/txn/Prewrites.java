@@ -120,6 +120,7 @@ final class Prewrites {
             });
         } else if (!KeyKind.of(cell.key).isInternal()
                 || hook.permits(call, cell, read == Read.HOOKS, () -> attempt(call, cell, Read.HOOKS))) {
+            cell.owner = request.getClient();
             acknowledge(call, cells.lock(cell, lockFor(request)));
         }
     }

@@ -42,6 +42,10 @@ final class Primaries {
     }
 
     void renew(Call call) {
+        Cell cell = cells.find(call.request().getKey());
+        if (cell != null && cell.isLockedBy(call.request().getTimestamp()) && cell.owner.isEmpty()) {
+            cell.owner = call.request().getClient();
+        }
         renewedAt.put(call.request().getTimestamp(), context.now());
         call.reply(Code.OK);
     }

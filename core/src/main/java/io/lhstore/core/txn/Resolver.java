@@ -15,8 +15,10 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds locks that are in somebody's way or have stayed too long, asks their primaries, and rolls them forward or back.
@@ -32,6 +34,8 @@ final class Resolver {
     /** A start alone would not do: any client can lock its own keys with another's. */
     private record Owner(long start, ByteString primary) {}
 
+    private static final int LONG_WAIT_MILLIS = 5000;
+
     private final Tenure tenure;
     private final PeerContext context;
     private final Cells cells;
@@ -41,6 +45,9 @@ final class Resolver {
 
     /** Until then no lock is wanted or old enough to ask about, so a sweep need not look at any. */
     private long quietUntil;
+
+    /** As of the last sweep. */
+    private @Nullable Cell longInTheWay;
 
     Resolver(Tenure tenure, Cells cells) {
         this.tenure = tenure;
@@ -71,12 +78,18 @@ final class Resolver {
         });
     }
 
+    /** A key whose lock has kept others waiting for long. */
+    Optional<Cell> longInTheWay() {
+        return Optional.ofNullable(longInTheWay).filter(cell -> cell.wanted);
+    }
+
     void sweep() {
         cells.turns.dropAnswered();
         if (context.now() < quietUntil) {
             return;
         }
         quietUntil = context.now() + Math.min(expiryMillis(), LONGEST_QUIET_MILLIS);
+        longInTheWay = null;
         for (Cell cell : cells.all()) {
             if (cell.lock == null) {
                 continue;
@@ -84,6 +97,9 @@ final class Resolver {
             quietUntil = cell.wanted ? 0 : Math.min(quietUntil, cell.lockedAt + expiryMillis());
             if (cell.lockWaiters != null) {
                 cell.lockWaiters.dropAnswered();
+            }
+            if (cell.wanted && context.now() - cell.wantedAt >= LONG_WAIT_MILLIS) {
+                longInTheWay = cell;
             }
             if (isDue(cell, context.now() - cell.lockedAt)) {
                 ask(cell);

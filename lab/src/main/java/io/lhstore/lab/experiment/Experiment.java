@@ -1,6 +1,7 @@
 package io.lhstore.lab.experiment;
 
 import io.lhstore.bench.Folders;
+import io.lhstore.client.Store;
 import io.lhstore.lab.score.Scorecard;
 import io.lhstore.server.LocalCluster;
 import io.lhstore.server.Sizes;
@@ -55,6 +56,11 @@ abstract class Experiment implements Callable<Integer> {
         return new LocalCluster.Options();
     }
 
+    /** The options of the clients that share the load. */
+    Store.Builder client(Store.Builder builder) {
+        return builder;
+    }
+
     abstract void conduct(Lab lab);
 
     @Override
@@ -71,7 +77,7 @@ abstract class Experiment implements Callable<Integer> {
         Path folder = Files.createTempDirectory(parent, "lhstore-" + spec.name() + "-");
         var scorecard = new Scorecard(spec.commandLine().getOut());
         try (LocalCluster cluster = LocalCluster.at(folder).up(options);
-                Lab lab = new Lab(cluster, scorecard, clients, seed)) {
+                Lab lab = new Lab(cluster, scorecard, clients, seed, this::client)) {
             conduct(lab);
             scorecard.note("the nodes counted " + lab.admin.status().counters());
             return scorecard.finish();

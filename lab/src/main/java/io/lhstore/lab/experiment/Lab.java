@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A running cluster, and the things that several experiments do to it. Times are in seconds. */
@@ -51,11 +52,12 @@ final class Lab implements AutoCloseable {
     private final SplittableRandom seeds;
     private long ballastRows;
 
-    Lab(LocalCluster cluster, Scorecard score, int clientCount, long seed) {
+    Lab(LocalCluster cluster, Scorecard score, int clientCount, long seed, UnaryOperator<Store.Builder> options) {
         this.cluster = cluster;
         this.score = score;
         seeds = new SplittableRandom(seed);
-        clients = Clients.connect(clientCount, () -> cluster.builder().connect());
+        clients = Clients.connect(
+                clientCount, () -> options.apply(cluster.builder()).connect());
         clients.introduce();
         operator = cluster.builder().connect();
         admin = operator.admin();

@@ -5,6 +5,8 @@ import io.lhstore.bench.load.Plan;
 import io.lhstore.bench.workload.Clients;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.bench.workload.Dataset;
+import io.lhstore.client.Store;
+import io.lhstore.server.LocalCluster;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -24,6 +26,22 @@ public final class Overload extends Experiment {
 
     @Option(names = "--warm-up", paramLabel = "SECONDS")
     private int warmUpSeconds = 60;
+
+    @Option(names = "--nodes")
+    private int nodes = 5;
+
+    @Option(names = "--direct", description = "Clients take all steps themselves, as in a large cluster.")
+    private boolean direct;
+
+    @Override
+    LocalCluster.Options shape() {
+        return super.shape().nodes(nodes);
+    }
+
+    @Override
+    Store.Builder client(Store.Builder builder) {
+        return direct ? builder.coordinated(false) : builder;
+    }
 
     @Override
     void conduct(Lab lab) {
@@ -59,7 +77,7 @@ public final class Overload extends Experiment {
         double old = closedLoop(lab, crawl, SHORT_SECONDS).perSecond();
         lab.score.include(crawl.audit(true));
         try (Clients fresh = Clients.connect(
-                lab.clients.stores().size(), () -> lab.cluster.builder().connect())) {
+                lab.clients.stores().size(), () -> client(lab.cluster.builder()).connect())) {
             fresh.introduce();
             Crawl again = new Crawl(fresh, crawl.data());
             lab.score.atLeast(

@@ -1,7 +1,6 @@
 package io.lhstore.protocol.request;
 
 import com.google.protobuf.ByteString;
-import org.jspecify.annotations.NullMarked;
 
 /**
  * Who sent a request. Packed, it is a byte for the priority, one for the name's length, the name and the host. Nodes work on
@@ -11,13 +10,15 @@ import org.jspecify.annotations.NullMarked;
  * @param host the machine and the process
  * @param batch it gets only what others leave over
  */
-@NullMarked
 public record ClientTag(String name, String host, boolean batch) {
     /** Of a name, and of a host. */
     public static final int MOST_BYTES = 64;
 
     /** Of a request that has no tag. */
     public static final String UNNAMED = "unnamed";
+
+    /** See {@link #markOf}. */
+    public static final long BATCH_MARK = 1;
 
     private static final int NAME_AT = 2;
 
@@ -96,6 +97,11 @@ public record ClientTag(String name, String host, boolean batch) {
             hash = 31 * hash + packed.byteAt(i);
         }
         return hash;
+    }
+
+    /** Its bit in {@code Frame.rationed}. Names that share one cost each other only a question. */
+    public static long markOf(ByteString packed) {
+        return isBatch(packed) ? BATCH_MARK : 2L << Math.floorMod(hashOfName(packed), Long.SIZE - 1);
     }
 
     private static int nameEnd(ByteString packed) {

@@ -56,7 +56,9 @@ public enum Operation {
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, Validation::none),
     FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
+    ASK_PERMITS(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::none),
     INSPECT(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::none),
+    FIND_TO_ABORT(Target.NODE, Stage.OTHER, Access.ADMIN, Validation::none),
     TAKE_WORK(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::takeWork),
     COORDINATE(Target.NODE, Stage.READ, Access.CLIENT, CoordinateChecks::problem),
     COORDINATE_COMMIT(Target.NODE, Stage.FINISH, Access.CLIENT, CoordinateChecks::problem),
@@ -141,7 +143,8 @@ public enum Operation {
             case ASK_ROOM -> ASK_ROOM;
             case TIMESTAMPS -> TIMESTAMPS;
             case FETCH_TABLE -> request.getFetchTable().getConfirmed() ? CONFIRM_TABLE : FETCH_TABLE;
-            case INSPECT -> INSPECT;
+            case INSPECT -> request.getInspect().getLocksOf() == 0 ? INSPECT : FIND_TO_ABORT;
+            case ASK_PERMITS -> ASK_PERMITS;
             case TAKE_WORK -> TAKE_WORK;
             case ENLIST -> ENLIST;
             case ASK_BACKLOG -> ASK_BACKLOG;

@@ -23,9 +23,6 @@ public interface SweepStep {
 
     int mostKeys();
 
-    /** So many reads or prewrites are about to be sent. */
-    void sending(int requests);
-
     /**
      * The next step begins at {@code resume}, which is null if all is done up to the last position.
      *

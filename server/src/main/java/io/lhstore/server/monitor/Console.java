@@ -11,6 +11,7 @@ import io.lhstore.client.admin.Top;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ final class Console implements AutoCloseable {
             Status status,
             Top.Latency latency,
             List<Top.Node> load,
+            List<Top.Client> clients,
             List<HotRow> rows,
             List<Move> moves,
             List<Lock> locks) {}
@@ -37,29 +39,40 @@ final class Console implements AutoCloseable {
 
     record Move(int bucket, List<Integer> from, List<Integer> to) {}
 
-    record Lock(String key, String primary, long ageMillis, int bucket) {}
+    record Lock(String key, String primary, long ageMillis, int bucket, String owner) {}
 
     private final Supplier<Store> connect;
     private volatile @Nullable Store store;
-    private byte[] json = {};
-    private long madeAt = System.nanoTime() - FRESH_NANOS;
+    final Page now = new Page(this::view);
+    final Page history = new Page(Admin::history);
 
     Console(Supplier<Store> connect) {
         this.connect = connect;
     }
 
-    synchronized byte[] json() {
-        if (System.nanoTime() - madeAt >= FRESH_NANOS) {
-            Store client = store == null ? connect.get() : store;
-            store = client;
-            try {
-                json = JSON.writeValueAsBytes(view(client.admin()));
-            } catch (JsonProcessingException e) {
-                throw new UncheckedIOException(e);
-            }
-            madeAt = System.nanoTime();
+    /** All are made on one thread. */
+    final class Page {
+        private final Function<Admin, Object> content;
+        private byte[] json = {};
+        private long madeAt = System.nanoTime() - FRESH_NANOS;
+
+        private Page(Function<Admin, Object> content) {
+            this.content = content;
         }
-        return json;
+
+        synchronized byte[] json() {
+            if (System.nanoTime() - madeAt >= FRESH_NANOS) {
+                Store client = store == null ? connect.get() : store;
+                store = client;
+                try {
+                    json = JSON.writeValueAsBytes(content.apply(client.admin()));
+                } catch (JsonProcessingException e) {
+                    throw new UncheckedIOException(e);
+                }
+                madeAt = System.nanoTime();
+            }
+            return json;
+        }
     }
 
     private View view(Admin admin) {
@@ -71,15 +84,19 @@ final class Console implements AutoCloseable {
                 .map(move -> new Move(move.getGroup(), move.getReplicasList(), move.getTargetList()))
                 .toList();
         List<Lock> locks = admin.locks(LOCKS).stream()
-                .map(lock ->
-                        new Lock(lock.key().toString(), lock.primary().toString(), lock.ageMillis(), lock.bucket()))
+                .map(lock -> new Lock(
+                        lock.key().toString(),
+                        lock.primary().toString(),
+                        lock.ageMillis(),
+                        lock.bucket(),
+                        (lock.owner() + " " + lock.host()).strip()))
                 .toList();
         Top top = admin.top(HOT_ROWS);
         List<HotRow> rows = Stream.of(
                         hot("conflicts", top.conflicts()), hot("writes", top.writes()), hot("reads", top.reads()))
                 .flatMap(kind -> kind)
                 .toList();
-        return new View(millis, status, top.latency(), top.nodes(), rows, moves, locks);
+        return new View(millis, status, top.latency(), top.nodes(), top.clients(), rows, moves, locks);
     }
 
     private static Stream<HotRow> hot(String kind, List<Top.Row> rows) {

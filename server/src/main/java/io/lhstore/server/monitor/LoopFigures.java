@@ -64,8 +64,7 @@ final class LoopFigures {
         figures.put("impaired", node.getCondition().getImpairment() == Impairment.UNIMPAIRED ? 0 : 1);
         figures.put("settling", node.getCondition().getSettling() ? 1 : 0);
         figures.put("queue_seconds", Unit.millisToSeconds(node.getQueueMillis()));
-        figures.put("start_delay_seconds", Unit.millisToSeconds(node.getStartDelayMillis()));
-        figures.put("permits", node.getPermits());
+
         figures.put("permit_wait_seconds", Unit.millisToSeconds(node.getPermitWaitMillis()));
         if (node.getCondition().hasStandbyLagMillis()) {
             figures.put(

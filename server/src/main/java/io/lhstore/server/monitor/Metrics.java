@@ -3,6 +3,7 @@ package io.lhstore.server.monitor;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.protocol.request.Refusal.Reason;
+import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.Holdup;
@@ -32,6 +33,9 @@ import java.util.function.ToLongFunction;
 
 /** Keeps the timings of a node's process, and joins them with its other figures for Prometheus. Thread-safe. */
 public final class Metrics {
+    /** Of each loop, so many names are shown. */
+    public static final int CLIENTS = 20;
+
     private static final String PREFIX = "lhstore_";
     static final String COUNTER_SUFFIX = "_total";
     private static final long STALL_NANOS = Duration.ofMillis(100).toNanos();
@@ -102,6 +106,10 @@ public final class Metrics {
                 byFeed("lag_seconds", "How far its slowest part is behind.", readings, FeedLag::getLagMillis));
         all.metricSnapshot(
                 byFeed("left_seconds", "Until it ends, unless it is acknowledged.", readings, FeedLag::getLeftMillis));
+        all.metricSnapshot(byClient("requests_per_second", readings, Activity.Client::getRequests));
+        all.metricSnapshot(byClient("bytes_per_second", readings, Activity.Client::getBytes));
+        all.metricSnapshot(byClient("conflicts_per_second", readings, Activity.Client::getConflicts));
+        all.metricSnapshot(byClient("waiting", readings, Activity.Client::getWaiting));
         figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + name, value.doubleValue())));
         return all.build();
     }
@@ -186,6 +194,20 @@ public final class Metrics {
                 GaugeSnapshot.builder().name(PREFIX + "feed_" + name).help(help);
         byName.forEach((feed, value) -> gauge.dataPoint(
                 new GaugeSnapshot.GaugeDataPointSnapshot(Unit.millisToSeconds(value), Labels.of("feed", feed), null)));
+        return gauge.build();
+    }
+
+    private static MetricSnapshot byClient(
+            String name, ProcessReadings readings, ToDoubleFunction<Activity.Client> value) {
+        Map<Labels, Double> sums = new TreeMap<>();
+        readings.loops().stream()
+                .flatMap(loop -> loop.node().getActivity().getClientsList().stream())
+                .forEach(client -> sums.merge(
+                        Labels.of("name", client.getName(), "priority", client.getBatch() ? "batch" : "normal"),
+                        value.applyAsDouble(client),
+                        Double::sum));
+        GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(PREFIX + "client_" + name);
+        sums.forEach((labels, sum) -> gauge.dataPoint(new GaugeSnapshot.GaugeDataPointSnapshot(sum, labels, null)));
         return gauge.build();
     }
 

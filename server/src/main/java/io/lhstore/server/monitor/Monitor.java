@@ -92,10 +92,14 @@ public final class Monitor implements AutoCloseable {
             case "/" -> resource("console.html", "text/html");
             case "/console.css" -> resource("console.css", "text/css");
             case "/console.js" -> resource("console.js", "text/javascript");
-            case "/console.json" ->
-                CompletableFuture.supplyAsync(() -> new Answer(OK, "application/json", console.json()), clusterPages);
+            case "/console.json" -> json(console.now);
+            case "/history.json" -> json(console.history);
             default -> completedFuture(Answer.text(NOT_FOUND, "the pages here are /, /health and /metrics"));
         };
+    }
+
+    private CompletableFuture<Answer> json(Console.Page page) {
+        return CompletableFuture.supplyAsync(() -> new Answer(OK, "application/json", page.json()), clusterPages);
     }
 
     private Answer health(Holder holder) {

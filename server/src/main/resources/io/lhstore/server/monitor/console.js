@@ -67,10 +67,19 @@ function drawRates(before, now) {
   const answering = view => view.status.nodes.filter(node => node.up).map(node => node.id).join();
   if (seconds <= 0 || answering(before) !== answering(now)) return;
   const rate = name => Math.max(0, now.status.counters[name] - before.status.counters[name]) / seconds;
-  chart('throughput', ['commits', 'reads', 'conflicts and turns'],
-    [rate('commits'), rate('reads'), rate('conflicts') + rate('turns')]);
   const counts = now.latency.counts.map((count, i) => Math.max(0, count - (before.latency.counts[i] ?? 0)));
-  chart('latency', ['median', 'p99'], [0.5, 0.99].map(q => 1000 * quantile(q, now.latency.bounds, counts)));
+  addPoint([rate('commits'), rate('reads'), rate('conflicts') + rate('turns')], now.latency.bounds, counts);
+}
+
+function addPoint(rates, bounds, counts) {
+  chart('throughput', ['commits', 'reads', 'conflicts and turns'], rates);
+  chart('latency', ['median', 'p99'], [0.5, 0.99].map(q => 1000 * quantile(q, bounds, counts)));
+}
+
+function drawPast(periods, bounds) {
+  Object.keys(history).forEach(id => history[id] = []);
+  periods.forEach(({ commits, reads, conflicts, latencyCounts }) =>
+    addPoint([commits, reads, conflicts].map(count => 1000 * count / PERIOD_MILLIS), bounds, latencyCounts));
 }
 
 function drawFile({ status: { level, splitPointer, buckets }, moves, locks }) {
@@ -130,6 +139,8 @@ function draw(view) {
     ...(status.maintenanceMillis ? ['in maintenance'] : [])].join(' · ');
   drawFile(view);
   drawNodes(view);
+  table('clients', view.clients.map(({ name, priority, requests, bytes, conflicts, waiting }) => [
+    name, priority.toLowerCase(), number(requests), size(bytes), number(conflicts), number(waiting)]));
   byId('observers-section').hidden = !status.observers.length;
   table('observers', status.observers.map(({ name, behind, backlog, ageMillis, failing }) => [
     name, html('span', { class: behind ? 'bad' : 'good' }, behind ? 'behind' : 'keeping up'),
@@ -138,17 +149,22 @@ function draw(view) {
     .filter(hot => hot.kind === kind)
     .map(hot => [number(hot.perSecond), html('span', { title: hot.row }, hot.row)])));
   table('moves', view.moves.slice(0, 10).map(move => [move.bucket, move.from.join(', '), move.to.join(', ')]));
-  table('locks', view.locks.map(lock => [`${number(lock.ageMillis)} ms`, lock.bucket, lock.key, lock.primary]));
+  table('locks', view.locks.map(lock => [`${number(lock.ageMillis)} ms`, lock.bucket, lock.key, lock.primary, lock.owner]));
+}
+
+async function load(page) {
+  const response = await fetch(page);
+  if (!response.ok) throw new Error(await response.text());
+  return response.json();
 }
 
 let previous;
 async function refresh() {
   try {
-    const response = await fetch('console.json');
-    if (!response.ok) throw new Error(await response.text());
-    const view = await response.json();
+    const view = await load('console.json');
     draw(view);
     if (previous) drawRates(previous, view);
+    else drawPast(await load('history.json'), view.latency.bounds);
     previous = view;
   } catch (error) {
     drawHealth('No answer', false, [error.message]);

@@ -175,7 +175,7 @@ public record Scenario(
         Settings settings = Settings.DEFAULTS
                 .with(Setting.TICK_MILLIS, dice.oneOf(10, 25, 25, 50))
                 .with(Setting.HEARTBEAT_MILLIS, heartbeat)
-                .with(Setting.LEAST_PERMITS, 1)
+                .with(Setting.LEAST_SHARE, 1)
                 .with(Setting.ELECTION_MILLIS, election)
                 .with(Setting.DISK_STALL_MILLIS, 2L * election)
                 .with(Setting.REPORT_MILLIS, heartbeat * dice.nextLong(1, 3))

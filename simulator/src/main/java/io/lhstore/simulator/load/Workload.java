@@ -100,8 +100,8 @@ public final class Workload {
     private Worker hire() {
         boolean faults = !scenario.faults().isEmpty();
         cluster.crowd = dice.oneOf(0, 1000);
-        // Enough to make permits scarce, and as a rule too little for a start delay.
-        cluster.socketQueueMillis = cluster.crowd == 0 ? 0 : scenario.settings().get(Setting.QUEUE_MILLIS) / 2;
+        // Enough to ration the busiest names.
+        cluster.socketQueueMillis = cluster.crowd == 0 ? 0 : scenario.settings().get(Setting.QUEUE_MILLIS) * 2;
         Options options = new Options(
                 faults ? dice.oneOf(300, 1500, 5000, 30_000) : Options.DEFAULT.timeoutMillis(),
                 dice.chance(0.6),
@@ -109,7 +109,8 @@ public final class Workload {
                 dice.chance(0.8),
                 dice.oneOf(2, 100, 100),
                 dice.pick(List.of(Options.Path.values())),
-                new ClientTag("team" + names % 3, "", faults && names % 4 == 3));
+                new ClientTag("team" + names % 3, "", faults && names % 4 == 3),
+                null);
         Client client = new Client(cluster, history, "client" + ++names, options);
         workers.add(new Worker(names % 3 == 0 ? client.ignoringLoops() : client, faults));
         if (!restoring && !scenario.disastrous()) {

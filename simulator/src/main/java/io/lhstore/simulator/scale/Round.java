@@ -55,8 +55,7 @@ final class Round {
             List<Long> controlPercent,
             Spread frames,
             Spread queueMillis,
-            Spread startDelayMillis,
-            Spread permits,
+
             Spread permitWaitMillis,
             Spread requests,
             double clientFrames,
@@ -73,8 +72,8 @@ final class Round {
         public String toString() {
             return ("%.0f commits/s/node; %d failed, %d dropped in %d generators; median/worst: p50 %s ms, p99 %s ms, longest %.0f ms,"
                             + " loop %s%% (%d over 70%%), relays %s%%, control nodes %s%%,"
-                            + " frames/s %s, queue %s ms, start delay %s ms,"
-                            + " permits %s, wait for one %s ms, requests for a commit %s;"
+                            + " frames/s %s, queue %s ms, "
+                            + " wait for a permit %s ms, requests for a commit %s;"
                             + " frames a commit: %.1f with clients, %.1f between nodes, in %.1f packets;"
                             + " %d shed, %d resent, %d hand-overs, %d elections, %d forwarded, %d refused a third; %d slow nodes")
                     .formatted(
@@ -91,8 +90,6 @@ final class Round {
                             controlPercent,
                             frames,
                             queueMillis,
-                            startDelayMillis,
-                            permits,
                             permitWaitMillis,
                             requests,
                             clientFrames,
@@ -114,7 +111,7 @@ final class Round {
             return new Reading(
                     count(info, Counter.FRAMES_SENT),
                     Stream.of(Reason.values())
-                            .filter(reason -> reason != Reason.START_DELAY)
+                            .filter(reason -> reason != Reason.PERMITS)
                             .mapToLong(reason -> count(info, Counters.nameOf(reason)))
                             .sum(),
                     count(info, Counter.LEADER_TRANSFERS),
@@ -238,8 +235,6 @@ final class Round {
                 busyPercent(Role.CONTROL).stream().map(Math::round).toList(),
                 Spread.of(frames),
                 gauge(NodeInfo::getQueueMillis),
-                gauge(NodeInfo::getStartDelayMillis),
-                gauge(NodeInfo::getPermits),
                 gauge(NodeInfo::getPermitWaitMillis),
                 Spread.of(requestsEach),
                 commits == 0 ? 0 : clientFrames / commits,

@@ -1,6 +1,5 @@
 package io.lhstore.client.admin.survey;
 
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import java.util.Comparator;
@@ -20,7 +19,7 @@ public final class NodeTrouble {
     private static final String SLOW_NETWORK = "slow (network)";
     private static final String SLOW = "is slow, so it leads nothing until it has kept up for a while. ";
 
-    private static final int LONG_DELAY_MILLIS = 1000;
+    private static final int LONG_DELAY_MILLIS = 50;
 
     private NodeTrouble() {}
 
@@ -49,13 +48,11 @@ public final class NodeTrouble {
     /** A warning, if any of these makes new transactions wait for more than a moment. */
     public static Optional<String> overload(List<NodeInfo> nodes) {
         return nodes.stream()
-                .filter(node -> node.getPermitWaitMillis() >= Limits.LONG_LINE_MILLIS
-                        || node.getStartDelayMillis() >= LONG_DELAY_MILLIS)
-                .max(Comparator.comparingInt(node -> node.getPermitWaitMillis() + node.getStartDelayMillis()))
+                .filter(node -> node.getPermitWaitMillis() >= LONG_DELAY_MILLIS)
+                .max(Comparator.comparingInt(NodeInfo::getPermitWaitMillis))
                 .map(node -> "the cluster is overloaded: at " + node.getMember().getAddress()
                         + ", new transactions wait " + node.getPermitWaitMillis()
-                        + " ms for a permit, after a start delay of "
-                        + node.getStartDelayMillis() + " ms. If that lasts, add nodes.");
+                        + " ms for a permit. `lhstore top --clients` shows whose. If that lasts, add nodes.");
     }
 
     public static String advice(String name, NodeInfo info) {

@@ -113,7 +113,8 @@ public final class Call extends Chain.Link<Call> {
     }
 
     boolean isParked() {
-        return operation == Operation.TAKE_WORK && request.getTakeWork().getLimit() > 0;
+        return operation == Operation.ASK_PERMITS
+                || (operation == Operation.TAKE_WORK && request.getTakeWork().getLimit() > 0);
     }
 
     boolean isPage() {

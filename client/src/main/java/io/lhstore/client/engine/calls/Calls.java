@@ -30,6 +30,12 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     /** A sweep that comes this long after the last shows that this process was paused. */
     private static final int PAUSE_MILLIS = 150;
 
+    /** Hears of the end of each call, before its caller does. */
+    public interface Watcher {
+        void ended(Operation operation, long timestamp, String node, long sentAt);
+    }
+
+    public @Nullable Watcher watcher;
     public final Voided voided;
     public final Urgency urgency = new Urgency();
     final Timers timers;
@@ -154,6 +160,13 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
 
     /** Returns false if the call had already ended. What was sent may still take effect. */
     public final boolean cancel(Call call) {
+        if (watcher != null && call.isPending()) {
+            watcher.ended(
+                    call.operation,
+                    call.request.getTimestamp(),
+                    call.peer == null ? "" : call.peer.address,
+                    call.firstSentAt);
+        }
         detach(call);
         if (call.askingRoom != null) {
             cancel(call.askingRoom);

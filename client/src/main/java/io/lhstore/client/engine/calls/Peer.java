@@ -51,43 +51,17 @@ public final class Peer {
     @Nullable
     Peer wayRound;
 
-    /** What it last asked of new transactions, and until when that counts. */
-    private int startDelayMillis;
+    /** Until when its word counts that it rations this client, and that it is overloaded. */
+    long rationsUntil = Long.MIN_VALUE;
 
-    private long busyUntil;
-    private int permitWaitMillis;
-    private long lineUntil;
-
+    long overloadedUntil = Long.MIN_VALUE;
+    int pressure;
     boolean urgent;
 
     Peer(String address, Line line) {
         this.address = address;
         this.loop = Loops.index(address);
         this.line = line;
-    }
-
-    void hasLine(int millis, long until) {
-        permitWaitMillis = millis;
-        lineUntil = until;
-    }
-
-    /** How long it said that new transactions wait there for a permit. */
-    public int permitWaitMillis(long now) {
-        return now < lineUntil && isInService() ? permitWaitMillis : 0;
-    }
-
-    void asksForDelay(int millis, long until) {
-        startDelayMillis = millis;
-        busyUntil = until;
-    }
-
-    public int startDelayMillis(long now) {
-        return now < busyUntil && isInService() ? startDelayMillis : 0;
-    }
-
-    /** Nothing need wait for a node whose work has gone to others. */
-    private boolean isInService() {
-        return !impaired && !down;
     }
 
     public void receivedPart(long now) {

@@ -28,7 +28,7 @@ public final class Peers {
     private static final int PING_MILLIS = 150;
     private static final int SUSPECT_MILLIS = 400;
     private static final int SUSPECT_PING_MILLIS = 500;
-    private static final int MOST_ALLOWANCE_MILLIS = 1000;
+    private static final int OVERLOAD_ALLOWANCE_MILLIS = 1000;
 
     /** A ping queues behind the data before it, so that data gets time to pass at this rate. */
     private static final int SLOW_BYTES_PER_MILLI = 20_000;
@@ -287,8 +287,7 @@ public final class Peers {
 
     /** A node that says it is overloaded is slow to answer, and pings from every client would finish it off. */
     private long allowance(Peer peer) {
-        long busy = peer.startDelayMillis(timers.now()) + 2L * peer.permitWaitMillis(timers.now());
-        return Math.max(lag.allowanceMillis(), Math.min(busy, MOST_ALLOWANCE_MILLIS));
+        return Math.max(lag.allowanceMillis(), timers.now() < peer.overloadedUntil ? OVERLOAD_ALLOWANCE_MILLIS : 0);
     }
 
     private void pingEvery(Peer peer, int millis) {

@@ -17,9 +17,11 @@ import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,14 +162,29 @@ public final class Router {
                 : anyNode(searches.nextInt(everyone().size()), addressee);
     }
 
-    /** Where a request for the key would go first, as far as is known. */
-    public @Nullable Peer leaderOf(ByteString key) {
-        int bucket = Lh.address(Keys.hash(key), image);
-        int leader = leader(bucket);
-        return member(
-                leader != 0 || layout.replicas(bucket).isEmpty()
-                        ? leader
-                        : layout.replicas(bucket).get(0));
+    /** Of the keys' leaders, and perhaps their other replicas, the one of the highest rank above 0. A leader wins a tie. */
+    @Nullable
+    Peer highest(Collection<ByteString> keys, boolean orFollower, ToIntFunction<Peer> rank) {
+        if (lacksTable()) {
+            Peer any = lastHeard != null ? lastHeard : anyNode(spread, null);
+            return !keys.isEmpty() && rank.applyAsInt(any) > 0 ? any : null;
+        }
+        Peer best = null;
+        int bestScore = 1;
+        for (ByteString key : keys) {
+            int bucket = Lh.address(Keys.hash(key), image);
+            List<Integer> replicas = layout.replicas(bucket);
+            for (int i = 0; i < replicas.size(); i++) {
+                Peer peer = member(replicas.get(i));
+                boolean leads = leader(bucket) == 0 ? i == 0 : leader(bucket) == replicas.get(i);
+                int score = peer != null && (leads || orFollower) ? 2 * rank.applyAsInt(peer) + (leads ? 1 : 0) : 0;
+                if (score > bestScore) {
+                    best = peer;
+                    bestScore = score;
+                }
+            }
+        }
+        return best;
     }
 
     private @Nullable Peer inGroup(int group, int rotation) {

@@ -218,6 +218,7 @@ public final class EngineCoordinator implements Coordinator {
             return atStart(step, start, deadline, get);
         }
         Turns turns = new Turns(engine);
+        turns.client = step.client;
         keys(order.getRead().getTurnsList()).forEach(key -> turns.want(key, order.getTicket()));
         return turns.acquire(deadline)
                 .thenCompose(spare -> atStart(step, spare, deadline, get))

@@ -13,6 +13,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.SweepMarks;
+import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.Request;
@@ -35,6 +36,8 @@ final class SweepSteps {
     private static final int STARTS_AT_ONCE = 256;
 
     private static final int START_MILLIS = 1000;
+
+    private static final ByteString CLIENT = new ClientTag("lhstore-sweep", "", true).pack();
 
     private final Engine engine;
     private final Queue<CompletableFuture<Long>> starts = new ArrayDeque<>();
@@ -75,7 +78,8 @@ final class SweepSteps {
                 .build();
         Request.Scan.Builder nothing =
                 Request.Scan.newBuilder().setSince(snapshot).setKeysOnly(true).setFilter(filter);
-        return engine.call(Calls.request(step.from(), snapshot).setChanges(nothing), engine.deadline())
+        return engine.call(
+                        Calls.request(step.from(), snapshot).setChanges(nothing).setClient(CLIENT), engine.deadline())
                 .handle((page, failure) -> {
                     if (failure != null || page.getCode() != Response.Code.OK) {
                         step.failed();
@@ -158,7 +162,8 @@ final class SweepSteps {
 
         /** Gives the call that ends the step. */
         CompletableFuture<Runnable> run() {
-            return engine.call(Calls.request(step.from(), start).setChanges(scan), deadline)
+            return engine.call(
+                            Calls.request(step.from(), start).setChanges(scan).setClient(CLIENT), deadline)
                     .thenAccept(this::write)
                     .thenCompose(written -> isLastResort() ? commitInTurn() : commit())
                     .thenApply(committed -> () -> step.succeeded(keys, counted, within(scan.getFilter(), resume)));
@@ -226,8 +231,11 @@ final class SweepSteps {
             if (task.getDryRun()) {
                 return CompletableFuture.completedFuture(start);
             }
-            step.sending(writes.view().size());
-            return txn.commit(writes, commit -> commit.runUpTo(() -> step.plan().getLease()));
+
+            return txn.commit(writes, commit -> {
+                commit.sendFor(CLIENT);
+                return commit.runUpTo(() -> step.plan().getLease());
+            });
         }
     }
 }

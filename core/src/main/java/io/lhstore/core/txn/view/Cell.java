@@ -1,7 +1,9 @@
 package io.lhstore.core.txn.view;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.KeyText;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.wire.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +45,12 @@ public final class Cell {
 
     /** Somebody is held up by the lock. */
     public boolean wanted;
+
+    /** Since when. */
+    public long wantedAt;
+
+    /** The lock's packed {@link ClientTag}. It is not logged, so a new leader learns it only from a renewal. */
+    public ByteString owner = ByteString.EMPTY;
 
     /** Run when the lock goes. */
     public @Nullable Waiters lockWaiters;
@@ -137,6 +145,18 @@ public final class Cell {
                 outcome.older = null;
             }
         }
+    }
+
+    /** For people. It names no other row than its own. Null if there is no lock. */
+    public @Nullable String describeLock(long now) {
+        return lock == null
+                ? null
+                : "%s has been locked for %d s by %s, in the transaction %d"
+                        .formatted(
+                                KeyText.of(key),
+                                (now - lockedAt) / 1000,
+                                owner.isEmpty() ? "a client" : ClientTag.unpack(owner),
+                                lock.getStart());
     }
 
     public boolean isIdle() {

@@ -265,6 +265,7 @@ public final class Cells {
             cell.lockWaiters = new Waiters();
         }
         cell.lockWaiters.add(call, action);
+        call.heldUpBy(() -> cell.describeLock(context.now()));
         want(cell);
     }
 
@@ -276,6 +277,7 @@ public final class Cells {
     public void want(Cell cell) {
         if (cell.lock != null && !cell.wanted) {
             cell.wanted = true;
+            cell.wantedAt = context.now();
             onWanted.accept(cell);
         }
     }
@@ -296,6 +298,7 @@ public final class Cells {
             cell.lock = null;
             cell.lockWaiters = null;
             cell.wanted = false;
+            cell.owner = ByteString.EMPTY;
             if (waiters != null) {
                 waiters.release();
             }

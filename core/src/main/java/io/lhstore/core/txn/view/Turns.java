@@ -1,11 +1,13 @@
 package io.lhstore.core.txn.view;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.KeyText;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -27,6 +29,7 @@ public final class Turns {
     static final class Queue {
         private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
         private long holder;
+        private ByteString holdersTag = ByteString.EMPTY;
         private long expiresAt;
         /** A random number that names the last grant. */
         private long grant;
@@ -75,6 +78,7 @@ public final class Turns {
             }
             queue.waiting.put(ticket, new Waiter(call, queue.grant));
             cells.want(cell);
+            call.heldUpBy(() -> describe(cell, queue));
             refuseIfYielding(queue, ticket);
             Long overtaken = queue.waiting.higherKey(ticket);
             if (overtaken != null) {
@@ -82,6 +86,13 @@ public final class Turns {
             }
         }
         grant(cell, queue);
+    }
+
+    private String describe(Cell cell, Queue queue) {
+        String lock = cell.describeLock(context.now());
+        String holder =
+                lock != null ? lock : ClientTag.unpack(queue.holdersTag) + " has the turn on " + KeyText.of(cell.key);
+        return holder + ", and " + queue.waiting.size() + " wait for it";
     }
 
     /** One that holds other turns waits only at the head of a queue, and only for a younger holder. */
@@ -179,6 +190,7 @@ public final class Turns {
             Waiter next = queue.waiting.pollFirstEntry().getValue();
             if (!next.call.isAnswered()) {
                 queue.holder = next.call.request().getTimestamp();
+                queue.holdersTag = next.call.request().getClient();
                 queue.expiresAt = context.now() + turnMillis();
                 context.count(Counter.TURNS);
                 long start = next.grantMet == queue.grant ? 0 : queue.spare;

@@ -1,8 +1,7 @@
-package io.lhstore.core.mend;
+package io.lhstore.core.io;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
-import io.lhstore.core.io.Span;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 
@@ -12,7 +11,11 @@ public final class KeyText {
 
     private KeyText() {}
 
-    static String of(Span span) {
+    public static String of(ByteString key) {
+        return of(Span.of(key));
+    }
+
+    public static String of(Span span) {
         ByteString key = span.from();
         if (span.isOneKey() && !KeyKind.of(key).isInternal() && Keys.isValid(key)) {
             return "row " + quoted(Keys.row(key)) + ", column " + quoted(Keys.column(key));

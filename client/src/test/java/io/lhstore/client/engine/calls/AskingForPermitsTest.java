@@ -9,30 +9,31 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Script;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class BusyNodesTest {
+class AskingForPermitsTest {
     private Script script = new Script();
 
     @Test
     void aNewTransactionWaitsBeforeItTakesItsTimestamp() {
-        leaderAsksFor(1000);
+        leaderRations();
         var unused = script.engine.beginRerunnable().get(List.of(key("a")));
-        script.pass(499);
-        script.expect();
-        script.pass(1001);
-        assertThat(script.engine.statistics().delayedMillis()).isBetween(500L, 1500L);
+        script.pass(1500);
+        grant(0);
+        grant(1);
         script.expectOne("2 timestamps 1");
+        assertThat(script.engine.statistics().delayedMillis()).isEqualTo(1500);
     }
 
     @Test
     void oneThatHasWaitedToReadDoesNotWaitToLock() {
-        leaderAsksFor(1000);
+        leaderRations();
         Txn txn = script.engine.beginRerunnable();
         var read = txn.get(List.of(key("a")));
-        script.pass(1500);
+        grant(1);
         script.issueTimestamps();
         script.accept("1 get a");
         assertThat(read).isCompleted();
@@ -42,15 +43,15 @@ class BusyNodesTest {
 
     @Test
     void aBlindWriteWaitsToo() {
-        leaderAsksFor(1000);
+        leaderRations();
         var unused = script.engine.begin().commit(writes("a"));
         script.pass(499);
-        script.expect();
+        script.expect("1 ask_permits");
     }
 
     @Test
     void aNodesWordIsForgotten() {
-        leaderAsksFor(1000);
+        leaderRations();
         script.pass(2500);
         var unused = script.engine.begin().get(List.of(key("a")));
         script.expectOne("2 timestamps 1");
@@ -59,18 +60,18 @@ class BusyNodesTest {
     @Test
     void aWaitEndsWithinTheTimeoutAndNamesTheNode() {
         script = new Script(new Options(1000, true, false, true, 4096));
-        leaderAsksFor(5000);
+        leaderRations();
         CompletableFuture<?> read = script.engine.begin().get(List.of(key("a")));
         script.pass(1000);
         assertThat(failureOf(read))
                 .isInstanceOf(UnavailableException.class)
-                .hasMessage("overloaded: 1 asks new transactions to wait 5000 ms");
-        script.expect();
+                .hasMessage("overloaded: 1 has no permits for so many new transactions");
+        script.expect("1 ask_permits");
     }
 
     @Test
     void aNodeThatSaysItIsOverloadedIsGivenLongerToAnswer() {
-        leaderAsksFor(1000);
+        leaderRations();
         script.paused.add(1);
         var unused = script.engine.call(
                 null,
@@ -87,15 +88,58 @@ class BusyNodesTest {
 
     @Test
     void closingEndsAWait() {
-        leaderAsksFor(5000);
+        leaderRations();
         CompletableFuture<?> read = script.engine.begin().get(List.of(key("a")));
         var unused = script.engine.close();
         script.pass(1);
         assertThat(failureOf(read)).hasMessage("the store is closed");
     }
 
-    private void leaderAsksFor(int millis) {
-        script.startDelayMillis = millis;
+    @Test
+    void aBacklogAsksOnceAndIsLetOutOnlyAsPermitsCome() {
+        leaderRations();
+        for (int i = 0; i < 100; i++) {
+            var unused = script.engine.beginRerunnable().get(List.of(key("a")));
+        }
+        grant(2);
+        Script.Sent next = script.expect("2 timestamps 2", "1 ask_permits").get(1);
+        script.answer(next, Response.newBuilder().setPermits(1000));
+        script.expect("2 timestamps 6", "1 ask_permits");
+    }
+
+    @Test
+    void aPermitServesOneTransactionAfterAnotherUntilItExpires() {
+        leaderRations();
+        List<Txn> three = List.of(script.engine.begin(), script.engine.begin(), script.engine.begin());
+        for (Txn txn : three) {
+            var unused = txn.get(List.of(key("a")));
+        }
+        grant(1);
+        script.expect("2 timestamps 1", "1 ask_permits");
+        three.get(0).close();
+        script.expect("2 timestamps 1");
+        script.pass(400);
+        three.get(1).close();
+        script.expect();
+    }
+
+    @Test
+    void transactionsGoOnIfTheNodeDies() {
+        leaderRations();
+        var unused = script.engine.beginRerunnable().get(List.of(key("a")));
+        script.expectOne("1 ask_permits");
+        script.paused.add(1);
+        script.engine.disconnected("1", "reset");
+        script.pass(100);
+        assertThat(script.sent()).map(Script.Sent::toString).contains("2 timestamps 1");
+    }
+
+    private void grant(int permits) {
+        script.answer(script.expectOne("1 ask_permits"), Response.newBuilder().setPermits(permits));
+    }
+
+    private void leaderRations() {
+        script.rationed = -1;
         Txn snapshot = script.engine.begin();
         var unused = snapshot.get(List.of(key("a")));
         script.issueTimestamps();

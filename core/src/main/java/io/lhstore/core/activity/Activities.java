@@ -1,5 +1,6 @@
-package io.lhstore.core.node;
+package io.lhstore.core.activity;
 
+import io.lhstore.core.admission.Shares;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
@@ -11,7 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /** Says what this node spends its time and its space on, for {@code top} and the console. */
-final class Activities {
+public final class Activities {
     private static final int MOST_LISTED = 100;
     private static final int MOST_SNAPSHOTS = 16;
     /** A snapshot that is not reported again after this long was a passing transaction's. */
@@ -23,18 +24,20 @@ final class Activities {
 
     private final Context context;
     private final Replicas replicas;
+    private final Shares shares;
     /** The oldest that clients have lately reported, oldest first. */
     private final List<Open> snapshots = new ArrayList<>();
 
     private long forgetAt;
 
-    Activities(Context context, Replicas replicas) {
+    public Activities(Context context, Replicas replicas, Shares shares) {
+        this.shares = shares;
         this.context = context;
         this.replicas = replicas;
     }
 
     /** Nearly every request for timestamps names a snapshot, and nearly all of those are too young to be kept. */
-    void noteSnapshot(long connection, long timestamp) {
+    public void noteSnapshot(long connection, long timestamp) {
         if (context.now() >= forgetAt) {
             forgetClosed();
         }
@@ -59,12 +62,13 @@ final class Activities {
         snapshots.removeIf(open -> context.now() - open.lastAt > FORGET_MILLIS);
     }
 
-    Activity describe(int wanted) {
+    public Activity describe(int wanted) {
         int most = (int) Math.min(Integer.toUnsignedLong(wanted), MOST_LISTED);
         Activity.Builder activity = Activity.newBuilder()
                 .setReads(context.hotRows.reads().rates(most))
                 .setWrites(context.hotRows.writes().rates(most))
                 .setConflicts(context.hotRows.conflicts().rates(most))
+                .addAllClients(shares.describe(most))
                 .setLoad(context.surroundings.load());
         replicas.all().stream()
                 .filter(replica -> Groups.isBucket(replica.group()) && replica.service() != null)

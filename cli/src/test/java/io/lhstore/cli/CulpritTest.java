@@ -1,0 +1,123 @@
+package io.lhstore.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.Key;
+import io.lhstore.client.Priority;
+import io.lhstore.client.SlowTransaction;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import io.lhstore.client.testing.Crashes;
+import io.lhstore.server.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An operator finds out who holds others up. */
+class CulpritTest {
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Cli cli;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.at(folder.resolve("cluster"))
+                .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
+        cli = new Cli(folder, cluster.addresses());
+    }
+
+    @AfterAll
+    static void stop() {
+        cluster.close();
+    }
+
+    @Test
+    void aStalledHolderIsNamedAndEnded() {
+        try (Store store = cluster.builder().name("<b>scores").connect()) {
+            Transaction tx = store.begin();
+            List.of("one", "other").forEach(row -> tx.put(Key.of(row), new byte[1]));
+            String start = String.valueOf(tx.timestamp());
+            assertThatThrownBy(() -> Crashes.stallAtLocks(tx, () -> {
+                        assertThat(cli.run("locks").ok())
+                                .contains(
+                                        start,
+                                        "<b>scores",
+                                        "/" + ProcessHandle.current().pid());
+                        assertThat(cli.run("get", "other", "--timeout", "7s").err())
+                                .containsPattern("row \"other\".* locked for . s by <b>scores on ");
+                        assertThat(cli.run("status").ok()).contains("locks --abort " + start);
+                        cli.run("locks", "--abort", start).ok();
+                        assertThat(cli.run("locks").ok()).doesNotContain(start);
+                        return true;
+                    }))
+                    .isInstanceOf(ConflictException.class);
+            cli.run("get", "one").fails(1, "not found");
+            cli.run("locks", "--abort", start).fails(1, "holds no lock");
+            assertThat(store.admin().history()).anyMatch(period -> period.reads() > 0);
+        }
+    }
+
+    @Test
+    void topNamesAClientWhoseStepsACoordinatorTakes() {
+        try (Store store = cluster.builder()
+                .name("reindex")
+                .priority(Priority.BATCH)
+                .coordinated(true)
+                .connect()) {
+            store.transact(tx -> {
+                tx.get(Key.of("indexed"));
+                for (int i = 0; i < 50; i++) {
+                    tx.put(Key.of("indexed", "x".repeat(i)), new byte[1]);
+                }
+                return true;
+            });
+            assertThat(cli.run("top", "--clients", "--limit", "20").ok())
+                    .containsPattern("reindex +batch")
+                    .doesNotContain("unnamed");
+        }
+    }
+
+    @Test
+    void badNamesAndPrioritiesAreRefused() {
+        for (String name : List.of("", "two\nlines", "x".repeat(65))) {
+            cli.run("put", "unwritten", "1", "--name", name).fails(2, "1 to 64 bytes");
+        }
+        cli.run("put", "unwritten", "1", "--priority", "low").fails(2, "neither normal nor batch");
+        cli.run("get", "unwritten").fails(1, "not found");
+    }
+
+    @Test
+    void aSlowTransactionIsToldByStepNodeAndAttempt() {
+        CompletableFuture<SlowTransaction> told = new CompletableFuture<>();
+        AtomicInteger runs = new AtomicInteger();
+        try (Store store =
+                cluster.builder().onSlow(Duration.ofMillis(1), told::complete).connect()) {
+            store.transact(tx -> {
+                tx.get(Key.of("raced"));
+                if (runs.incrementAndGet() == 1) {
+                    cli.run("put", "raced", "first").ok();
+                }
+                tx.put(Key.of("raced"), new byte[1]);
+                return true;
+            });
+        }
+        SlowTransaction slow = told.join();
+        assertThat(slow.committed()).isTrue();
+        assertThat(slow.attempts()).isEqualTo(2);
+        assertThat(slow.steps())
+                .filteredOn(step -> step.node().equals(cluster.address(1)))
+                .map(step -> step.attempt() + " " + step.name())
+                .contains("1 timestamps", "1 get", "1 prewrite", "2 turn", "2 get", "2 prewrite", "2 commit")
+                .doesNotContain("1 commit");
+    }
+}

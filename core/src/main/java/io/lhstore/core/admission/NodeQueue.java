@@ -1,0 +1,63 @@
+package io.lhstore.core.admission;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+
+/** How long work waits in the node, which is all that {@link Shares} goes by. */
+final class NodeQueue {
+    /** The mean is over about this time. No pause counts for more than a part of it, or for more than a few long queues. */
+    private static final double MEMORY_MILLIS = 300;
+
+    private static final int LONGEST_STEP_MILLIS = 50;
+    private static final int MOST_QUEUES = 3;
+
+    /** Rations aim at this part of a long queue. */
+    private static final double AIM = 1.0 / 3;
+
+    /** From this part of a long queue on, the node has no time to spare. */
+    private static final double STIRRED = 0.15;
+
+    private final Settings settings;
+    private long lastMillis;
+    private double meanMillis;
+    private double recentQueues;
+
+    NodeQueue(Settings settings) {
+        this.settings = settings;
+    }
+
+    void sample(long sinceLastMillis, long waitMillis) {
+        lastMillis = waitMillis;
+        double weight = Math.min(sinceLastMillis, LONGEST_STEP_MILLIS) / MEMORY_MILLIS;
+        meanMillis += weight * (Math.min((double) waitMillis, MOST_QUEUES * longMillis()) - meanMillis);
+        recentQueues += Shares.SMOOTHING * (Math.min(waitMillis / longMillis(), MOST_QUEUES + 1) - recentQueues);
+    }
+
+    private double longMillis() {
+        return (double) settings.get(Setting.QUEUE_MILLIS);
+    }
+
+    int millis() {
+        return (int) meanMillis;
+    }
+
+    boolean isLong() {
+        return meanMillis > longMillis();
+    }
+
+    /** How many times its last tick's work the node could do. */
+    double room() {
+        long tick = settings.get(Setting.TICK_MILLIS);
+        return (tick + AIM * longMillis()) / (tick + lastMillis);
+    }
+
+    /** 1 with no queue, and 0 or less with no time to spare. */
+    double calm() {
+        return 1 - meanMillis / (STIRRED * longMillis());
+    }
+
+    /** In coarse steps, so that nodes which are about as busy have the same. */
+    int pressure() {
+        return (int) recentQueues;
+    }
+}

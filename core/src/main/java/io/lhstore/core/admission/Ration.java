@@ -1,0 +1,93 @@
+package io.lhstore.core.admission;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.IntConsumer;
+
+/**
+ * The permits for one name: so many in each tick. Each lets one transaction run at a time for a while, so they bound what
+ * is under way. The cluster keeps its peak over a wide range of that, and the allowance need only change slowly.
+ */
+final class Ration {
+    /** A permit lasts about this long. A quicker change would come before the last one had shown. */
+    private static final int SETTLING_TICKS = 40;
+
+    /** Permits that leave together share a frame, and so do their transactions' requests. */
+    private static final int BUNDLE = 2;
+
+    private static final double LEAST_PER_TICK = 0.01;
+
+    /** An allowance is at most twice what is used, and this much more. */
+    private static final double SPARE_PER_TICK = 0.05;
+
+    private static final int SAVED_TICKS = 4;
+    private static final int CALM_MILLIS = 500;
+
+    /**
+     * @param place in the line, as a time
+     * @param since when its first transaction began to wait, at its client
+     * @param granted hears how many it has got, which is none at {@code until}
+     */
+    record Wish(long place, long since, long until, int count, IntConsumer granted) {}
+
+    private final Queue<Wish> line = new PriorityQueue<>(Comparator.comparingLong(Wish::place));
+    private double perTick;
+    private double credit;
+    private double usedPerTick;
+    private int used;
+    private long neededAt;
+    private long lastWaitMillis;
+
+    Ration(long now, double perTick) {
+        this.perTick = Math.max(perTick, SPARE_PER_TICK);
+        usedPerTick = perTick;
+        credit = 1;
+        neededAt = now;
+    }
+
+    void add(Wish wish) {
+        line.add(wish);
+    }
+
+    void grant(long now) {
+        while (!line.isEmpty() && credit >= Math.min(line.element().count, bundle())) {
+            int most = Math.max(bundle(), (int) (credit / line.size()));
+            Wish wish = line.remove();
+            int count = Math.min(wish.count, most);
+            credit -= count;
+            used += count;
+            lastWaitMillis = now - wish.since;
+            wish.granted.accept(count);
+        }
+    }
+
+    private int bundle() {
+        return Math.clamp((int) perTick, 1, BUNDLE);
+    }
+
+    /** @param room how many times its present work the name may do */
+    void tick(long now, double room) {
+        if (room < 1 || !line.isEmpty()) {
+            neededAt = now;
+        }
+        usedPerTick += (used - usedPerTick) / SETTLING_TICKS;
+        used = 0;
+        perTick *= StrictMath.pow(Math.clamp(room, 0.5, 2), 1.0 / SETTLING_TICKS);
+        perTick = Math.clamp(perTick, LEAST_PER_TICK, 2 * usedPerTick + SPARE_PER_TICK);
+        credit = Math.min(credit + perTick, Math.max(1, SAVED_TICKS * perTick));
+        List<Wish> overdue = new ArrayList<>(0);
+        line.removeIf(wish -> wish.until <= now && overdue.add(wish));
+        overdue.forEach(wish -> wish.granted.accept(0));
+    }
+
+    boolean isNeeded(long now) {
+        return now - neededAt < CALM_MILLIS;
+    }
+
+    int waitMillis(long now) {
+        return (int) Math.max(lastWaitMillis, line.isEmpty() ? 0 : now - line.element().since);
+    }
+}

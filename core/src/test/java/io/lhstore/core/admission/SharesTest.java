@@ -1,0 +1,133 @@
+package io.lhstore.core.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.settings.Counters;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.request.ClientTag;
+import io.lhstore.protocol.wire.Activity;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SharesTest {
+    private static final ByteString CRAWL = new ClientTag("crawl", "", false).pack();
+    private static final ByteString LIGHT = new ClientTag("light", "", false).pack();
+    private static final ByteString JOB = new ClientTag("job", "", true).pack();
+
+    private long now;
+    private final Shares shares = new Shares(Settings.DEFAULTS, new Counters(), () -> now);
+    private final List<Long> resumed = new ArrayList<>();
+
+    private final class Get extends Claim {
+        Get(ByteString client, long start) {
+            super(Request.newBuilder()
+                    .setClient(client)
+                    .setTimestamp(start)
+                    .setGet(Request.Get.getDefaultInstance())
+                    .build());
+        }
+
+        @Override
+        protected void resume() {
+            resumed.add(request().getTimestamp());
+        }
+
+        @Override
+        public boolean isAnswered() {
+            return false;
+        }
+
+        @Override
+        public void reply(Response.Builder response) {}
+    }
+
+    private void read(ByteString client, int keys, long start) {
+        for (int i = 0; i < keys; i++) {
+            shares.letsIn(new Get(client, start));
+        }
+    }
+
+    private void turns(int count, long lateMillis, int reads) {
+        for (int i = 0; i < count; i++) {
+            read(CRAWL, reads, 1);
+            read(LIGHT, reads / 10, 1);
+            now += 10 + lateMillis;
+            shares.tick(10 + lateMillis, lateMillis);
+            shares.flush();
+        }
+    }
+
+    @Test
+    void aPauseAndTheLongTurnAfterItRationNobody() {
+        turns(50, 0, 500);
+        turns(2, 3000, 5000);
+        assertThat(shares.rations(CRAWL)).isFalse();
+    }
+
+    @Test
+    void aNodeThatIsLateWithLittleLoadRationsNobody() {
+        turns(200, 60, 100);
+        assertThat(shares.rations(CRAWL)).isFalse();
+    }
+
+    @Test
+    void shortTurnsAmongLongOnesDoNotHideAQueue() {
+        for (int i = 0; i < 10; i++) {
+            turns(3, 0, 10);
+            turns(1, 200, 5000);
+        }
+        assertThat(shares.rations(CRAWL)).isTrue();
+    }
+
+    @Test
+    void onlyTheHeavyNameIsRationedAndThatEndsWithinASecond() {
+        turns(250, 30, 2000);
+        assertThat(shares.rations(CRAWL)).isTrue();
+        assertThat(shares.rations(LIGHT)).isFalse();
+        turns(100, 0, 500);
+        assertThat(shares.rations(CRAWL)).isFalse();
+    }
+
+    @Test
+    void theLineIsBoundedAndKeepsNobodyBeyondItsPatience() {
+        turns(20, 30, 2000);
+        int wishes = 200_000;
+        int[] answers = {0};
+        Request request = Request.newBuilder().setClient(CRAWL).build();
+        for (int i = 0; i < wishes; i++) {
+            shares.ask(request, 1, 0, 100, _ -> answers[0]++);
+        }
+        assertThat(answers[0]).isBetween(1, wishes - 1000);
+        turns(3, 30, 2000);
+        assertThat(answers[0]).isEqualTo(wishes);
+    }
+
+    @Test
+    void batchWorkGoesOldestFirstNeverStopsAndIsFreeOnceOthersEnd() {
+        turns(20, 100, 2000);
+        read(JOB, 50_000, 8);
+        read(JOB, 1000, 7);
+        turns(10, 100, 2000);
+        assertThat(resumed).hasSizeBetween(200, 999).containsOnly(7L);
+        turns(150, 0, 0);
+        assertThat(resumed).hasSize(51_000);
+        assertThat(shares.letsIn(new Get(JOB, 9))).isTrue();
+    }
+
+    @Test
+    void namesAreBoundedInNumberAndPrintable() {
+        read(ByteString.copyFromUtf8("\0\177\033[2J"), 5, 1);
+        for (int name = 0; name < 10_000; name++) {
+            read(new ClientTag("n" + name, "", false).pack(), 1, 1);
+        }
+        turns(1, 0, 0);
+        assertThat(shares.describe(10_000))
+                .map(Activity.Client::getName)
+                .hasSize(Accounts.MOST + 1)
+                .startsWith("(others)", "?[2J");
+    }
+}
