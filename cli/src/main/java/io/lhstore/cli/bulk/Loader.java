@@ -1,5 +1,6 @@
 package io.lhstore.cli.bulk;
 
+import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Store;
 import io.lhstore.client.bulk.WriteRun;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
 
 /** Writes a stream of keys in many batches at once. Of two values for one key, the later stays. */
 final class Loader implements AutoCloseable {
-    /** Batches grow from this size, so that a short or slow input is not kept waiting. */
+    /** Batches grow from this size, so that a short or slow input is not kept waiting. Beside transactions they keep it. */
     private static final int TRANSACTION_KEYS = 1000;
 
     private static final int BATCH_KEYS = 16_000;
@@ -47,6 +48,7 @@ final class Loader implements AutoCloseable {
     }
 
     private final Store store;
+    private final PageWriter pages;
     private final Progress progress;
     private final Bookmark bookmark;
     private final Pipeline<Batch> commits = new Pipeline<>(BATCHES_AT_ONCE, this::committed);
@@ -57,6 +59,7 @@ final class Loader implements AutoCloseable {
     Loader(Store store, Progress progress, Bookmark bookmark) {
         this.bookmark = bookmark;
         this.store = store;
+        pages = store.admin().pages();
         this.progress = progress;
     }
 
@@ -90,7 +93,7 @@ final class Loader implements AutoCloseable {
     private void send() throws IOException {
         Batch batch = filling;
         filling = new Batch();
-        batchKeys = Math.min(BATCH_KEYS, batchKeys + batchKeys / 8);
+        batchKeys = pages.hasMetTransactions() ? TRANSACTION_KEYS : Math.min(BATCH_KEYS, batchKeys + batchKeys / 8);
         Arrays.sort(batch.hashes.elements(), 0, batch.hashes.size());
         // Batches in flight commit in any order, so two of them must not share a key.
         if (committing.stream().anyMatch(batch::mayShareKeyWith)) {
@@ -101,7 +104,7 @@ final class Loader implements AutoCloseable {
     }
 
     private Batch write(Batch batch) {
-        Stream<Cell> left = Arrays.stream(store.admin().pages().write(batch.cells))
+        Stream<Cell> left = Arrays.stream(pages.write(batch.cells))
                 .mapToObj(write -> new Cell(batch.cells.key(write), batch.cells.value(write)));
         Stream.concat(left, batch.additions.stream())
                 .gather(Gatherers.windowFixed(TRANSACTION_KEYS))

@@ -1,5 +1,6 @@
 package io.lhstore.client.bulk;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Engine;
@@ -30,6 +31,7 @@ public final class PageWriter {
     private static final int TRIES = 3;
 
     private final Driver driver;
+    private final AtomicBoolean metTransactions = new AtomicBoolean();
 
     public PageWriter(Driver driver) {
         this.driver = driver;
@@ -59,6 +61,11 @@ public final class PageWriter {
         return IntStream.concat(Arrays.stream(left), large.build()).toArray();
     }
 
+    /** Whether a node has said since the last call that transactions are running there. They queue behind its pages. */
+    public boolean hasMetTransactions() {
+        return metTransactions.getAndSet(false);
+    }
+
     /** Any answer brings the engine up to date. */
     private static CompletableFuture<Integer> imageIfUpgraded(Engine engine) {
         return engine.timestamp()
@@ -84,6 +91,7 @@ public final class PageWriter {
         for (int i = 0; i < pages.size(); i++) {
             int[] page = pages.get(i);
             Response answer = Driver.join(answers.get(i));
+            metTransactions.compareAndSet(false, answer.getContended());
             if (answer.getCode() == Response.Code.OK) {
                 answer.getLeftOutList().forEach(index -> unwritten.accept(page[index]));
             } else {

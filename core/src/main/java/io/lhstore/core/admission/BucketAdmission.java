@@ -53,6 +53,10 @@ public final class BucketAdmission {
         return refuses(call, judgeLoad());
     }
 
+    public boolean areTransactionsRunning() {
+        return node.bulk.isYielding();
+    }
+
     /** For a standby's page. */
     public boolean admitsLoad() {
         return judgeLoad() == null;
