@@ -85,6 +85,8 @@ the [manual](../README.md#manual) describes the product.
 - [Storage, measured again](storage-measured-again.md)
 - [A tight disk](tight-disk.md)
 - [Beyond memory: PostgreSQL, the roofline and the stalls](storage-beyond-memory.md)
+- [Importing in one phase](import.md)
+- [The rows again: the cleaner, level 0, and observers](rows-again.md)
 - [Lookups without RocksDB, and reads in batches](own-lookups.md)
 - [Scans: stretches of one page](scan-ahead.md)
 - [Storage's regulators, each by itself](storage-regulators.md)

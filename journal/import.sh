@@ -1,8 +1,10 @@
 #!/usr/bin/env bash
-# The runs of import.md and gathered-folds.md, on 32 cores: import.sh OLD_CHECKOUT NEW_CHECKOUT STEP...
+# The runs of import.md and rows-again.md, on 32 cores: import.sh OLD_CHECKOUT NEW_CHECKOUT STEP...
+# A step is alone, beside, parts or index.
+# shellcheck disable=SC2317,SC2329 # Steps are called by name.
 old=$1 new=$2 keys=/tmp/keys.jsonl
 TIMEFORMAT='wall %R, importer %U+%S s'
-up() { # NAME CHECKOUT PORT CORES OPTION...
+up() { # NAME CHECKOUT PORT CORES
   dir=/tmp/lh-$1 lhstore=$2/bin/lhstore
   export LHSTORE_CLUSTER=127.0.0.1:$3
   taskset -c "$4" "$lhstore" cluster up --dir "$dir" --port "$3" --nodes "${NODES:-3}" --memory 4GiB >/dev/null 2>&1
@@ -33,7 +35,7 @@ beside() {
 }
 index() {
   up "${@:1:4}"
-  LHSTORE_JAVA_OPTS="-Xms3g -Xmx3g $6" taskset -c "$5" timeout 80 "$lhstore" bench index --concurrency 128 --warm-up 25 --seconds 25 \
+  LHSTORE_JAVA_OPTS="-Xms3g -Xmx3g" taskset -c "$5" timeout 80 "$lhstore" bench index --concurrency 128 --warm-up 25 --seconds 25 \
     --server-pids "$(paste -d, "$dir"/*/pid)" 2>&1 | tail -n 2
   down
 }
@@ -41,7 +43,7 @@ say() { echo "$2: $("$@" 2>&1 | tr '\n' ' ')"; }
 [[ -f $keys ]] || python3 -c '
 import random
 for i in range(5000000): print("{\"row\":\"user%09d\",\"column\":\"c\",\"value\":\"%0100x\"}" % (i * 7919 % 5000000, random.getrandbits(400)))' >$keys
-read -ra cores <<<"${CORES:-0-5 6-9 10-15 16-19 20-25 26-29}"
+read -ra cores <<<"${CORES:-0-5 6-9 10-15 16-19}"
 for step in "${@:3}"; do
   if [[ $step == parts ]]; then
     NODES=9 up parts "$new" 7400 0-19
@@ -50,7 +52,6 @@ for step in "${@:3}"; do
   else
     say "$step" old "$old" 7400 "${cores[@]:0:2}" &
     say "$step" new "$new" 7500 "${cores[@]:2:2}" &
-    [[ $step != index ]] || say index ungathered "$new" 7600 "${cores[@]:4:2}" -Dx.m=0 &
     wait
   fi
 done
