@@ -1,8 +1,8 @@
 package io.lhstore.cli.bulk;
 
-import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Store;
+import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.client.bulk.WriteRun;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;

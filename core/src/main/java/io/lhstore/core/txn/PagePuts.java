@@ -130,6 +130,9 @@ final class PagePuts {
 
     /** Waiting for the rows holds the sender to their pace, so that no backlog builds before transactions' writes. */
     private void answer(Call call, Page page) {
-        cells.proposals.afterWritten(page.batch(), call, () -> call.reply(page.answer().toBuilder().setContended(admission.areTransactionsRunning())));
+        cells.proposals.afterWritten(
+                page.batch(),
+                call,
+                () -> call.reply(page.answer().toBuilder().setContended(admission.areTransactionsRunning())));
     }
 }
