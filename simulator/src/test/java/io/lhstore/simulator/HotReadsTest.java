@@ -92,7 +92,7 @@ class HotReadsTest extends Script {
     @Test
     void nobodyIsSentToRelaysThatMayNotUnderstand() {
         featureLevel = FeatureLevel.OLDEST;
-        startCrowd(6, Options.Path.DIRECT);
+        startCrowd(40, Options.Path.DIRECT);
         world.run(300 * MILLI);
         assertThat(await(ask(leader(0), getAt(KEY, timestamp()))).getRelays()).isZero();
     }
