@@ -45,9 +45,16 @@ The ring makes that the same for 600. So of 200 GB the busiest has 16, which mus
 | CPU on the new node, and on the others | 43 s and 114 s | 24 s and 37 s |
 | 854 MB of pages and their links | 24 MB/s | not measured |
 
-The two runs before shared the disk with each other.
+The two runs before shared the disk with each other. Eight moves halve the pauses between waves, but have not run on a quiet machine: a wrong port in the script's caller cost the time for that.
+With all four nodes on four overloaded cores, pages went from 18 MB/s to 44 and 67. A new node of 512 MiB also joined three of 0.4.0 and was drained again, and `verify` found nothing.
 
 Under load it has run only on four cores that other work overloaded too. The seconds' p99 was about 350 ms before and 440 during a copy at 18 MB/s, with the limit at its least. That says little of the regulator.
+
+## Open
+
+- 150 MB/s over a whole filling has not been seen, nor any node above 1.4 GB, where compactions will take more.
+- The regulator's tolerance and least rate are reasoned, not tuned. On 20 quiet cores, `D=DIR copy-pace.sh . pages=800000` and then `PAGES=800000 WARM=25 D=DIR copy-pace.sh . load=9000 join` give each second's p99.
+- Moves that begin together end together. Serving the oldest first would hide the pause between waves.
 
 ## Wrong guesses
 

@@ -34,7 +34,9 @@ One writer tries 20 commits a second. Every value is checked against its acknowl
 | A snapshot for each read, before | 41,300 to 42,700 | 92 to 121 ms | 6 | 144 to 163 ms |
 | after | 123,000 to 135,000 | 16 to 20 ms | 19 | 29 to 32 ms |
 
-None was wrong or failed. In the last row most of the time goes to the three timestamp relays, at 45,000 frames a second each.
+None was wrong or failed. In the last row most of the time goes to getting the snapshot, from three relays that each answer 45,000 a second.
+
+With TLS, 24 Python stores and the threshold at 100, 1,384 of 2,014 reads went through relays in 259 questions, and none was wrong. Python has not been timed.
 
 `HotReadsTest` has the ranges, the mark, the safe point and the death of a relay and of the leader. A third of the simulator's seeds call a key hot at a few reads a second.
 
@@ -45,5 +47,6 @@ None was wrong or failed. In the last row most of the time goes to the three tim
 
 ## Open
 
+- The 3,000 simulated nodes have not been run again.
 - Listings of a hot row are not shared, nor are gets of different columns.
 - Reads share only if they see the same version. Many old snapshots of a key that is written often still cost the leader a question each.
