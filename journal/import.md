@@ -19,7 +19,7 @@ It is a transaction like any other to observers, feeds, backups and the history 
 | No start timestamp, since the writes are blind | A copy that was delayed could undo a later write, long after the import had ended. |
 | Record a page's keys in the node's table of recent writes | With 50,000 keys in flight a fifth of its slots would be taken, and so a fifth of the keys refused. `RecentPages` has their hash codes instead. |
 | Wait for locks that are in the way | One dead worker would hold up a whole page. Leaving the key out needs no new rule, and a transaction is the fallback for old nodes and full disks too. |
-| Name the first key of another bucket, as a load does | This was built first. But answers to a limited certificate have their keys changed, and the importer would have taken the rest for written. It now gets only indexes. |
+| Name the first key of another bucket, as a load does | This was built first. But answers to a limited certificate may have their keys changed, and the importer would then have taken the rest for written. It now gets only indexes. |
 
 The price: if a page's answer is lost with its leader, the importer can't tell whether it committed, and writes it again.
 
@@ -38,7 +38,7 @@ Five million keys of 114 bytes in scattered order, into a new cluster of three n
 **Beside 3,000 crawls a second,** whose p99 was 11 to 20 ms, it became 34 to 102 with 0.4.0's import. With the new one it was 112 and 116 for two seconds, and then 24 to 42. They imported 124,000 and 184,000 keys a second. That is one run.
 Nodes tell the importer that transactions are running, and it then keeps to batches of 1,000. Before that rule, one run on a very busy machine had nearly twice 0.4.0's p99.
 
-**Parts.** Nine nodes on 20 cores took 9.6 s with one importer, 7.8 with two and 13.1 with four, once each. They shared one disk, which got about 1 KB a key, or 500 to 600 MB/s. That is near its limit, so this needs separate machines. Why four were slower was not traced.
+**Parts.** Nine nodes on 20 cores took 9.6 s with one importer, 7.8 with two and 13.1 with four, once each. They shared one disk, which got about 1 KB a key, or 500 to 600 MB/s. That is near its limit, so this needs separate machines. Why four were slower was not traced: in another run with four, no key fell back to a transaction.
 Every part parses the whole file, which took one thread about 1 µs a line and would have capped all of them at a million keys a second. So a file is now parsed in chunks, on up to eight cores. That was not timed alone.
 
 ## Against the floor

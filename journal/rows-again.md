@@ -35,7 +35,7 @@ It was timed to scale: 128 MiB of memory, 1.8 million pages of 12 bytes that sta
 
 | design | result |
 |---|---|
-| The same merges for a small node, with a level 0 four times as large. [The first version](rows-again-levels.patch) | 29% fewer bytes, and 191 µs against 218. But reads rose from 59 to 79 µs even with the files cached, probably since the filters no longer fit. Beyond memory that would take the gain back. At eight times, reads doubled. |
+| The same merges for a small node, with a level 0 four times as large. [The first version](rows-again-levels.patch) | 29% fewer bytes, and 191 µs against 218. But reads rose from 59 to 79 µs even with the files cached, probably since the filters no longer fit. Beyond memory that would take the gain back. At eight times, and with the next row too, reads doubled. |
 | Each level four times the last | 11% fewer bytes, for a third more space than the data where it is now a seventh |
 | No cache for the keys that a node only follows, unsafely | 92 and 88 µs against 85 and 93. A key that is never read loses its entry anyway. |
 | Tables straight from the stage, or from the leader | Not built. RocksDB's source refuses to ingest a table with timestamps whose range overlaps any key that it has. So followers can be spared their row work only by another engine, or by keys without its timestamps. |
@@ -67,5 +67,5 @@ Twice would be 348 µs, which is what is left with no compaction at all.
 | with gathered folds | 1,980; 1,731; 1,727 | 2,507; 2,458; 2,433 |
 
 The observers' own code is about 2% of a profile. A page is 69 prewrites and 30 reads, of which the folds make nearly half, so it costs what its keys cost: 35 µs each.
-I had expected gathering to save a sixth. But the links follow a flat law over 100,000 targets, so few meet in a quarter of a second, and a longer fold wastes more when two workers' folds of a queue conflict.
+I had expected gathering to save a sixth. The likely reasons: the links follow a flat law over 100,000 targets, so few meet in a quarter of a second, and a longer fold wastes more when two workers' folds of a queue conflict.
 Only a cheaper prewrite and commit can give 1.5 times.

@@ -1,5 +1,8 @@
 package io.lhstore.cli;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
+import io.lhstore.client.bulk.WriteRun;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,6 +97,27 @@ class BulkCommandsTest {
         assertThat(cli.run("scan", "--row-prefix=parted").ok().lines())
                 .hasSize(200)
                 .allMatch(line -> line.endsWith("\t1"));
+    }
+
+    @Test
+    void pagesNotifyObserversAndLeaveOnlyLargeValuesToATransaction() {
+        List<Key> keys = IntStream.range(0, 200).mapToObj(row -> Key.of("paged" + row, "paged")).toList();
+        WriteRun run = new WriteRun();
+        keys.forEach(key -> run.add(key, new byte[] {1}));
+        run.add(keys.getFirst(), null);
+        run.add(Key.of("large", "paged"), new byte[1 << 20]);
+        Map<Key, Boolean> present = new ConcurrentHashMap<>();
+        try (Store store = Store.connect(cluster.addresses())) {
+            store.observers().define("paged", "paged");
+
+            assertThat(store.admin().pages().write(run)).containsExactly(201);
+
+            try (var _ = store.observers().run("paged", 16, (tx, key) -> present.put(key, tx.get(key).isPresent()))) {
+                store.observers().awaitIdle(Duration.ofMinutes(1));
+            }
+            store.observers().drop("paged");
+        }
+        assertThat(present).containsOnlyKeys(keys).containsEntry(keys.getFirst(), false).containsEntry(keys.getLast(), true);
     }
 
     @Test
