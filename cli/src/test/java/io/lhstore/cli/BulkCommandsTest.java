@@ -1,14 +1,12 @@
 package io.lhstore.cli;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import io.lhstore.client.bulk.WriteRun;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.bulk.WriteRun;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -17,7 +15,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -101,7 +101,9 @@ class BulkCommandsTest {
 
     @Test
     void pagesNotifyObserversAndLeaveOnlyLargeValuesToATransaction() {
-        List<Key> keys = IntStream.range(0, 200).mapToObj(row -> Key.of("paged" + row, "paged")).toList();
+        List<Key> keys = IntStream.range(0, 200)
+                .mapToObj(row -> Key.of("paged" + row, "paged"))
+                .toList();
         WriteRun run = new WriteRun();
         keys.forEach(key -> run.add(key, new byte[] {1}));
         run.add(keys.getFirst(), null);
@@ -112,12 +114,16 @@ class BulkCommandsTest {
 
             assertThat(store.admin().pages().write(run)).containsExactly(201);
 
-            try (var _ = store.observers().run("paged", 16, (tx, key) -> present.put(key, tx.get(key).isPresent()))) {
+            try (var _ = store.observers()
+                    .run("paged", 16, (tx, key) -> present.put(key, tx.get(key).isPresent()))) {
                 store.observers().awaitIdle(Duration.ofMinutes(1));
             }
             store.observers().drop("paged");
         }
-        assertThat(present).containsOnlyKeys(keys).containsEntry(keys.getFirst(), false).containsEntry(keys.getLast(), true);
+        assertThat(present)
+                .containsOnlyKeys(keys)
+                .containsEntry(keys.getFirst(), false)
+                .containsEntry(keys.getLast(), true);
     }
 
     @Test
