@@ -52,13 +52,13 @@ class LongestWaitTest extends Script {
     }
 
     @Test
-    void forACoordinatedUpdateWhileTheOraclesMachineFallsSilent() {
+    void forACoordinatedUpdateWhileAMachineFallsSilent() {
         start(5, 40);
         seconds(8);
         IntStream.range(0, 40)
                 .forEach(i -> keepCalling(client(Options.DEFAULT.with(Options.Path.COORDINATED)), this::update));
         seconds(1);
-        failOver(leader(Groups.ORACLE), false);
+        failOver(followers(Groups.ORACLE).getLast(), false);
 
         assertThat(longestMillis()).isLessThan(550);
     }
