@@ -35,6 +35,8 @@ the [manual](../README.md#manual) describes the product.
 - [Groups that rest](resting-groups.md)
 - [Stopping, dying and coming back](hand-over.md). Partly superseded by cold-and-silent.md.
 - [Cold processes and silent ones](cold-and-silent.md)
+- [A runtime and caches in the archive](ahead-of-time.md)
+- [The longest transactions when a machine fails](longest-transactions.md)
 - [Failover, and a node's return](failover.md)
 - [Tails on disk: temporary files, and not the shared log](tails-on-disk.md)
 

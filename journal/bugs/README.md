@@ -413,6 +413,7 @@ Each try began at the same place.
 - [A client asked dead nodes for a newer table, and not the live one that told of it](table-is-asked-of-dead-nodes.md)
 - [Two cut-off members of the oracle ended an open snapshot](two-cut-off-end-snapshot.md)
 - [A cut between two zones stopped an observer's workers](zone-cut-stops-observers.md)
+- [A forward waited 1.35 s for a node that was known to be silent](forward-waits-for-a-silent-node.md)
 
 ## Two releases met
 

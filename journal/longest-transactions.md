@@ -1,0 +1,71 @@
+# The longest transactions when a machine fails
+
+It supersedes what [Cold processes and silent ones](cold-and-silent.md) says of a starved node, and [Load or sickness](load-or-sickness.md) of whole processes in a cluster of six or more.
+
+## How we looked
+
+A patch logged every call over 450 ms, in clients and coordinators, with its last refusal, and every report that the control group judged. `bin/simulate scale --mishap` shows the same faults without a noisy host.
+
+Real figures are from `bin/lab failover --stores 300 --pages 40000 --memory 2GiB --settle 8`, with nodes and clients on five cores of a machine whose load average was 55 to 90 on 32. No quiet machine was free, so 2,000 clients were not run.
+
+## Causes
+
+| seen | cause | change | by itself |
+|---|---|---|---|
+| After a silence the longest transaction took 1.04 to 1.07 s, in nearly every run | A coordinator with no replica of the bucket waited 1.35 s for its forward, so its client gave it up after 1 s. | Forwards end when their node's beats stop, here or by a peer's word. | 1,006 ms, then under 550, in `LongestWaitTest` |
+| The survivors campaigned up to 85 ms apart | Silence was looked for once a heartbeat. | At each tick while a beat is overdue | Not timed |
+| A starved node was named after 4.3 s, and the longest took 8 s | Its peers waited for it, so they ran for only 30% of the time to its 20, and it did not look starved. It answered no probe in some windows, and a slow disk raised the limit. | Two reports of ticks that are late for half of the time set it aside, if it runs for a quarter at most and few others stall. | 1.2 s and 1.5 s, in one run of a first form that took three reports |
+| In the simulator, p99 stayed near 1 s for two seconds after it led nothing | Clients still obeyed its start delay. | Not that of a node which the table calls impaired or down | With the row above, p99 is back after 2.5 s, where it was not after 4 |
+
+## Results
+
+At 1,960 a second, which was 65 to 82% of each run's closed loop. The later build also has the [caches](ahead-of-time.md), and other changes of that day.
+
+| longest, ms | before, one run | after, three runs | target |
+|---|--:|--:|--:|
+| No fault | 315 | 151, 256, 274 | |
+| The oracle's node is paused | 1,237 | 791, 811, 1,294 | 800 |
+| It is starved | 3,260 | 2,359, 3,162, 2,474 | 1,500 |
+| All are restarted | 1,843 | 1,270, 4,555, 1,704 | 1,000 |
+
+**The worst run misses all three.** Another run of the earlier build got a third of the usual processor time, and was overloaded throughout. A fourth of the later one, with more logging and no cache, had 3,473 ms for the starved oracle, and 930 for another starved node.
+
+In the simulator (`--nodes 5 --stores 400 --no-control --speed 1.5 --rate 1200 --skewed --at-oracle`, one seed), the silence went from 1,073 ms to 811. The starved node's longest rose from 1,704 to 2,015, after p99 was back.
+A lost machine of twelve, with three loops each, cost 582 ms and showed for a second even before, and a killed oracle 81 ms. So the 8 s and 1.0 s of [24 real machines](full-load.md) were not reproduced.
+
+What is left:
+
+- **A starved node reports late.** Its clock counts 100 ms for a turn at most, so two reports came 530 ms apart. It then took 270 ms to act on the verdict.
+- **The experiment starves it less than it says.** Its signals are slow on a busy machine, so the node ran for 15 to 33% of the time, and the older rule was sometimes first.
+- **The longest time goes on growing after p99 has recovered,** which is the mark of the hottest row's queue.
+- The restart of 4.6 s was not traced.
+
+A starved node could hand over by its own judgement, about half a second sooner. That passes no view barrier, and a merely crowded machine would then refuse third forwards. It was not built.
+
+## Whole processes
+
+Among 40 machines of 15 loops, one that lost a third to a half of its cores to its host took 16 s to shed its leaders. On 20 machines there were 329 reliefs and 42 set-asides in three minutes. Each loop was judged alone, by 10 to 60 answers a window.
+Those loops were 20 to 70% busy and about 10% running, just as loaded ones are, so their reports can't tell the two apart.
+
+| question | decision | why |
+|---|---|---|
+| The signal | The median loop's lateness, over three times the median process's | One hot loop does not count. |
+| For how long | Three windows, 1.2 s | One pause can show in two. |
+| If it was only load | One process in six at most | The others lead a fifth more. Smaller clusters keep to relief in steps. |
+| After a failure | No verdict for 6 s | The heirs are late with the backlog. |
+| Its return | A loop each window, after its probation, or after 5 s if another needs the place | The weak machine changed every 10 to 30 s. |
+| A loop that is silent while its siblings report | Down after 9 s, and never flapping | In an overload such loops began 300 moves. |
+
+`LoadOrSicknessTest` has both. This entry has no run of it on real machines.
+
+## A hung link agent
+
+Seven nodes, 300 transactions a second, on those five cores. Workers waited 0.6 s for the agent, and now wait 0.5. Less would leave its answer to a ping only 0.2 s, and a false alarm opens a connection from each worker to each node.
+
+| | longest, ms |
+|---|--:|
+| 100 clients, no TLS, waiting 0.6 s, three hangs in a row | 1,073, 754, 676 |
+| 8 clients with TLS | 1,155 |
+| 100 clients with TLS | 5,669, and 8,159 in a run that was behind before the hang |
+
+**With TLS the way round is the cost.** We infer that it is the 700 handshakes in cold code, since the time follows the number of clients, and a later hang with the connections still open took 881 ms. That is not fixed.
