@@ -2,6 +2,7 @@ import json
 import os
 import signal
 import subprocess
+import time
 import uuid
 from pathlib import Path
 
@@ -52,6 +53,22 @@ def cluster(tmp_path_factory):
 def store(cluster):
     with lhstore.connect(cluster.addresses, timeout=120) as store:
         yield store
+
+
+@pytest.fixture
+def observer(store, row):
+    """Its name, which is also its column prefix."""
+    store.observers.define(row, row)
+    yield row
+    store.observers.drop(row)
+
+
+def eventually(condition):
+    deadline = time.monotonic() + 120
+    while not (result := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    return result
 
 
 @pytest.fixture

@@ -28,6 +28,7 @@ class Relay:
         self.lost_code = None
         self.generation = None
         self.descends = True
+        self.level = None
 
     async def serve(self, reader, writer):
         host, port = self.node.split(":")
@@ -51,6 +52,7 @@ class Relay:
                         fail()
 
         def answer(frame):
+            frame.cluster_level = self.level or frame.cluster_level
             if self.generation:
                 if self.descends:
                     frame.lineage.generations.add(id=self.generation, parent=frame.cluster)
@@ -253,3 +255,47 @@ def test_a_connection_ends_when_the_nodes_certificate_does(tmp_path, monkeypatch
         while not connection.closed and time.monotonic() < deadline:
             time.sleep(0.05)
         assert connection.trouble == "its certificate has expired"
+
+
+def test_what_older_nodes_would_ignore_is_refused_until_the_upgrade_has_ended(through_relay, row, observer):
+    async def trigger(tx):
+        tx.trigger(observer, row)
+
+    async def test(relay, store):
+        calls = [
+            lambda: store.transact(adder(row, []), serializable=True),
+            lambda: store.transact(lambda tx: anext(tx.list(row), None), serializable=True),
+            lambda: store.transact(lambda tx: anext(tx.list(row, after="a"), None)),
+            lambda: store.transact(lambda tx: anext(tx.list(row, reverse=True), None)),
+            lambda: store.transact(lambda tx: anext(tx.scan(part=(1, 2)), None)),
+            lambda: store.transact(trigger),
+            lambda: store.observers.backlog(observer),
+            lambda: store.observers.define(observer, observer),
+        ]
+        relay.level = store._cluster._level = 4
+        for call in calls:
+            with pytest.raises(lhstore.RefusedError, match="feature level 5: finish upgrading"):
+                await call()
+        assert await store.transact(lambda tx: anext(tx.list(row, "a", limit=1), None)) is None
+        relay.level = None
+        for call in calls:
+            await call()
+
+    through_relay(test)
+
+
+def test_a_late_copy_of_a_commit_triggers_no_second_run(through_relay, store, row, observer):
+    async def trigger(tx):
+        tx.trigger(observer, row)
+        tx.trigger(observer, row, "second")
+
+    async def test(relay, relayed):
+        relay.cut = "before"
+        await relayed.transact(trigger)
+        await relayed.observers.await_idle(120)
+        assert (await relayed._cluster.call(relay.held, None)).code == OK
+
+    with store.observers.run(observer, lambda tx, *key: tx.put(*key, (tx.get(*key) or b"") + b"run")):
+        through_relay(test)
+        store.observers.await_idle(120)
+    assert store.transact(lambda tx: list(tx.list(row))) == [("", b"run"), ("second", b"run")]

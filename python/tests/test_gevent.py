@@ -28,6 +28,12 @@ async def own(store):
 
 with lhstore.connect(addresses, timeout=120) as first, lhstore.connect(addresses, timeout=120) as second:
     gevent.joinall([gevent.spawn(store.transact, add) for store in [first, second] * 5], raise_error=True)
+    first.observers.define(row)
+    with first.observers.run(row, lambda tx, *key: add(tx)):
+        second.transact(lambda tx: tx.trigger(row, row))
+        while second.observers.backlog(row):
+            gevent.sleep(0.05)
+    first.observers.drop(row)
     print(asyncio.run(own(first)).decode(), flush=True)
     if (child := os.fork()) == 0:
         first._loop._loop.call_soon(lambda: print("the child runs its parent's loop", flush=True))
@@ -46,4 +52,4 @@ def test_greenlets_stores_loops_and_children_do_not_disturb_each_other(
 ) -> None:
     command = [sys.executable, "-W", "ignore", "-c", start + PROGRAM, cluster.addresses, row]
     done = subprocess.run(command, capture_output=True, text=True, timeout=240, check=False)
-    assert (done.returncode, done.stderr, done.stdout) == (0, "", "11\n12\n")
+    assert (done.returncode, done.stderr, done.stdout) == (0, "", "12\n13\n")

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Self
 
 import pytest
-from conftest import ROOT, LocalCluster
+from conftest import ROOT, LocalCluster, eventually
 
 import lhstore
 import lhstore.aio
@@ -131,3 +131,25 @@ def test_a_limited_certificate_keeps_its_limits_behind_an_agent_until_it_is_revo
         with pytest.raises(lhstore.RefusedError, match="revoked"):
             for _ in range(100_000):
                 store.transact(lambda tx: tx.get("page:1", ""))
+
+
+def test_a_worker_with_a_limited_certificate_runs_only_for_its_rows(secured: LocalCluster) -> None:
+    certs = secured.folder / "certs"
+    secured.run("certs", "--dir", certs, "--client", "ranker", "--write", "mine:")
+    with (
+        lhstore.connect(secured.addresses, tls=certs / "admin") as admin,
+        Agent(certs / "client-ranker") as agent,
+        lhstore.connect(secured.addresses, tls=agent.tls, link=agent.address) as ranker,
+    ):
+        agent.await_use(lambda: ranker.transact(lambda tx: tx.get("mine:1")))
+        with pytest.raises(lhstore.RefusedError):
+            ranker.observers.define("rank", "page")
+        admin.observers.define("rank", "page")
+        ranker.observers.define("rank", "page")
+        admin.transact(lambda tx: [tx.put(row, "page", b"") for row in ("mine:1", "theirs:1")])
+        ranker.transact(lambda tx: tx.trigger("rank", "mine:2"))
+        with pytest.raises(lhstore.RefusedError, match="forbidden"):
+            ranker.transact(lambda tx: tx.trigger("rank", "theirs:2"))
+        with ranker.observers.run("rank", lambda tx, row, _: tx.put("mine:ranked", row, b"")):
+            eventually(lambda: [(each.runs, each.backlog) for each in ranker.observers.status()] == [(2, 1)])
+        assert ranker.transact(lambda tx: dict(tx.list("mine:ranked"))).keys() == {"mine:1", "mine:2"}

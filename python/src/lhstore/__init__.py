@@ -1,10 +1,12 @@
 """The client of lhstore: snapshot transactions across any keys. `lhstore.aio` has the same calls for asyncio."""
 
-from lhstore import aio
-from lhstore._blocking import Feed, FeedBatch, Snapshot, Store, Transaction, connect
+from lhstore import aio, recipes
+from lhstore._backlogs import ObserverFailure, ObserverStatus
+from lhstore._blocking import Feed, FeedBatch, Observers, Snapshot, Store, Transaction, Worker, connect
 from lhstore._errors import (
     ConflictError,
     Error,
+    LeaseLostError,
     LimitError,
     RefusedError,
     TooOldError,
@@ -17,7 +19,11 @@ __all__ = [
     "Error",
     "Feed",
     "FeedBatch",
+    "LeaseLostError",
     "LimitError",
+    "ObserverFailure",
+    "ObserverStatus",
+    "Observers",
     "RefusedError",
     "Snapshot",
     "Store",
@@ -25,6 +31,8 @@ __all__ = [
     "Transaction",
     "UnavailableError",
     "UnknownOutcomeError",
+    "Worker",
     "aio",
     "connect",
+    "recipes",
 ]

@@ -8,14 +8,19 @@ from functools import partial
 from typing import Any, TypeVar
 
 from lhstore._cluster import Cluster, RecoveredError, back_off, failure
-from lhstore._encoding import Key, Name, decode, encode, pack, read_cursor, unpack, write_cursor
-from lhstore._errors import ConflictError, TooOldError, UnavailableError
+from lhstore._columns import Columns, RowListing
+from lhstore._encoding import Key, Name, encode, key_of, naming, pack, read_cursor, unpack, write_cursor
+from lhstore._errors import ConflictError, RefusedError, TooOldError, UnavailableError
 from lhstore._listing import Listing
+from lhstore._notices import OBSERVERS_ROW, key_name
+from lhstore._parts import Fetch, Part, Stretch
+from lhstore._reads import Reads
 from lhstore._schema import OK, Message, Request
 from lhstore._turns import Turns
 from lhstore._writes import LARGE_BYTES, LOCK_BYTES, Writes
 
 K = TypeVar("K", bound=tuple[Name, Name])
+T = TypeVar("T")
 
 _READ_KEYS = 1024
 _PARALLEL_READS = 8
@@ -28,7 +33,12 @@ class Attempt:
     """A snapshot, or one attempt at a transaction. It takes its start with its first read, and holds it until it closes."""
 
     def __init__(
-        self, cluster: Cluster, admission: asyncio.Semaphore, turns: Turns | None = None, at: int | None = None
+        self,
+        cluster: Cluster,
+        admission: asyncio.Semaphore,
+        turns: Turns | None = None,
+        at: int | None = None,
+        serializable: bool = False,
     ) -> None:
         self.commit_timestamp: int | None = None
         #: It met a conflict or outlived its snapshot, so it did not and will not commit.
@@ -40,6 +50,7 @@ class Attempt:
         self._turns = turns
         self._at = at
         self._writes = Writes()
+        self._reads = Reads() if serializable else None
         self._start = 0
         self._generation = 0
         self._starting = asyncio.Lock()
@@ -73,7 +84,7 @@ class Attempt:
         return self._value(key, (await self._read([key], self._cluster.deadline()))[0])
 
     async def get_all(self, names: Iterable[K]) -> dict[K, bytes]:
-        keys = {name: _key(name) for name in names}
+        keys = {name: key_of(name) for name in names}
         own = self._open_writes().values
         values = {key: own[key] for key in keys.values() if key in own}
         missing = [key for key in dict.fromkeys(keys.values()) if key not in values]
@@ -96,51 +107,46 @@ class Attempt:
                 batches += [omitted[i : i + size] for i in range(0, len(omitted), size)]
         return {name: value for name, key in keys.items() if (value := values[key]) is not None}
 
-    def list_row(self, row: Name, prefix: Name) -> Listing[tuple[Any, bytes]]:
+    def list_row(self, row: Name, columns: Columns) -> RowListing:
         """The columns have the type of `row`."""
-        name = decode if isinstance(row, str) else bytes
-        row, prefix = encode(row), encode(prefix)
-        own = {c: v for (r, c), v in self._open_writes().values.items() if r == row and c.startswith(prefix)}
-        ahead = sorted(own, reverse=True)
+        return RowListing(self._page, encode(row), columns, naming(row), self._open_writes().values, self._reads)
 
-        def entries(items: Message) -> Iterable[tuple[Any, bytes]]:
-            page: dict[bytes, bytes | None] = {item.column: unpack(item.value) for item in items}
-            while ahead and items and ahead[-1] <= items[-1].column:
-                column = ahead.pop()
-                page[column] = own[column]
-            return [(name(column), value) for column, value in sorted(page.items()) if value is not None]
-
-        return Listing(
-            partial(self._page, {"row": row, "column_prefix": prefix}),
-            entries,
-            lambda: [(name(column), value) for column in reversed(ahead) if (value := own[column]) is not None],
-        )
-
-    def scan(self, row_prefix: Name, column_prefix: Name) -> Listing[tuple[Any, Any, bytes]]:
-        name = _naming(row_prefix, column_prefix)
+    def scan(self, row_prefix: Name, column_prefix: Name, part: Part) -> Listing[tuple[Any, Any, bytes]]:
+        self._refuse_if_serializable()
+        name = naming(row_prefix, column_prefix)
         rows, columns = encode(row_prefix), encode(column_prefix)
+        stretch = Stretch.of(**part)
         own = {
-            k: v for k, v in self._open_writes().values.items() if k[0].startswith(rows) and k[1].startswith(columns)
+            key: value
+            for key, value in self._open_writes().values.items()
+            if key[0].startswith(rows) and key[1].startswith(columns) and (not part or stretch.includes(key))
         }
         return Listing(
-            partial(self._page, {"row_prefix": rows, "column_prefix": columns}),
+            partial(stretch.page, self._page, {"row_prefix": rows, "column_prefix": columns}),
             lambda items: [
-                (name(i.row), name(i.column), unpack(i.value)) for i in items if (i.row, i.column) not in own
+                (name(i.row), name(i.column), unpack(i.value)) for i in items if not own or (i.row, i.column) not in own
             ],
             lambda: [(name(row), name(column), value) for (row, column), value in own.items() if value is not None],
         )
 
     def changes(
-        self, since: int | str, row_prefix: Name, column_prefix: Name
+        self, since: int | str, row_prefix: Name, column_prefix: Name, part: Part
     ) -> Listing[tuple[Any, Any, bytes | None]]:
         """Named as in a scan. A transaction's own writes are not among them."""
-        return self.list_changes(partial(self.page_of_changes, since), row_prefix, column_prefix)
+        self._refuse_if_serializable()
+        fetch = partial(Stretch.of(**part).page, partial(self.page_of_changes, since))
+        return self.list_changes(fetch, row_prefix, column_prefix)
+
+    def _refuse_if_serializable(self) -> None:
+        if self._reads:
+            raise RefusedError(
+                "a serializable transaction can't scan or read changes, since its commit could not check them:"
+                " list rows or keep an Index, or scan a separate snapshot"
+            )
 
     @staticmethod
-    def list_changes(
-        fetch: Callable[[dict[str, Any], bytes], Awaitable[Message]], row_prefix: Name, column_prefix: Name
-    ) -> Listing[tuple[Any, Any, bytes | None]]:
-        name = _naming(row_prefix, column_prefix)
+    def list_changes(fetch: Fetch, row_prefix: Name, column_prefix: Name) -> Listing[tuple[Any, Any, bytes | None]]:
+        name = naming(row_prefix, column_prefix)
         return Listing(
             partial(fetch, {"row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}),
             lambda items: [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items],
@@ -158,6 +164,19 @@ class Attempt:
 
     def delete(self, row: Name, column: Name) -> None:
         self._open_writes().set((encode(row), encode(column)), None)
+
+    def trigger(self, observer: str, row: Name, column: Name) -> None:
+        self._open_writes().trigger(observer, (encode(row), encode(column)))
+
+    def clear(self, notice: bytes) -> None:
+        """Makes it an observer's run."""
+        self._open_writes().clear(notice)
+
+    async def get_internal(self, encoded: bytes) -> bytes:
+        deadline = self._cluster.deadline()
+        await self.start(deadline)
+        response = await self._ask(Request(coordinate={"read": {"keys": [{"encoded": encoded}]}}), deadline)
+        return unpack(stored) if (stored := response.coordinated.found[0].value) else b""
 
     async def commit(self) -> int:
         """Gives the commit timestamp, or with no writes the start."""
@@ -201,19 +220,28 @@ class Attempt:
         values, turns = self._writes.values, self._turns
         request = Request(timestamp=self._start)
         order = request.coordinate
+        if self._reads:
+            self._reads.add_to(order.commit, values)
+        if self._writes.triggers:
+            await self._cluster.require_upgraded("a trigger", deadline)
+            self._writes.stamp_triggers(self._start)
         held: set[Key] = set()
         if turns:
             turns.ran()
         if turns and (turns.wanted or self._contended):
-            turns.wanted &= values.keys()
+            turns.wanted = (turns.wanted & values.keys()) | (
+                self._reads.guarded_by(turns.wanted) if self._reads else set()
+            )
             turns.release(turns.held - turns.wanted)
             doomed = [key for key in self._contended if key in values and turns.want(key, self._start)]
             if doomed:
                 turns.want_all_if_costly(values, self._start)
                 self.new_turn = True
                 raise ConflictError(f"others are queueing to write {doomed[0]}")
-            held = turns.held
-            order.ticket, request.urgent = turns.ticket, bool(held)
+            held = turns.held & values.keys()
+            for key in turns.held - held:
+                order.commit.read_turns.add(**key_name(key))
+            order.ticket, request.urgent = turns.ticket, bool(turns.held)
         keys = self._writes.primary_first(held, self._start, self._cluster.certified_name)
         add = order.commit.writes.add
         room = last_put = None
@@ -221,7 +249,10 @@ class Attempt:
         for key in keys:
             write = add()
             name = write.key
-            name.row, name.column = key
+            if key[0] == OBSERVERS_ROW:
+                name.encoded = key[1]
+            else:
+                name.row, name.column = key
             if (value := values.get(key)) is not None:
                 write.value = stored = pack(value)
                 last_put = name
@@ -246,6 +277,9 @@ class Attempt:
         if turns and response.coordinated.HasField("refused"):
             self.new_turn = turns.want(keys[response.coordinated.refused], self._start)
             self.new_turn |= turns.want_all_if_costly(values, self._start)
+        elif turns and response.coordinated.HasField("read_turn"):
+            changed = response.coordinated.read_turn
+            self.new_turn = turns.want_for_read((changed.row, changed.column), self._start)
         raise failure(response)
 
     def _open_writes(self) -> Writes:
@@ -265,6 +299,9 @@ class Attempt:
         read.SetInParent()
         for row, column in keys:
             read.keys.add(row=row, column=column)
+        if self._reads:
+            await self._cluster.require_upgraded("a serializable transaction", deadline)
+            self._reads.keys.update(keys)
         if not self._start:
             async with _held(self._starting, deadline):
                 if not self._start and self._at is not None:
@@ -324,6 +361,8 @@ class Attempt:
     async def _page(self, page: dict[str, Any], resume: bytes, deadline: float | None = None) -> Message:
         deadline = deadline or self._cluster.deadline()
         await self.start(deadline)
+        if "backwards" in page or "last" in page:
+            await self._cluster.require_upgraded("a range, a direction or a part", deadline)
         return await self._ask(Request(coordinate={"page": {**page, "resume": resume}}), deadline)
 
     async def _ask(self, request: Message, deadline: float) -> Message:
@@ -356,15 +395,38 @@ class Attempt:
 class Attempts:
     """Decides whether a transaction runs again, and when."""
 
-    def __init__(self, cluster: Cluster, admission: asyncio.Semaphore) -> None:
+    def __init__(self, cluster: Cluster, admission: asyncio.Semaphore, serializable: bool) -> None:
         self._cluster = cluster
+        self._serializable = serializable
+        self._latest: Attempt | None = None
+        self._abandoned = False
         self._admission = admission
         self._turns = Turns(cluster)
         self._deadline = time.monotonic() + cluster.timeout
         self._failures = 0
 
     def next(self) -> Attempt:
-        return Attempt(self._cluster, self._admission, self._turns)
+        self._latest = Attempt(self._cluster, self._admission, self._turns, None, self._serializable)
+        if self._abandoned:
+            self._latest.end()
+        return self._latest
+
+    def abandon(self) -> None:
+        """No attempt commits from now on, unless its commit has begun."""
+        self._abandoned = True
+        if self._latest:
+            self._latest.close()
+
+    async def run(self, function: Callable[[Attempt], Awaitable[T]]) -> T:
+        while True:
+            attempt = self.next()
+            try:
+                result = await function(attempt)
+                await attempt.finish()
+                return result
+            except BaseException as error:
+                if not await self.may_rerun(attempt, error):
+                    raise
 
     async def may_rerun(self, attempt: Attempt, error: BaseException) -> bool:
         """Ends an attempt that has failed. Only one that surely did not commit is ever run again."""
@@ -392,15 +454,3 @@ async def _held(place: asyncio.Lock | asyncio.Semaphore, deadline: float) -> Asy
         yield
     finally:
         place.release()
-
-
-def _naming(row_prefix: Name, column_prefix: Name) -> Callable[[bytes], Name]:
-    """Rows and columns are bytes if either prefix is."""
-    return decode if isinstance(row_prefix, str) and isinstance(column_prefix, str) else bytes
-
-
-def _key(name: tuple[Name, Name]) -> Key:
-    if not isinstance(name, tuple):
-        raise TypeError(f"a key is a tuple of a row and a column, not {type(name).__name__}")
-    row, column = name
-    return encode(row), encode(column)

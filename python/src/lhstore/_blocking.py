@@ -1,17 +1,20 @@
 """The calls that block. Each runs on the store's own event loop, and a transaction's function on the caller's thread."""
 
-import inspect
 import os
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import partial
-from typing import AnyStr, Self, TypeVar, overload
+from typing import AnyStr, Self, TypeVar, Unpack, overload
 
 from lhstore import aio
 from lhstore._attempt import Attempt, K
-from lhstore._encoding import Name
+from lhstore._columns import Bounds, Columns
+from lhstore._encoding import Key, Name, decode
 from lhstore._feed import Round
 from lhstore._listing import BlockingListing
-from lhstore._loop_thread import LoopThread
+from lhstore._loop_thread import LoopThread, blocking
+from lhstore._parts import Part
+from lhstore._runs import DEADLINE_SECONDS
+from lhstore._threads import MOST_THREADS, Threads, finished, require_plain
 
 T = TypeVar("T")
 
@@ -60,31 +63,44 @@ class Snapshot:
         wanted = tuple(keys)
         return self._loop.run(lambda: self._attempt.get_all(wanted))
 
-    def list(self, row: AnyStr, prefix: Name = "") -> Iterator[tuple[AnyStr, bytes]]:
-        """A row's `(column, value)` pairs in byte order, fetched page by page. Columns have the type of `row`."""
-        return BlockingListing(self._attempt.list_row(row, prefix), self._loop.run)
+    def list(self, row: AnyStr, prefix: Name = "", **bounds: Unpack[Bounds]) -> Iterator[tuple[AnyStr, bytes]]:
+        """A row's `(column, value)` pairs in byte order, fetched page by page. Columns have the type of `row`.
+
+        They are from `start` on or `after` that column, and below `stop`, also if it goes in `reverse`. A `limit` spares
+        the node the rest.
+        """
+        return BlockingListing(self._attempt.list_row(row, Columns(prefix, **bounds)), self._loop.run)
 
     @overload
-    def scan(self, *, row_prefix: str = "", column_prefix: str = "") -> Iterator[tuple[str, str, bytes]]: ...
+    def scan(
+        self, *, row_prefix: str = "", column_prefix: str = "", **part: Unpack[Part]
+    ) -> Iterator[tuple[str, str, bytes]]: ...
     @overload
-    def scan(self, *, row_prefix: bytes = b"", column_prefix: bytes = b"") -> Iterator[tuple[bytes, bytes, bytes]]: ...
-    def scan(self, *, row_prefix: Name = "", column_prefix: Name = "") -> Iterator[tuple[Name, Name, bytes]]:
-        """Each `(row, column, value)` once, in no useful order. Rows and columns are bytes if a prefix is."""
-        return BlockingListing(self._attempt.scan(row_prefix, column_prefix), self._loop.run)
+    def scan(
+        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", **part: Unpack[Part]
+    ) -> Iterator[tuple[bytes, bytes, bytes]]: ...
+    def scan(
+        self, *, row_prefix: Name = "", column_prefix: Name = "", **part: Unpack[Part]
+    ) -> Iterator[tuple[Name, Name, bytes]]:
+        """Each `(row, column, value)` once, in no useful order. Rows and columns are bytes if a prefix is.
+
+        `part=(3, 8)` reads the third of eight. `after` is the `(row, column)` that an interrupted scan gave last.
+        """
+        return BlockingListing(self._attempt.scan(row_prefix, column_prefix, part), self._loop.run)
 
     @overload
     def changes(
-        self, since: int | str, *, row_prefix: str = "", column_prefix: str = ""
+        self, since: int | str, *, row_prefix: str = "", column_prefix: str = "", **part: Unpack[Part]
     ) -> Iterator[tuple[str, str, bytes | None]]: ...
     @overload
     def changes(
-        self, since: int | str, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+        self, since: int | str, *, row_prefix: bytes = b"", column_prefix: bytes = b"", **part: Unpack[Part]
     ) -> Iterator[tuple[bytes, bytes, bytes | None]]: ...
     def changes(
-        self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = ""
+        self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = "", **part: Unpack[Part]
     ) -> Iterator[tuple[Name, Name, bytes | None]]:
         """As `scan`, for the keys that were written or deleted since that snapshot. A deleted key's value is None."""
-        return BlockingListing(self._attempt.changes(since, row_prefix, column_prefix), self._loop.run)
+        return BlockingListing(self._attempt.changes(since, row_prefix, column_prefix, part), self._loop.run)
 
     def close(self) -> None:
         self._attempt.end()
@@ -105,6 +121,10 @@ class Transaction(Snapshot):
 
     def delete(self, row: Name, column: Name = b"") -> None:
         self._attempt.delete(row, column)
+
+    def trigger(self, observer: str, row: Name, column: Name = b"") -> None:
+        """Notifies the observer of the key if this commits, without writing the key. Triggers never conflict."""
+        self._attempt.trigger(observer, row, column)
 
     def commit(self) -> int:
         """For a transaction from `begin`. Gives the commit timestamp, or with no writes the start."""
@@ -172,40 +192,101 @@ class Feed:
         self._loop.run(lambda: self._feed.acknowledge(cursor))
 
 
+class Worker:
+    """One call of `run`."""
+
+    def __init__(self, worker: aio.Worker, loop: LoopThread) -> None:
+        self._worker = worker
+        self._loop = loop
+        loop.run(lambda: worker)
+
+    def close(self) -> None:
+        """Gives back the work that has not begun, and waits for the runs in progress, until their deadlines."""
+        if self._loop.usable:
+            self._loop.run(self._worker.close)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class Observers:
+    """Functions that run after keys change, each in a transaction of its own.
+
+    For each change, at least one run that sees it commits, and for one notification at most one does.
+    """
+
+    def __init__(self, observers: aio.Observers, loop: LoopThread) -> None:
+        self._aio = observers
+        self._loop = loop
+
+    define = blocking(aio.Observers.define)
+    drop = blocking(aio.Observers.drop)
+    backlog = blocking(aio.Observers.backlog)
+    await_idle = blocking(aio.Observers.await_idle)
+    status = blocking(aio.Observers.status)
+    workers = blocking(aio.Observers.workers)
+    definitions = blocking(aio.Observers.definitions)
+
+    def run(
+        self,
+        name: str,
+        function: Callable[[Transaction, str, str], object],
+        *,
+        concurrency: int = 16,
+        deadline: float = DEADLINE_SECONDS,
+        serializable: bool = False,
+    ) -> Worker:
+        """Calls `function(tx, row, column)` for the observer's notifications, on other threads, until it is closed.
+
+        As in `transact`, it may run again, so it should change nothing but the transaction. If it raises, or takes more
+        than `deadline` seconds, nothing is written, and that key is tried again later.
+        """
+        require_plain(function)
+        threads = Threads(deadline)
+
+        def call(attempt: Attempt, key: Key) -> Awaitable[None]:
+            return threads.call(key, partial(function, Transaction(attempt, self._loop), *map(decode, key)))
+
+        worker = self._aio._worker(name, call, min(concurrency, MOST_THREADS), serializable, deadline=deadline)
+        return Worker(worker, self._loop)
+
+
 class Store:
     """A cluster. Make one for a process, and share it among its threads."""
 
     def __init__(self, store: aio.Store) -> None:
         self._store = store
         self._loop = LoopThread()
+        self.observers = Observers(store.observers, self._loop)
         try:
             self._loop.run(lambda: store)
         except BaseException:
             self.close()
             raise
 
-    def transact(self, function: Callable[[Transaction], T]) -> T:
+    def transact(self, function: Callable[[Transaction], T], *, serializable: bool = False) -> T:
         """Runs the function, commits, and gives its result. If it raises, nothing is written.
 
-        After a conflict it runs again on a new snapshot, so it should have no other effects.
+        After a conflict it runs again on a new snapshot, so it should have no other effects. If it is `serializable`,
+        it commits only if all that it got and listed is unchanged.
         """
-        attempts = self._store._attempts()
+        attempts = self._store._attempts(serializable)
         while True:
             attempt = attempts.next()
             try:
-                result = function(Transaction(attempt, self._loop))
-                if inspect.iscoroutine(result):
-                    result.close()
-                    raise TypeError("an async function needs a store from lhstore.aio.connect")
+                result = finished(function(Transaction(attempt, self._loop)))
                 self._loop.run(attempt.finish)
                 return result
             except BaseException as error:
                 if not (self._loop.usable and self._loop.run(partial(attempts.may_rerun, attempt, error))):
                     raise
 
-    def begin(self) -> Transaction:
+    def begin(self, *, serializable: bool = False) -> Transaction:
         """A transaction that you commit or close yourself. Conflicts are yours to handle."""
-        return Transaction(self._loop.run(self._store.begin)._attempt, self._loop)
+        return Transaction(self._loop.run(lambda: self._store.begin(serializable=serializable))._attempt, self._loop)
 
     def snapshot(self, at: int | None = None) -> Snapshot:
         """A view of every commit that has been acknowledged, or of those with a timestamp below `at`."""

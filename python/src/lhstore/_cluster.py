@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import math
 import random
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -13,12 +13,14 @@ from lhstore._encoding import Key, write_handle
 from lhstore._errors import ConflictError, Error, RefusedError, TooOldError, UnavailableError, UnknownOutcomeError
 from lhstore._link import LINKED_BYTES, Agent, LinkedConnection
 from lhstore._names import Names
-from lhstore._schema import CONFLICT, OK, REFUSALS, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
+from lhstore._notices import key_name
+from lhstore._schema import CONFLICT, HANDLED, OK, REFUSALS, REFUSED, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
 from lhstore._snapshots import REPORT_SECONDS, OpenSnapshots
 from lhstore._subjects import client_name, own_subject
 
 _PATIENCE_SECONDS = 1.5
 _SPREAD_SECONDS = 60.0
+_NEWEST_LEVEL = 5
 #: How many names are looked up at once, in case the first is slow to be found.
 _NAMES_AHEAD = 4
 _LONGEST_MILLIS = 600_000
@@ -35,13 +37,21 @@ class RecoveredError(TooOldError):
     """The generation for which a request was made has ended."""
 
 
+class HandledError(Error):
+    """Another run has handled the notification that this one was for. It never reaches the user."""
+
+
+_CAUSES: dict[int, type[Error]] = {REFUSED: RefusedError, HANDLED: HandledError}
+
+
 def _because(error: Error, reason: str | None) -> Error:
     error.reason = reason or None
     return error
 
 
 def failure(response: Message) -> Error:
-    error = _ERRORS.get(response.code, RefusedError)(response.detail or response.Code.Name(response.code))
+    kind = _CAUSES.get(response.coordinated.cause) or _ERRORS.get(response.code, RefusedError)
+    error = kind(response.detail or response.Code.Name(response.code))
     return _because(error, response.reason)
 
 
@@ -66,6 +76,9 @@ class Cluster:
         self.timeout = timeout
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
         self.generation = 0
+        #: How many the file had at least, by the last frame that said so.
+        self.buckets = 1
+        self._level = 0
         self.earlier_generations: set[int] = set()
         #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the
         #: highest from earlier generations, whose oracle may have been ahead of this one's.
@@ -86,26 +99,28 @@ class Cluster:
         self._linked: dict[str, LinkedConnection] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._loop: asyncio.AbstractEventLoop | None = None
-        self._closed = False
+        self.closed = False
 
     async def open(self) -> None:
         if self._loop is not None:
             return
         self._loop = asyncio.get_running_loop()
-        self._spawn(self._tick())
+        self.spawn(self._tick())
         await self.find_nodes()
-        self._spawn(self._keep_spread())
-        self._spawn(self.open_snapshots.keep_reporting(self._report_oldest))
+        self.spawn(self._keep_spread())
+        self.spawn(self.open_snapshots.keep_reporting(self._report_oldest))
 
     async def close(self) -> None:
-        self._closed = True
-        for task in self._tasks:
+        self.closed = True
+        # An observer's function may be the caller.
+        others = self._tasks - {asyncio.current_task()}
+        for task in others:
             task.cancel()
         self._close_connections("the store is closed")
-        await asyncio.gather(*self._tasks, return_exceptions=True)
+        await asyncio.gather(*others, return_exceptions=True)
 
     def now(self) -> float:
-        if self._closed or self._loop is not asyncio.get_running_loop():
+        if self.closed or self._loop is not asyncio.get_running_loop():
             raise RuntimeError("the store is closed, was never awaited, or belongs to another event loop")
         return self._loop.time()
 
@@ -149,7 +164,7 @@ class Cluster:
                 mismatched.add(connection.address)
                 if not self.generation and mismatched.issuperset(self._addresses):
                     raise RefusedError(trouble)
-            if self._closed:
+            if self.closed:
                 raise UnavailableError("the store was closed")
             if held := self.now() - now >= patience * _COORDINATOR_SHARE:
                 patience *= 1.5
@@ -161,8 +176,31 @@ class Cluster:
                 # One that has waited for a turn or for room would be out of the queue while it backed off.
                 failures += 1
                 await back_off(failures)
-            if self._closed or (now := self.now()) >= deadline:
+            if self.closed or (now := self.now()) >= deadline:
                 raise _because(UnavailableError(f"timed out: {trouble}"), reason)
+
+    async def ask(self, request: Message, deadline: float | None = None) -> Message:
+        """For what belongs to no snapshot. Any answer but OK is raised."""
+        response = await self.call(request, None, deadline)
+        if response.code != OK:
+            raise failure(response)
+        return response
+
+    async def ask_at(self, address: str, request: Message, deadline: float) -> Message | None:
+        """Asks that node, once."""
+        connection = self._way_to(address, request)
+        return await connection.ask(request, self.generation, deadline, _PATIENCE_SECONDS, impatient=False)
+
+    @property
+    def addresses(self) -> Sequence[str]:
+        return self._addresses
+
+    async def require_upgraded(self, feature: str, deadline: float | None = None) -> None:
+        """An older node would ignore the fields that it does not know, and so answer another question."""
+        if self._level < _NEWEST_LEVEL:
+            await self.call(Request(), None, deadline)
+        if self._level < _NEWEST_LEVEL:
+            raise RefusedError(f"in Python, {feature} needs feature level {_NEWEST_LEVEL}: finish upgrading the nodes")
 
     async def commit(self, request: Message, generation: int, primary: Key, deadline: float) -> Message:
         """Gives an answer that is true of every copy that was sent. Any error but UnknownOutcomeError means no commit."""
@@ -179,7 +217,7 @@ class Cluster:
             cause = e
         except MemoryError:
             cause = UnavailableError("this process ran out of memory")
-        if not self._closed:
+        if not self.closed:
             with contextlib.suppress(Error, MemoryError):
                 response = await self.outcome(request.timestamp, primary, generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
@@ -190,14 +228,12 @@ class Cluster:
         raise _because(unknown, cause.reason) from cause
 
     async def outcome(self, start: int, primary: Key, generation: int | None, deadline: float) -> Message:
-        request = Request(
-            timestamp=start, coordinate={"outcome": {"primary": {"row": primary[0], "column": primary[1]}}}
-        )
+        request = Request(timestamp=start, coordinate={"outcome": {"primary": key_name(primary)}})
         return await self.call(request, generation, deadline)
 
     def post(self, request: Message) -> None:
         """For advice that may be lost."""
-        if not self._closed:
+        if not self.closed:
             self._way_for(request).post(request, self.generation)
 
     def _chosen(self) -> str:
@@ -214,12 +250,15 @@ class Cluster:
         return first
 
     def _way_for(self, request: Message) -> Connection:
+        self._in_use = self._chosen()
+        return self._way_to(self._in_use, request)
+
+    def _way_to(self, address: str, request: Message) -> Connection:
         if self._agent and request.ByteSize() <= LINKED_BYTES:
-            self._in_use = self._chosen()
-            linked = self._through(self._agent, self._in_use)
+            linked = self._through(self._agent, address)
             if linked and (linked.opened or not self._agent.doubted):
                 return linked
-        return self._connection()
+        return self._connection(address)
 
     def _through(self, agent: Agent, address: str) -> LinkedConnection | None:
         linked = self._linked.get(address)
@@ -230,8 +269,7 @@ class Cluster:
             self._linked[address] = linked
         return linked
 
-    def _connection(self) -> Connection:
-        address = self._in_use = self._chosen()
+    def _connection(self, address: str) -> Connection:
         connection = self._connections.get(address)
         if connection is None or connection.closed:
             if self._tls_folder:
@@ -260,6 +298,12 @@ class Cluster:
         return bool(self.earlier_generations) and (timestamp < self._lowest_issued or timestamp <= self._highest_ended)
 
     def _believe(self, frame: Message) -> bool:
+        if believed := self._is_of_this_history(frame):
+            self.buckets = frame.buckets or self.buckets
+            self._level = max(self._level, frame.cluster_level)
+        return believed
+
+    def _is_of_this_history(self, frame: Message) -> bool:
         if frame.cluster in (self.generation, 0):
             return True
         earlier = {generation.parent for generation in frame.lineage.generations}
@@ -277,8 +321,18 @@ class Cluster:
         for connection in (*self._connections.values(), *self._linked.values()):
             connection.close(trouble)
 
-    def _spawn(self, work: Coroutine[Any, Any, None]) -> None:
-        self._tasks.add(asyncio.create_task(work))
+    def soon(self, action: Callable[[], object]) -> None:
+        """From any thread: runs it on the event loop, unless the store has closed by then."""
+        if self._loop:
+            with contextlib.suppress(RuntimeError):
+                self._loop.call_soon_threadsafe(lambda: self.closed or action())
+
+    def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """It is cancelled when the store closes."""
+        task = asyncio.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+        return task
 
     async def _tick(self) -> None:
         while True:

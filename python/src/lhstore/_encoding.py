@@ -4,6 +4,7 @@ import base64
 import contextlib
 import re
 import struct
+from collections.abc import Callable
 from typing import TypeAlias
 
 import google_crc32c
@@ -36,6 +37,22 @@ def encode(name: Name) -> bytes:
 def decode(name: bytes) -> str:
     """Any bytes survive the way back through `encode`."""
     return name.decode("utf-8", "surrogateescape")
+
+
+def key_of(name: tuple[Name, Name]) -> Key:
+    if not isinstance(name, tuple):
+        raise TypeError(f"a key is a tuple of a row and a column, not {type(name).__name__}")
+    row, column = name
+    return encode(row), encode(column)
+
+
+def naming(*asked_with: Name) -> Callable[[bytes], Name]:
+    """Rows and columns come back as bytes if any of these is."""
+    return decode if all(isinstance(name, str) for name in asked_with) else bytes
+
+
+def millis_of(timestamp: int) -> int:
+    return timestamp >> 20
 
 
 def pack(value: bytes) -> bytes:

@@ -9,7 +9,7 @@ class Error(Exception):
 
 
 class ConflictError(Error):
-    """Another transaction wrote one of the keys first."""
+    """Another transaction wrote one of the keys first, or changed what a serializable one had read."""
 
 
 class UnavailableError(Error):
@@ -26,6 +26,10 @@ class LimitError(Error, ValueError):
 
 class RefusedError(Error):
     """Trying again won't help: the request is invalid, or the node speaks another protocol or has other certificates."""
+
+
+class LeaseLostError(Error):
+    """A claim on a queue's item no longer holds. Let it end the transaction: the work is another's now."""
 
 
 class UnknownOutcomeError(Error):

@@ -1,12 +1,14 @@
 """The logic of a feed's reader, under both the asyncio calls and the blocking ones."""
 
+from functools import partial
 from typing import Any
 
 from lhstore._attempt import Attempt
-from lhstore._cluster import Cluster, failure
+from lhstore._cluster import Cluster
 from lhstore._encoding import Name, read_cursor, write_cursor
 from lhstore._listing import Listing
-from lhstore._schema import OK, Message, Request
+from lhstore._parts import Stretch, positions
+from lhstore._schema import Message, Request
 
 _MOST_PARTS = 1024
 
@@ -20,7 +22,8 @@ class Position:
             raise ValueError(f"there is no part {number} of {count}: parts count from 1, up to {_MOST_PARTS}")
         self._cluster = cluster
         self._name = name
-        self._bounds = {"first": ((number - 1) << 64) // count, "last": (number << 64) // count - 1}
+        first, last = positions(part)
+        self._bounds = {"first": first, "last": last}
 
     async def state(self) -> Message:
         return (await self._ask(read=self._bounds)).feeds[0]
@@ -34,10 +37,7 @@ class Position:
         await self._ask(acknowledge={**self._bounds, "timestamp": timestamp}, generation=generation, since=since)
 
     async def _ask(self, **order: Any) -> Message:
-        response = await self._cluster.call(Request(admin={"feed": {"name": self._name, **order}}), None)
-        if response.code != OK:
-            raise failure(response)
-        return response
+        return await self._cluster.ask(Request(admin={"feed": {"name": self._name, **order}}))
 
 
 class Round:
@@ -64,16 +64,13 @@ class Round:
             """A resume point here has the number of its pass in front."""
             index = int.from_bytes(resume[:2])
             part, since, only_deletions = passes[index]
-            response = await self.attempt.page_of_changes(
-                since and write_cursor(since, state.generation),
-                {**wanted, "last": part.last},
-                resume[2:] or part.first.to_bytes(8),
-            )
+            source = partial(self.attempt.page_of_changes, since and write_cursor(since, state.generation))
+            response = await Stretch(part.first.to_bytes(8), part.last).page(source, wanted, resume[2:])
             if only_deletions:
                 deletions = [item for item in response.coordinated.items if item.deleted]
                 del response.coordinated.items[:]
                 response.coordinated.items.extend(deletions)
-            if response.resume and int.from_bytes(response.resume[:8]) <= part.last:
+            if response.resume:
                 response.resume = index.to_bytes(2) + response.resume
             else:
                 response.resume = (index + 1).to_bytes(2) if index + 1 < len(passes) else b""

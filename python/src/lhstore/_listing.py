@@ -1,6 +1,7 @@
 """A listing, a scan or a list of changes, as it is read page by page."""
 
 import asyncio
+from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Generic, Self, TypeVar
@@ -10,7 +11,37 @@ from lhstore._schema import Message
 T = TypeVar("T")
 
 
-class Listing(Generic[T]):
+class Paged(ABC, Generic[T]):
+    """Only `fill` needs the event loop."""
+
+    @property
+    @abstractmethod
+    def needs_page(self) -> bool: ...
+
+    @abstractmethod
+    async def fill(self) -> None: ...
+
+    @abstractmethod
+    def take(self, end: type[Exception]) -> T:
+        """Once it needs no page."""
+
+    @abstractmethod
+    def close(self) -> None:
+        """Drops the rest."""
+
+    async def aclose(self) -> None:
+        self.close()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> T:
+        while self.needs_page:
+            await self.fill()
+        return self.take(StopAsyncIteration)
+
+
+class Listing(Paged[T]):
     """It moves on only with a whole page, so after an error or a cancellation it goes on where it was.
 
     A generator would end at either, and the rest would pass for empty.
@@ -45,30 +76,17 @@ class Listing(Generic[T]):
                 self._fetched_all = not response.resume
 
     def take(self, end: type[Exception]) -> T:
-        """Once it needs no page."""
         if not self._ready:
             raise end
         return self._ready.popleft()
 
     def close(self) -> None:
-        """Drops the rest."""
         self._fetched_all = True
         self._ready.clear()
 
-    async def aclose(self) -> None:
-        self.close()
-
-    def __aiter__(self) -> Self:
-        return self
-
-    async def __anext__(self) -> T:
-        if self.needs_page:
-            await self.fill()
-        return self.take(StopAsyncIteration)
-
 
 class BlockingListing(Generic[T]):
-    def __init__(self, listing: Listing[T], run: Callable[[Callable[[], Awaitable[None]]], None]) -> None:
+    def __init__(self, listing: Paged[T], run: Callable[[Callable[[], Awaitable[None]]], None]) -> None:
         self._listing = listing
         self._run = run
 

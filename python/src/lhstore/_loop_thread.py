@@ -8,9 +8,22 @@ import selectors
 import sys
 import threading
 from collections.abc import Awaitable, Callable
-from typing import Any, TypeVar
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, TypeVar
 
 T = TypeVar("T")
+P = ParamSpec("P")
+
+
+def blocking(method: Callable[Concatenate[Any, P], Awaitable[T]]) -> Callable[Concatenate[Any, P], T]:
+    """An async method as a method of a class that keeps its object as `_aio`, and a `LoopThread` as `_loop`."""
+
+    @wraps(method)
+    def call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        loop: LoopThread = self._loop
+        return loop.run(lambda: method(self._aio, *args, **kwargs))
+
+    return call
 
 
 class LoopThread:

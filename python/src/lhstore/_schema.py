@@ -13,6 +13,7 @@ for _file in descriptor_pb2.FileDescriptorSet.FromString((files("lhstore") / "sc
 
 Frame: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.Frame"))
 Request: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.Request"))
+NoticeList: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.NoticeList"))
 Response: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.Response"))
 
 OK: int = Response.OK
@@ -21,4 +22,6 @@ ROLLED_BACK: int = Response.ROLLED_BACK
 UNDECIDED: int = Response.UNDECIDED
 TOO_OLD: int = Response.TOO_OLD
 UNSUPPORTED: int = Response.UNSUPPORTED
+REFUSED: int = _pool.FindEnumTypeByName("lhstore.Coordinated.Cause").values_by_name["REFUSED"].number
+HANDLED: int = _pool.FindEnumTypeByName("lhstore.Coordinated.Cause").values_by_name["HANDLED"].number
 REFUSALS: frozenset[int] = frozenset({Response.INVALID, Response.FORBIDDEN, UNSUPPORTED})

@@ -6,10 +6,12 @@ from collections.abc import Collection
 
 from lhstore._cluster import Cluster
 from lhstore._encoding import Key
+from lhstore._notices import OBSERVERS_ROW
 from lhstore._schema import Request
 
 _MOST_KEYS = 1024
 _RENEWAL_SECONDS = 0.3
+_FREE_CHANGED_READS = 2
 #: A function that takes this many times as long as all its earlier runs together may hang, and loses its turns.
 _HUNG_FACTOR = 3
 #: Once its runs have taken this long, it is cheaper to wait for turns that it may not need than to run again.
@@ -27,6 +29,7 @@ class Turns:
         #: The start of the first attempt. The oldest goes first, so nobody starves.
         self.ticket = 0
         self._cluster = cluster
+        self._changed_reads = 0
         #: It grows fourfold with each conflict for which it was too small, lest the transaction starve.
         self._allowance_bytes = _FIRST_ALLOWANCE_BYTES
         self._running_since = self._ran_seconds = self._kept_until = 0.0
@@ -35,10 +38,15 @@ class Turns:
     def want(self, key: Key, start: int) -> bool:
         """False if the key has been met before, or there is no room for it: then turns alone won't help."""
         self.ticket = self.ticket or start
-        if key in self.wanted or len(self.wanted) >= _MOST_KEYS:
+        if key in self.wanted or len(self.wanted) >= _MOST_KEYS or key[0] == OBSERVERS_ROW:
             return False
         self.wanted.add(key)
         return True
+
+    def want_for_read(self, key: Key, start: int) -> bool:
+        """Counts an attempt whose reads had changed. Turns make readers queue, so only one that may starve takes them."""
+        self._changed_reads += 1
+        return self._changed_reads > _FREE_CHANGED_READS and self.want(key, start)
 
     def want_all_if_costly(self, keys: Collection[Key], start: int) -> bool:
         """For one that can't afford to find its hot keys one attempt at a time. Says whether any is new."""

@@ -5,18 +5,18 @@ from zlib import crc32
 
 from lhstore._encoding import VALUE_BYTES, Key
 from lhstore._errors import LimitError
+from lhstore._notices import OBSERVERS_ROW, stamped, trigger
 
 #: A value or a commit that is so long waits for room before it is sent.
 LARGE_BYTES = 1 << 20
 #: About what a lock takes on a node beside its key and value.
 LOCK_BYTES = 320
+MOST_KEYS = 100_000
 
-_MOST_KEYS = 100_000
 _MOST_BYTES = 64 << 20
 _PRIMARY_COPIES_BYTES = 4 << 20
 _KEY_HEADER_BYTES = 10
 _STAND_IN_PREFIX = b"\xfflhprim\xff"
-_OBSERVERS_ROW = b"\xfflhnote\xff"
 
 
 class Writes:
@@ -25,6 +25,7 @@ class Writes:
     def __init__(self) -> None:
         #: None for a deletion.
         self.values: dict[Key, bytes | None] = {}
+        self.triggers: list[Key] = []
         self._bytes = 0
 
     def put(self, key: Key, value: bytes | bytearray | memoryview) -> None:
@@ -36,17 +37,30 @@ class Writes:
         self.set(key, value)
 
     def set(self, key: Key, value: bytes | None) -> None:
-        if len(key[0]) == 16 and key[0].startswith(_STAND_IN_PREFIX):
-            raise ValueError(f"rows of 16 bytes that begin with {_STAND_IN_PREFIX.hex(' ')} are reserved")
-        if key[0] == _OBSERVERS_ROW:
-            raise ValueError(f"the row {_OBSERVERS_ROW.hex(' ')} is reserved")
+        refuse_reserved(key[0])
+        self._write(key, value)
+
+    def clear(self, notice: bytes) -> None:
+        self._write((OBSERVERS_ROW, notice), None)
+
+    def trigger(self, observer: str, key: Key) -> None:
+        unstamped = trigger(observer, key)
+        if unstamped not in self.values:
+            self._write(unstamped, None)
+            self.triggers.append(unstamped)
+
+    def stamp_triggers(self, start: int) -> None:
+        for unstamped in self.triggers:
+            self.values[stamped(unstamped, start)] = self.values.pop(unstamped)
+
+    def _write(self, key: Key, value: bytes | None) -> None:
         size = self._bytes + len(value or b"")
         if key in self.values:
             size -= len(self.values[key] or b"")
-        elif len(self.values) < _MOST_KEYS:
+        elif len(self.values) < MOST_KEYS:
             size += _length(key)
         else:
-            raise LimitError(f"a transaction writes at most {_MOST_KEYS} keys")
+            raise LimitError(f"a transaction writes at most {MOST_KEYS} keys")
         if size > _MOST_BYTES:
             raise LimitError(f"a transaction has {size} bytes, and the limit is {_MOST_BYTES}")
         self.values[key] = value
@@ -63,6 +77,13 @@ class Writes:
             first = crc32(start.to_bytes(8)) % len(others)
             others = others[first:] + others[:first]
         return [primary, *others]
+
+
+def refuse_reserved(row: bytes) -> None:
+    if len(row) == 16 and row.startswith(_STAND_IN_PREFIX):
+        raise ValueError(f"rows of 16 bytes that begin with {_STAND_IN_PREFIX.hex(' ')} are reserved")
+    if row == OBSERVERS_ROW:
+        raise ValueError(f"the row {OBSERVERS_ROW.hex(' ')} is reserved")
 
 
 def _length(key: Key) -> int:

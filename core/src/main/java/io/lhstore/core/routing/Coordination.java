@@ -7,6 +7,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Coordinator.Answer;
+import io.lhstore.protocol.request.Crews;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
@@ -14,6 +15,7 @@ import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Coordinated;
+import io.lhstore.protocol.wire.Crew;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
@@ -184,7 +186,22 @@ public final class Coordination {
         if (problem != null) {
             return Response.newBuilder().setCode(Code.INVALID).setDetail(problem);
         }
-        return request.getCoordinate().hasNodes() ? Response.newBuilder().setCoordinated(nodes()) : null;
+        if (!request.getCoordinate().hasNodes()) {
+            return null;
+        }
+        Coordinate.Nodes asked = request.getCoordinate().getNodes();
+        return Response.newBuilder().setCoordinated(asked.hasCrew() ? sources(asked.getCrew()) : nodes());
+    }
+
+    private Coordinated.Builder sources(Crew crew) {
+        Coordinated.Builder share = Coordinated.newBuilder();
+        for (Member member : Crews.sources(context.layout.members(), crew)) {
+            share.addSourcesBuilder()
+                    .setId(member.getId())
+                    .setAddress(Loops.process(member))
+                    .setDown(member.getState() == Member.State.DOWN);
+        }
+        return share;
     }
 
     private Coordinated.Builder nodes() {

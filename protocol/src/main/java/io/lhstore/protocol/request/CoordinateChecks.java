@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** The bounds of a request to a coordinator. Each step that it then takes is checked again, as any client's is. */
 final class CoordinateChecks {
     private static final int READ_KEYS = 1024;
+    private static final int SURVEY_BUCKETS = 1024;
+    private static final int LARGEST_IMAGE = 1 << 30;
 
     private CoordinateChecks() {}
 
@@ -37,8 +39,18 @@ final class CoordinateChecks {
             case RELEASE -> turns(order.getRelease().getTurnsList(), order);
             case ASK_ROOM -> key(order.getAskRoom().getKey());
             case RENEW -> turns(order.getRenew().getTurnsList(), order);
+            case SURVEY -> survey(order.getSurvey());
             case NODES, STEP_NOT_SET -> null;
         };
+    }
+
+    private static @Nullable String survey(Coordinate.Survey survey) {
+        boolean valid = survey.getFirst() >= 0
+                && survey.getCount() > 0
+                && survey.getCount() <= SURVEY_BUCKETS
+                && (long) survey.getFirst() + survey.getCount() <= survey.getImage()
+                && survey.getImage() <= LARGEST_IMAGE;
+        return valid ? null : "a survey is for 1 to " + SURVEY_BUCKETS + " buckets of its image";
     }
 
     private static @Nullable String turns(List<KeyName> keys, Coordinate order) {

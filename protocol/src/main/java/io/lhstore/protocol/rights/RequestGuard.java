@@ -80,7 +80,7 @@ public final class RequestGuard {
 
     private boolean allows(Coordinate order) {
         return switch (order.getStepCase()) {
-            case NODES -> true;
+            case NODES, SURVEY -> true;
             case READ ->
                 mayRead(order.getRead().getKeysList())
                         && mayRead(order.getRead().getTurnsList());

@@ -138,6 +138,12 @@ class RightsTest {
     }
 
     @Test
+    void aThinWorkerMayFindItsNodesAndSurveyTheBacklog() {
+        assertThat(requests.answer(request("coordinate { nodes { crew {} } }", ""))).isNull();
+        assertThat(requests.answer(request("coordinate { survey { image: 1 count: 1 } }", ""))).isNull();
+    }
+
+    @Test
     void anOperationWithoutARuleIsClosed() {
         assertThat(requests.answer(request("key: OWN load {}", "")).getCode()).isEqualTo(Response.Code.FORBIDDEN);
     }

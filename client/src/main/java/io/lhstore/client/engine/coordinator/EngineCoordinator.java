@@ -9,6 +9,7 @@ import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.Commit;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Gets;
+import io.lhstore.client.engine.NotPendingException;
 import io.lhstore.client.engine.Start;
 import io.lhstore.client.engine.Turns;
 import io.lhstore.client.engine.WriteList;
@@ -121,6 +122,7 @@ public final class EngineCoordinator implements Coordinator {
             keys = 1
                     + order.getRead().getKeysCount()
                     + order.getRead().getTurnsCount()
+                    + order.getSurvey().getCount()
                     + order.getCommit().getReadsCount()
                     + order.getCommit().getWritesCount();
             bytes = request.getSerializedSize() + (long) KEY_OVERHEAD_BYTES * (keys - 1);
@@ -205,6 +207,7 @@ public final class EngineCoordinator implements Coordinator {
                         .renewAll();
                 yield CompletableFuture.completedFuture(Response.newBuilder());
             }
+            case SURVEY -> BacklogSum.survey(engine, order.getSurvey(), deadline);
             case COMMIT, NODES, STEP_NOT_SET ->
                 CompletableFuture.completedFuture(refusal(Code.UNSUPPORTED, "the node does not know this step"));
         };
@@ -370,6 +373,11 @@ public final class EngineCoordinator implements Coordinator {
 
     private static Response.Builder notCommitted(Commit commit, Throwable failure) {
         Response.Builder response = refusal(failure, Code.ROLLED_BACK);
+        if (response.getCode() == Code.INVALID) {
+            response.getCoordinatedBuilder().setCause(Coordinated.Cause.REFUSED);
+        } else if (Engine.cause(failure) instanceof NotPendingException) {
+            response.getCoordinatedBuilder().setCause(Coordinated.Cause.HANDLED);
+        }
         // INVALID would say only that this copy did nothing.
         response.setCode(response.getCode() == Code.INVALID ? Code.ROLLED_BACK : response.getCode());
         if (commit.refused() >= 0) {

@@ -13,6 +13,7 @@ import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AskBacklog;
 import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +57,19 @@ public final class Backlogs {
 
     private static List<Range> ranges(Engine engine) {
         int image = engine.layout().buckets();
-        return IntStream.range(0, image)
+        return ranges(image, 0, image);
+    }
+
+    private static List<Range> ranges(int image, int first, int count) {
+        return IntStream.range(first, first + count)
                 .mapToObj(bucket -> Range.of(bucket, Lh.bucketLevel(bucket, image)))
                 .toList();
+    }
+
+    /** Hands over the answers of those buckets, and of all that have been split off them, as they come. */
+    public static CompletableFuture<Void> ofEach(
+            Engine engine, Coordinate.Survey survey, long end, Consumer<BucketBacklog> answers) {
+        return askEach(engine, ranges(survey.getImage(), survey.getFirst(), survey.getCount()), 0, end, answers);
     }
 
     /** A page of the notices that were pending in the snapshot, from that key or a position's start on. */
@@ -241,11 +253,16 @@ public final class Backlogs {
 
     private static CompletableFuture<List<BucketBacklog>> ask(
             Engine engine, List<Range> ranges, long snapshot, long end, List<BucketBacklog> answers) {
+        return askEach(engine, ranges, snapshot, end, answers::add).thenApply(all -> answers);
+    }
+
+    private static CompletableFuture<Void> askEach(
+            Engine engine, List<Range> ranges, long snapshot, long end, Consumer<BucketBacklog> answers) {
         List<Range> splitOff = new ArrayList<>();
         Batch.Judge judge = (index, response) -> {
             StoreException failure = failure(response);
             if (failure == null) {
-                answers.add(response.getBacklog());
+                answers.accept(response.getBacklog());
                 for (long last = response.getBacklog().getLastPosition();
                         Long.compareUnsigned(last, ranges.get(index).last()) < 0;
                         last = upperHalf(last).last()) {
@@ -261,8 +278,8 @@ public final class Backlogs {
                         i -> request(ranges.get(i).first(), snapshot),
                         judge)
                 .thenCompose(done -> splitOff.isEmpty()
-                        ? CompletableFuture.completedFuture(answers)
-                        : ask(engine, splitOff, snapshot, end, answers));
+                        ? CompletableFuture.completedFuture(null)
+                        : askEach(engine, splitOff, snapshot, end, answers));
     }
 
     /** What a bucket gave away in the split after which it ended there. */

@@ -6,6 +6,7 @@ import io.lhstore.client.engine.NotPendingException;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Timers;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.request.Crews;
 import io.lhstore.protocol.wire.Crew;
 import io.lhstore.protocol.wire.Enlist;
 import io.lhstore.protocol.wire.Member;
@@ -14,7 +15,6 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.TakeWork;
 import io.lhstore.protocol.wire.WorkItem;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,10 +30,6 @@ import org.jspecify.annotations.Nullable;
  * out, and tells them which items it still has and which have failed.
  */
 public final class Feed {
-    /** A worker waits at this many nodes at least, and each node has this many workers if there are so many. */
-    private static final int FEWEST_NODES = 8;
-
-    private static final int WORKERS_PER_NODE = 3;
     private static final int CALL_MILLIS = 3000;
     private static final int RETRY_MILLIS = 200;
     private static final int FAILURE_CHARS = 300;
@@ -121,18 +117,6 @@ public final class Feed {
         return stopped;
     }
 
-    /** The nodes of one worker: a stretch of all, which begins further on with each rank. */
-    static <T> List<T> share(List<T> nodes, Crew crew) {
-        int size = Math.max(1, crew.getSize());
-        int count = Math.min(nodes.size(), Math.max(FEWEST_NODES, (WORKERS_PER_NODE * nodes.size() + size - 1) / size));
-        int first = (int) ((long) crew.getRank() * nodes.size() / size);
-        List<T> share = new ArrayList<>();
-        for (int i = 0; i < count; i++) {
-            share.add(nodes.get((first + i) % nodes.size()));
-        }
-        return share;
-    }
-
     private boolean isActive() {
         return !stopping && !engine.calls.isClosed();
     }
@@ -174,10 +158,7 @@ public final class Feed {
     }
 
     private void assign() {
-        List<Member> nodes = engine.layout().members().stream()
-                .filter(member -> member.getRole() == Member.Role.ANY && member.getState() != Member.State.REMOVED)
-                .toList();
-        List<Member> share = share(nodes, crew);
+        List<Member> share = Crews.sources(engine.layout().members(), crew);
         sources.values().forEach(source -> source.assigned = false);
         for (Member member : share) {
             Source source = sources.computeIfAbsent(member.getAddress(), Source::new);

@@ -1,20 +1,20 @@
-"""The client for asyncio. A store belongs to the event loop that opened it."""
+"""A store and its feeds, as asyncio programs see them."""
 
 import asyncio
 import math
 import os
-from collections.abc import AsyncIterator, Awaitable, Callable, Generator, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from pathlib import Path
-from typing import Any, AnyStr, Self, TypeVar, overload
+from typing import TypeVar, overload
 
-from lhstore._attempt import Attempt, Attempts, K
+from lhstore._attempt import Attempt, Attempts
 from lhstore._cluster import Cluster, failure
 from lhstore._encoding import Name, read_cursor, read_handle
 from lhstore._feed import Position, Round
 from lhstore._schema import OK, ROLLED_BACK
 from lhstore._tag import client_tag
-
-__all__ = ["Feed", "FeedBatch", "Snapshot", "Store", "Transaction", "connect"]
+from lhstore.aio._observers import Observers
+from lhstore.aio._transactions import Resource, Snapshot, Transaction
 
 T = TypeVar("T")
 
@@ -42,98 +42,7 @@ def connect(
     return Store(Cluster(seeds, None if tls is None else Path(tls), timeout, agent.strip(), tag))
 
 
-class _Resource:
-    """Opened by `await` or by `async with`."""
-
-    async def _open(self) -> None:
-        raise NotImplementedError
-
-    async def close(self) -> None:
-        raise NotImplementedError
-
-    def __await__(self) -> Generator[Any, None, Self]:
-        return self.__aenter__().__await__()
-
-    async def __aenter__(self) -> Self:
-        try:
-            await self._open()
-        except BaseException:
-            await self.close()
-            raise
-        return self
-
-    async def __aexit__(self, *_: object) -> None:
-        await self.close()
-
-
-class Snapshot(_Resource):
-    """The keys as of one timestamp. See `lhstore.Snapshot`."""
-
-    def __init__(self, attempt: Attempt) -> None:
-        self._attempt = attempt
-
-    async def _open(self) -> None:
-        await self._attempt.start()
-
-    async def timestamp(self) -> int:
-        return await self._attempt.start()
-
-    async def cursor(self) -> str:
-        return await self._attempt.cursor()
-
-    async def get(self, row: Name, column: Name = b"") -> bytes | None:
-        return await self._attempt.get(row, column)
-
-    async def get_all(self, keys: Iterable[K]) -> dict[K, bytes]:
-        return await self._attempt.get_all(keys)
-
-    def list(self, row: AnyStr, prefix: Name = "") -> AsyncIterator[tuple[AnyStr, bytes]]:
-        return self._attempt.list_row(row, prefix)
-
-    @overload
-    def scan(self, *, row_prefix: str = "", column_prefix: str = "") -> AsyncIterator[tuple[str, str, bytes]]: ...
-    @overload
-    def scan(
-        self, *, row_prefix: bytes = b"", column_prefix: bytes = b""
-    ) -> AsyncIterator[tuple[bytes, bytes, bytes]]: ...
-    def scan(self, *, row_prefix: Name = "", column_prefix: Name = "") -> AsyncIterator[tuple[Name, Name, bytes]]:
-        return self._attempt.scan(row_prefix, column_prefix)
-
-    @overload
-    def changes(
-        self, since: int | str, *, row_prefix: str = "", column_prefix: str = ""
-    ) -> AsyncIterator[tuple[str, str, bytes | None]]: ...
-    @overload
-    def changes(
-        self, since: int | str, *, row_prefix: bytes = b"", column_prefix: bytes = b""
-    ) -> AsyncIterator[tuple[bytes, bytes, bytes | None]]: ...
-    def changes(
-        self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = ""
-    ) -> AsyncIterator[tuple[Name, Name, bytes | None]]:
-        return self._attempt.changes(since, row_prefix, column_prefix)
-
-    async def close(self) -> None:
-        self._attempt.close()
-
-
-class Transaction(Snapshot):
-    """A snapshot with writes. See `lhstore.Transaction`. `put` and `delete` only buffer, so they are not awaited."""
-
-    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
-        self._attempt.put(row, column, value)
-
-    def delete(self, row: Name, column: Name = b"") -> None:
-        self._attempt.delete(row, column)
-
-    async def commit(self) -> int:
-        return await self._attempt.commit()
-
-    @property
-    def commit_timestamp(self) -> int | None:
-        return self._attempt.commit_timestamp
-
-
-class FeedBatch(_Resource):
+class FeedBatch(Resource):
     """A feed's changes up to one snapshot. See `lhstore.FeedBatch`."""
 
     def __init__(self, changes: Round) -> None:
@@ -185,33 +94,25 @@ class Feed:
         await self._position.acknowledge(cursor)
 
 
-class Store(_Resource):
+class Store(Resource):
     """A cluster. See `lhstore.Store`."""
 
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._admission = asyncio.Semaphore(_MOST_STARTING)
+        self.observers = Observers(cluster, self._attempts)
 
     async def _open(self) -> None:
         await self._cluster.open()
 
-    async def transact(self, function: Callable[[Transaction], Awaitable[T]]) -> T:
-        attempts = self._attempts()
-        while True:
-            attempt = attempts.next()
-            try:
-                result = await function(Transaction(attempt))
-                await attempt.finish()
-                return result
-            except BaseException as error:
-                if not await attempts.may_rerun(attempt, error):
-                    raise
+    async def transact(self, function: Callable[[Transaction], Awaitable[T]], *, serializable: bool = False) -> T:
+        return await self._attempts(serializable).run(lambda attempt: function(Transaction(attempt)))
 
-    def _attempts(self) -> Attempts:
-        return Attempts(self._cluster, self._admission)
+    def _attempts(self, serializable: bool = False) -> Attempts:
+        return Attempts(self._cluster, self._admission, serializable)
 
-    def begin(self) -> Transaction:
-        return Transaction(Attempt(self._cluster, self._admission))
+    def begin(self, *, serializable: bool = False) -> Transaction:
+        return Transaction(Attempt(self._cluster, self._admission, serializable=serializable))
 
     def snapshot(self, at: int | None = None) -> Snapshot:
         return Snapshot(Attempt(self._cluster, self._admission, at=at))

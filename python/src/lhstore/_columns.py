@@ -1,0 +1,176 @@
+"""Listings of a row's columns, and of several rows' as one."""
+
+import asyncio
+import bisect
+import operator
+import sys
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from typing import Any, TypedDict
+
+from lhstore._encoding import Key, Name, encode, unpack
+from lhstore._listing import Listing, Paged
+from lhstore._reads import Reads, Trail
+from lhstore._schema import Message
+
+#: Short, since many callers want only the first few.
+_FIRST_PAGE_KEYS = 1024
+_PAGE_KEYS = 10_000
+
+
+class Bounds(TypedDict, total=False):
+    """Which columns to list, and how. The bounds are the same in both directions."""
+
+    #: Only this column and those above it.
+    start: Name | None
+    #: Only the columns above this one.
+    after: Name | None
+    #: Only the columns below this one.
+    stop: Name | None
+    #: The highest column first.
+    reverse: bool
+    limit: int | None
+
+
+class Columns:
+    """A prefix and `Bounds`, as one range."""
+
+    def __init__(
+        self,
+        prefix: Name = b"",
+        *,
+        start: Name | None = None,
+        after: Name | None = None,
+        stop: Name | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
+    ) -> None:
+        self.prefix = encode(prefix)
+        self.reverse = reverse
+        self.limit = sys.maxsize if limit is None else operator.index(limit)
+        if self.limit < 0:
+            raise ValueError("the limit must not be negative")
+        #: Nodes below feature level 5 know only prefixes.
+        self.is_range = reverse or (start, after, stop) != (None, None, None)
+        self.low = max(
+            self.prefix, b"" if start is None else encode(start), b"" if after is None else encode(after) + b"\0"
+        )
+        ends = [] if stop is None else [encode(stop)]
+        if stem := self.prefix.rstrip(b"\xff"):
+            ends.append(stem[:-1] + (stem[-1] + 1).to_bytes())
+        #: The first column beyond them, or empty for the row's end.
+        self.high = min(ends, default=b"")
+        if ends and self.high <= self.low:
+            self.limit = 0
+
+    def __contains__(self, column: bytes) -> bool:
+        return self.low <= column and (not self.high or column < self.high)
+
+
+class RowListing(Listing[tuple[Any, bytes]]):
+    """The stored columns, with what the transaction had written when it began."""
+
+    def __init__(
+        self,
+        fetch: Callable[[dict[str, Any], bytes], Awaitable[Message]],
+        row: bytes,
+        columns: Columns,
+        name: Callable[[bytes], Name],
+        writes: Mapping[Key, bytes | None],
+        reads: Reads | None,
+    ) -> None:
+        super().__init__(self._fetch_page, self._merge, self._own_rest)
+        self._source = fetch
+        self._wanted: dict[str, Any] = {"row": row, "column_prefix": columns.prefix}
+        if columns.is_range:
+            self._wanted |= {"from_column": columns.low, "to_column": columns.high, "backwards": columns.reverse}
+        self._name = name
+        self._reverse = columns.reverse
+        self._left = columns.limit
+        self._own = {column: value for (r, column), value in writes.items() if r == row and column in columns}
+        #: Those that no page has reached, with the nearest last.
+        self._ahead = sorted(self._own, reverse=not columns.reverse)
+        self._trail = None
+        if not columns.limit:
+            self.close()
+        elif reads:
+            self._trail = Trail(row, columns.low, columns.high, columns.reverse)
+            reads.trails.append(self._trail)
+
+    def _fetch_page(self, resume: bytes) -> Awaitable[Message]:
+        # Each of its own writes may hide a key.
+        limit = min(self._left + len(self._ahead), _PAGE_KEYS if resume else _FIRST_PAGE_KEYS)
+        return self._source({**self._wanted, "limit": limit}, resume)
+
+    def _merge(self, items: Message) -> Iterable[tuple[bytes, bytes]]:
+        stored = [(item.column, unpack(item.value)) for item in items]
+        if not (self._ahead and stored):
+            return stored
+        page: dict[bytes, bytes | None] = dict(stored)
+        is_reached = operator.ge if self._reverse else operator.le
+        while self._ahead and is_reached(self._ahead[-1], stored[-1][0]):
+            column = self._ahead.pop()
+            page[column] = self._own[column]
+        return [(column, value) for column, value in sorted(page.items(), reverse=self._reverse) if value is not None]
+
+    def _own_rest(self) -> Iterable[tuple[bytes, bytes]]:
+        return [(column, value) for column in reversed(self._ahead) if (value := self._own[column]) is not None]
+
+    def take(self, end: type[Exception]) -> tuple[Any, bytes]:
+        if not self._ready:
+            if self._trail:
+                self._trail.show_end()
+            raise end
+        column, value = self._ready.popleft()
+        if self._trail:
+            self._trail.show(column)
+        self._left -= 1
+        if not self._left:
+            self.close()
+        return self._name(column), value
+
+    def close(self) -> None:
+        self._trail = None
+        super().close()
+
+
+class MergedRows(Paged[tuple[Any, bytes]]):
+    """The same listing of several rows, as one in the order of the columns. It reads each only as far as it must."""
+
+    def __init__(self, rows: list[RowListing], columns: Columns, name: Callable[[bytes], Name]) -> None:
+        """The rows give their columns as bytes."""
+        self._rows = rows
+        self._name = name
+        self._left = columns.limit
+        self._next = -1 if columns.reverse else 0
+        #: The next entry of each row that is not among the unread, with that row's number.
+        self._heads: list[tuple[bytes, int, bytes]] = []
+        self._unread = list(range(len(rows)))
+        #: The number of the row that the last entry came from.
+        self.row = 0
+
+    @property
+    def needs_page(self) -> bool:
+        unread = self._unread
+        return self._rows[unread[0]].needs_page if len(unread) == 1 else any(self._rows[i].needs_page for i in unread)
+
+    async def fill(self) -> None:
+        await asyncio.gather(*(self._rows[row].fill() for row in self._unread))
+
+    def take(self, end: type[Exception]) -> tuple[Any, bytes]:
+        for row in self._unread:
+            try:
+                column, value = self._rows[row].take(StopIteration)
+            except StopIteration:
+                continue
+            bisect.insort(self._heads, (column, row, value))
+        if not self._heads:
+            raise end
+        column, self.row, value = self._heads.pop(self._next)
+        self._unread = [self.row]
+        self._left -= 1
+        if not self._left:
+            self.close()
+        return self._name(column), value
+
+    def close(self) -> None:
+        self._heads, self._unread = [], []

@@ -1,0 +1,62 @@
+"""The internal keys of observers, as the Java side's `Notices` makes them.
+
+Here such a key is the observers' row, with the whole encoded key in place of a column.
+"""
+
+import re
+
+import xxhash
+
+from lhstore._encoding import Key
+
+OBSERVERS_ROW = b"\xfflhnote\xff"
+
+_INTERNAL_ROW = len(OBSERVERS_ROW).to_bytes(2) + OBSERVERS_ROW
+_TAG_AT = 8 + len(_INTERNAL_ROW)
+_NAME = re.compile("[!-~]{1,100}")
+_REVERSED_BITS = bytes(int(f"{byte:08b}"[::-1], 2) for byte in range(256))
+
+
+def checked_name(observer: str) -> str:
+    if not _NAME.fullmatch(observer):
+        raise ValueError(f"an observer's name is 1 to 100 ASCII letters, digits or signs, not {observer!r}")
+    return observer
+
+
+def hash_of_row(row: bytes) -> int:
+    return int(xxhash.xxh3_64_intdigest(row))
+
+
+def encoded(key: Key) -> bytes:
+    """As the nodes order it."""
+    row, column = key
+    return hash_of_row(row).to_bytes(8, "little").translate(_REVERSED_BITS) + len(row).to_bytes(2) + row + column
+
+
+def key_name(key: Key) -> dict[str, bytes]:
+    """The fields of a `KeyName`, for a key that a transaction writes."""
+    row, column = key
+    return {"encoded": column} if row == OBSERVERS_ROW else {"row": row, "column": column}
+
+
+def trigger(observer: str, key: Key) -> Key:
+    """It has yet to be `stamped`."""
+    about, name = encoded(key), checked_name(observer).encode()
+    return OBSERVERS_ROW, b"".join((about[:8], _INTERNAL_ROW, b"T", len(name).to_bytes(), name, about[8:], bytes(8)))
+
+
+def stamped(unstamped: Key, start: int) -> Key:
+    """With its transaction's start, so that no two triggers conflict."""
+    return OBSERVERS_ROW, unstamped[1][:-8] + start.to_bytes(8)
+
+
+def subject(notice: bytes) -> Key:
+    """The key that has changed."""
+    row_at = _TAG_AT + 2 + notice[_TAG_AT + 1] + 2
+    column_at = row_at + int.from_bytes(notice[row_at - 2 : row_at])
+    return notice[row_at:column_at], notice[column_at:]
+
+
+def is_page(notice: bytes) -> bool:
+    """Whether its value lists other notices, as in data from below feature level 4."""
+    return notice[_TAG_AT] == ord("L")

@@ -1,0 +1,193 @@
+"""Observers. The blocking calls are these, run on their store's event loop."""
+
+import asyncio
+import secrets
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import Any
+
+from lhstore._attempt import Attempt, Attempts
+from lhstore._backlogs import ObserverStatus, Survey, prefix_of, until
+from lhstore._cluster import Cluster, failure
+from lhstore._encoding import Key, Name, decode, encode
+from lhstore._errors import LimitError, RefusedError, UnavailableError
+from lhstore._notices import checked_name
+from lhstore._runs import DEADLINE_SECONDS, Function, Runs
+from lhstore._schema import CONFLICT, OK, TOO_OLD, Message, Request
+from lhstore.aio._transactions import Resource, Transaction
+
+_PREFIX_BYTES = 256
+#: So that even a timeout of zero finds that a cluster is idle.
+_SHORTEST_SURVEY_SECONDS = 1.0
+
+
+class Worker(Resource):
+    """One call of `run`. Await it and close it later, or enter it with `async with`."""
+
+    def __init__(self, observers: "Observers", runs: Runs) -> None:
+        self._observers = observers
+        self._runs = runs
+        self._opened = False
+
+    async def _open(self) -> None:
+        if self._opened:
+            return
+        self._opened = True
+        if self._runs.observer not in await self._observers.definitions():
+            raise ValueError(f"no observer is named {self._runs.observer}: define it first")
+        await self._runs.supply.start()
+
+    async def close(self) -> None:
+        """Gives back the work that has not begun, and waits for the runs in progress, until their deadlines."""
+        await self._runs.supply.stop()
+
+
+class Observers:
+    """Functions that run after keys change. See `lhstore.Observers`."""
+
+    def __init__(self, cluster: Cluster, attempts: Callable[[bool], Attempts]) -> None:
+        self._cluster = cluster
+        self._attempts = attempts
+
+    async def define(self, name: str, column_prefix: Name | None = None) -> None:
+        """From its return on, every write of a column with the prefix notifies it. Without one, only triggers do.
+
+        To repeat a definition changes nothing, and needs no admin certificate.
+        """
+        wanted = Request(admin={"define_observer": {"name": checked_name(name)}}).admin.define_observer
+        if column_prefix is not None:
+            wanted.column_prefix = encode(column_prefix)
+        if len(wanted.column_prefix) > _PREFIX_BYTES:
+            raise LimitError(f"a column prefix has {len(wanted.column_prefix)} bytes, and the limit is {_PREFIX_BYTES}")
+        try:
+            # Even if it is defined: a drop whose outcome is unknown may still be on its way.
+            await self._order(define_observer=wanted)
+        except RefusedError:
+            if wanted not in (await self._confirmed()).table.observers.observers:
+                raise
+        await self._await_buckets(
+            lambda defined: wanted in defined,
+            lambda survey: survey.is_in_force(wanted),
+            f"not every bucket has learned of the observer {name}",
+        )
+
+    async def drop(self, name: str) -> None:
+        """Removes the observer, if there is one, and its pending notifications."""
+        await self._order(drop_observer=checked_name(name))
+        await self._await_buckets(
+            lambda defined: all(observer.name != name for observer in defined),
+            lambda survey: name not in survey.names,
+            f"not every bucket has dropped the observer {name}",
+        )
+
+    def run(
+        self,
+        name: str,
+        function: Callable[[Transaction, str, str], Awaitable[object]],
+        *,
+        concurrency: int = 16,
+        deadline: float = DEADLINE_SECONDS,
+        serializable: bool = False,
+    ) -> Worker:
+        """As `lhstore.Observers.run`. Each run is a task, which is cancelled at its deadline."""
+        if not callable(function):
+            raise TypeError(f"an observer's function must be callable, not {type(function).__name__}")
+
+        def call(attempt: Attempt, key: Key) -> Awaitable[object]:
+            return function(Transaction(attempt), decode(key[0]), decode(key[1]))
+
+        return self._worker(name, call, concurrency, serializable, deadline=deadline)
+
+    def _worker(self, name: str, function: Function, concurrency: int, serializable: bool, **options: Any) -> Worker:
+        attempts = partial(self._attempts, serializable)
+        return Worker(self, Runs(self._cluster, attempts, name, function, concurrency, **options))
+
+    async def backlog(self, name: str) -> int:
+        """How many notifications are pending, those being run included. It asks every bucket."""
+        return (await self._counted()).backlog(name)
+
+    async def await_idle(self, timeout: float) -> None:
+        """Returns once there was a moment at which no observer had anything pending, or raises `UnavailableError`."""
+        cluster = self._cluster
+        end = cluster.now() + max(0, timeout)
+
+        async def survey() -> Survey:
+            deadline = min(max(end, cluster.now() + _SHORTEST_SURVEY_SECONDS), cluster.deadline())
+            return await Survey.take(cluster, deadline)
+
+        async def is_idle() -> bool:
+            """A run may pass its work on to a bucket that has answered already. That would raise a count of runs."""
+            first = await survey()
+            return first.is_empty and (second := await survey()).is_empty and first.runs == second.runs
+
+        await until(cluster, end, "observers still have work: see `lhstore observers`", is_idle)
+
+    async def status(self) -> list[ObserverStatus]:
+        """Every observer, in the order of their names. It asks every bucket."""
+        survey = await self._counted()
+        now = (await self._cluster.ask(Request(coordinate={"read": {}}))).timestamp
+        return [survey.status(name, (await self._crew(name)).size, now) for name in survey.names]
+
+    async def workers(self, name: str) -> int:
+        """How many have been heard from in the last few seconds. A new control leader first has to listen that long."""
+        deadline = self._cluster.deadline()
+        while (crew := await self._crew(checked_name(name), deadline)).partial:
+            await asyncio.sleep(0.2)
+        return int(crew.size)
+
+    async def definitions(self) -> dict[str, str | None]:
+        """Each observer's column prefix, or None if only triggers notify it."""
+        await self._cluster.require_upgraded("an observer")
+        first_bucket = (await self._cluster.ask(Request(key=bytes(8), ask_backlog={}))).backlog
+        return {part.definition.name: prefix_of(part.definition) for part in first_bucket.observers}
+
+    async def _crew(self, name: str, deadline: float | None = None) -> Message:
+        return (await self._cluster.ask(Request(enlist={"observer": name}), deadline)).crew
+
+    async def _counted(self) -> Survey:
+        """Buckets count anew after a split or a restore. In a file that keeps splitting, some always do."""
+        cluster = self._cluster
+        deadline = cluster.deadline()
+        while (survey := await Survey.take(cluster, deadline)).estimated:
+            if cluster.now() >= deadline - cluster.timeout / 2:
+                break
+            await asyncio.sleep(0.1)
+        return survey
+
+    async def _confirmed(self, deadline: float | None = None) -> Message:
+        """The control group's table, without members and placements."""
+        return await self._cluster.ask(
+            Request(fetch_table={"since": 2**63 - 1, "page": 0, "confirmed": True}), deadline
+        )
+
+    async def _order(self, **action: Any) -> None:
+        """It takes effect at most once, never after a later one about the same observer, nor after the timeout."""
+        cluster, order_id = self._cluster, secrets.randbits(64) | 1
+        deadline = cluster.deadline()
+        await cluster.require_upgraded("an observer", deadline)
+        while True:
+            header = await self._confirmed(deadline)
+            header.moment.millis += int((deadline - cluster.now()) * 1000)
+            stamp = {"id": order_id, "seen": header.table.version, "until": header.moment}
+            response = await cluster.call(Request(admin={**action, "stamp": stamp}), None, deadline)
+            if response.code == OK:
+                return
+            if response.code != CONFLICT:
+                raise UnavailableError(response.detail) if response.code == TOO_OLD else failure(response)
+
+    async def _await_buckets(
+        self, stands: Callable[[Message], bool], followed: Callable[[Survey], bool], complaint: str
+    ) -> None:
+        """Returns once every bucket follows the order, or another client's that has undone it."""
+        cluster = self._cluster
+        deadline = cluster.deadline()
+        ordered = (await self._confirmed(deadline)).table.observers.version
+
+        async def all_follow() -> bool:
+            survey = await Survey.take(cluster, deadline)
+            # A bucket with older definitions may look right, and still have the opposite order before it.
+            return bool(survey.version >= ordered) and (
+                followed(survey) or not stands((await self._confirmed(deadline)).table.observers.observers)
+            )
+
+        await until(cluster, deadline, complaint, all_follow)

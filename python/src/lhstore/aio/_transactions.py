@@ -1,0 +1,107 @@
+"""Snapshots and transactions, as asyncio programs see them."""
+
+from collections.abc import AsyncIterator, Generator, Iterable
+from typing import Any, AnyStr, Self, Unpack, overload
+
+from lhstore._attempt import Attempt, K
+from lhstore._columns import Bounds, Columns
+from lhstore._encoding import Name
+from lhstore._parts import Part
+
+
+class Resource:
+    """Opened by `await` or by `async with`."""
+
+    async def _open(self) -> None:
+        raise NotImplementedError
+
+    async def close(self) -> None:
+        raise NotImplementedError
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        return self.__aenter__().__await__()
+
+    async def __aenter__(self) -> Self:
+        try:
+            await self._open()
+        except BaseException:
+            await self.close()
+            raise
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+
+class Snapshot(Resource):
+    """The keys as of one timestamp. See `lhstore.Snapshot`."""
+
+    def __init__(self, attempt: Attempt) -> None:
+        self._attempt = attempt
+
+    async def _open(self) -> None:
+        await self._attempt.start()
+
+    async def timestamp(self) -> int:
+        return await self._attempt.start()
+
+    async def cursor(self) -> str:
+        return await self._attempt.cursor()
+
+    async def get(self, row: Name, column: Name = b"") -> bytes | None:
+        return await self._attempt.get(row, column)
+
+    async def get_all(self, keys: Iterable[K]) -> dict[K, bytes]:
+        return await self._attempt.get_all(keys)
+
+    def list(self, row: AnyStr, prefix: Name = "", **bounds: Unpack[Bounds]) -> AsyncIterator[tuple[AnyStr, bytes]]:
+        return self._attempt.list_row(row, Columns(prefix, **bounds))
+
+    @overload
+    def scan(
+        self, *, row_prefix: str = "", column_prefix: str = "", **part: Unpack[Part]
+    ) -> AsyncIterator[tuple[str, str, bytes]]: ...
+    @overload
+    def scan(
+        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", **part: Unpack[Part]
+    ) -> AsyncIterator[tuple[bytes, bytes, bytes]]: ...
+    def scan(
+        self, *, row_prefix: Name = "", column_prefix: Name = "", **part: Unpack[Part]
+    ) -> AsyncIterator[tuple[Name, Name, bytes]]:
+        return self._attempt.scan(row_prefix, column_prefix, part)
+
+    @overload
+    def changes(
+        self, since: int | str, *, row_prefix: str = "", column_prefix: str = "", **part: Unpack[Part]
+    ) -> AsyncIterator[tuple[str, str, bytes | None]]: ...
+    @overload
+    def changes(
+        self, since: int | str, *, row_prefix: bytes = b"", column_prefix: bytes = b"", **part: Unpack[Part]
+    ) -> AsyncIterator[tuple[bytes, bytes, bytes | None]]: ...
+    def changes(
+        self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = "", **part: Unpack[Part]
+    ) -> AsyncIterator[tuple[Name, Name, bytes | None]]:
+        return self._attempt.changes(since, row_prefix, column_prefix, part)
+
+    async def close(self) -> None:
+        self._attempt.close()
+
+
+class Transaction(Snapshot):
+    """A snapshot with writes. See `lhstore.Transaction`. What only buffers, as `put` does, is not awaited."""
+
+    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
+        self._attempt.put(row, column, value)
+
+    def delete(self, row: Name, column: Name = b"") -> None:
+        self._attempt.delete(row, column)
+
+    def trigger(self, observer: str, row: Name, column: Name = b"") -> None:
+        self._attempt.trigger(observer, row, column)
+
+    async def commit(self) -> int:
+        return await self._attempt.commit()
+
+    @property
+    def commit_timestamp(self) -> int | None:
+        return self._attempt.commit_timestamp

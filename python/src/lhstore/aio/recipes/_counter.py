@@ -1,0 +1,62 @@
+"""A counter whose additions never conflict."""
+
+import asyncio
+import contextlib
+import random
+
+from lhstore._attempt import Attempt
+from lhstore._columns import Columns
+from lhstore._encoding import Name, encode
+from lhstore.aio._store import Store
+from lhstore.aio.recipes._shared import LONG, Reader, Writer, long_bytes, unique
+
+_ADDITIONS_PER_FOLD = 1000
+_DELTAS_PER_FOLD = 50_000
+
+
+class Counter:
+    """See `lhstore.recipes.Counter`."""
+
+    def __init__(self, store: Store, row: Name) -> None:
+        self._store = store
+        self._row = encode(row)
+        self._folding: asyncio.Task[None] | None = None
+
+    def add(self, tx: Writer, delta: int = 1) -> None:
+        """Adds if and when the transaction commits."""
+        tx.put(self._row, unique(), long_bytes(delta))
+        if random.randrange(_ADDITIONS_PER_FOLD) == 0:
+            self._store._cluster.soon(self._begin_fold)
+
+    async def get(self, snapshot: Reader | None = None) -> int:
+        """The sum in that snapshot, or now."""
+        if snapshot is None:
+            async with self._store.snapshot() as now:
+                return await self.get(now)
+        deltas = snapshot._attempt.list_row(self._row, Columns())
+        return sum([int.from_bytes(delta, signed=True) async for _, delta in deltas])
+
+    async def fold(self) -> int:
+        """Folds up to 50,000 deltas now, and says how many. The value does not change."""
+        return await self._store._attempts().run(self._fold)
+
+    def _begin_fold(self) -> None:
+        async def fold() -> None:
+            # One that fails changes nothing, and the next does its work.
+            with contextlib.suppress(Exception):
+                await self.fold()
+
+        if self._folding is None or self._folding.done():
+            self._folding = self._store._cluster.spawn(fold())
+
+    async def _fold(self, attempt: Attempt) -> int:
+        total = folded = 0
+        async for column, delta in attempt.list_row(self._row, Columns(limit=_DELTAS_PER_FOLD)):
+            if (more := total + int.from_bytes(delta, signed=True)) in LONG:
+                total = more
+                if column:
+                    attempt.delete(self._row, column)
+                    folded += 1
+        if folded:
+            attempt.put(self._row, b"", long_bytes(total))
+        return folded

@@ -1,0 +1,185 @@
+"""Work that falls due. docs/ordered-work.md has the layout, which Java's workers share."""
+
+import functools
+import math
+import operator
+import time
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from datetime import datetime, timedelta
+
+from lhstore._attempt import Attempt
+from lhstore._columns import Columns, MergedRows
+from lhstore._encoding import Key, decode, encode, millis_of
+from lhstore._errors import Error, LeaseLostError, LimitError
+from lhstore.aio._store import Store
+from lhstore.aio._transactions import Transaction
+from lhstore.aio.recipes._claim_spread import ClaimSpread, share
+from lhstore.aio.recipes._shared import Reader, SpreadOverRows, Writer, unique
+
+#: A claim moves its items, and so many of this size fit one frame even if they don't compress.
+_ITEM_BYTES = 32 << 10
+_MOST_CLAIMED = 1000
+_LAST_MILLI = (1 << 48) - 1
+
+
+@dataclass(frozen=True, slots=True)
+class Claim:
+    """An item, and the right to finish it or put it back."""
+
+    item: bytes
+    #: How often the item has been claimed since it was added, this time included.
+    claims: int
+    _row: bytes = field(repr=False)
+    _id: bytes = field(repr=False)
+    _due: int = field(repr=False)
+    _lease_end: int = field(repr=False)
+
+    @property
+    def due(self) -> float:
+        """In Unix seconds."""
+        return self._due / 1000
+
+    @property
+    def lease_end(self) -> float:
+        """From then on another may claim the item. Until one does, this claim still holds."""
+        return self._lease_end / 1000
+
+    @property
+    def _key(self) -> Key:
+        return self._row, b"claimed:%012x:" % (_LAST_MILLI - self._lease_end) + _waiting(
+            self._due, self._id, self.claims
+        )
+
+
+class DueQueue(SpreadOverRows):
+    """See `lhstore.recipes.DueQueue`. Await it before you use it."""
+
+    def __init__(self, store: Store, name: str, rows: int | None = None) -> None:
+        super().__init__(store, name + "#queue", rows)
+
+    def add(self, tx: Writer, item: bytes, due: float | datetime | None = None) -> None:
+        """Adds up to 32 KiB if the transaction commits. It is due at that Unix time, or now. Equal items stay apart."""
+        if (size := memoryview(item).nbytes) > _ITEM_BYTES:
+            raise LimitError(f"an item has {size} bytes, and the limit is {_ITEM_BYTES}")
+        name = unique()
+        column = _waiting(_due_millis(due), name.hex(".", 8).encode(), 0)
+        tx.put(self._row_names[int.from_bytes(name) % self._rows], column, item)
+
+    async def claim(self, most: int, lease: float | timedelta) -> list[Claim]:
+        """Claims 1 to 1,000 items for so many seconds, in a transaction of its own. It gives fewer only if no more are due.
+
+        If it raises, what it may have claimed returns after the lease.
+        """
+        if not 1 <= operator.index(most) <= _MOST_CLAIMED:
+            raise ValueError(f"a claim is for 1 to {_MOST_CLAIMED} items")
+        millis = _lease_millis(lease)
+        has_run = False
+
+        async def take(attempt: Attempt) -> list[Claim]:
+            nonlocal has_run
+            window, has_run = self._spread.window(most, has_run), True
+            now = millis_of(await attempt.start())
+            claims = []
+            for row, column, item in share(await self._claimable(attempt, now, most, window), most):
+                due, name, earlier = _parse(column)
+                claims.append(Claim(item, earlier + 1, row, name, due, min(now + millis, _LAST_MILLI)))
+                attempt.delete(row, column)
+                attempt.put(*claims[-1]._key, item)
+            return claims
+
+        return await self._store._attempts().run(take)
+
+    async def finish(self, tx: Writer, claims: Claim | Iterable[Claim]) -> None:
+        """Removes one claim's item, or several in one round trip, if the transaction commits.
+
+        Raises `LeaseLostError`, and finishes none, if a claim no longer holds.
+        """
+        keys = [claim._key for claim in ([claims] if isinstance(claims, Claim) else claims)]
+        held = await tx._attempt.get_all(keys)
+        for row, column in keys:
+            if (row, column) not in held:
+                raise LeaseLostError(
+                    f"the claim {decode(column)} in {decode(row)} has ended, or gone to another worker"
+                )
+        for key in keys:
+            tx.delete(*key)
+
+    async def put_back(self, tx: Writer, claim: Claim, due: float | datetime | None = None) -> None:
+        """As `finish`, but the item falls due again."""
+        column = _waiting(_due_millis(due), claim._id, claim.claims)
+        await self.finish(tx, claim)
+        try:
+            tx.put(claim._row, column, claim.item)
+        except BaseException:
+            # A caller that went on to commit would lose the item.
+            tx._attempt.close()
+            raise
+
+    async def extend(self, claim: Claim, lease: float | timedelta) -> Claim:
+        """Gives the claim a new lease from now, in a transaction of its own. The result takes its place."""
+        millis = _lease_millis(lease)
+
+        async def renew(tx: Transaction) -> Claim:
+            await self.finish(tx, claim)
+            longer = replace(claim, _lease_end=min(millis_of(await tx.timestamp()) + millis, _LAST_MILLI))
+            tx.put(*longer._key, claim.item)
+            return longer
+
+        return await self._store.transact(renew)
+
+    async def is_empty(self, snapshot: Reader) -> bool:
+        """Whether every item has been finished."""
+        return await anext(self._list_all(snapshot._attempt, Columns(limit=1)), None) is None
+
+    async def _claimable(
+        self, attempt: Attempt, now: int, needed: int, window: int
+    ) -> list[tuple[bytes, bytes, bytes]]:
+        """The first of one row, or of all if that has too few."""
+        columns = Columns(start=b"claimed:%012x" % (_LAST_MILLI - now), stop=b"due:%012x" % (now + 1), limit=window)
+        rows, first = self._row_names, self._spread.next_row()
+        found = [(rows[first], column, item) async for column, item in attempt.list_row(rows[first], columns)]
+        if len(found) >= needed:
+            self._spread.reached[first] = _parse(found[needed - 1][1])[0]
+            return found
+        merged = self._list_all(attempt, columns)
+        return [(rows[merged.row], column, item) async for column, item in merged]
+
+    def _list_all(self, attempt: Attempt, columns: Columns) -> MergedRows:
+        return MergedRows([attempt.list_row(row, columns) for row in self._row_names], columns, bytes)
+
+    @functools.cached_property
+    def _row_names(self) -> list[bytes]:
+        return [encode(f"{self._header}/{row}") for row in range(self._rows)]
+
+    @functools.cached_property
+    def _spread(self) -> ClaimSpread:
+        return ClaimSpread(self._rows)
+
+
+def _waiting(due: int, name: bytes, claims: int) -> bytes:
+    return b"due:%012x:%s:%d" % (due, name, claims)
+
+
+def _parse(column: bytes) -> tuple[int, bytes, int]:
+    """What `_waiting` was given, also for a claimed item."""
+    try:
+        _, due, name, claims = column.split(b":")[2 if column.startswith(b"claimed:") else 0 :]
+        return int(due, 16), name, int(claims)
+    except ValueError:
+        raise Error(f"a queue's row has a column that is no item: {column!r}") from None
+
+
+def _due_millis(due: float | datetime | None) -> int:
+    seconds = time.time() if due is None else due.timestamp() if isinstance(due, datetime) else due
+    if math.isnan(seconds):
+        raise ValueError("the due time is not a number")
+    # A float may fall just short of the millisecond that it was made from.
+    return int(min(max(seconds * 1000 + 0.01, 0), _LAST_MILLI))
+
+
+def _lease_millis(lease: float | timedelta) -> int:
+    seconds = lease.total_seconds() if isinstance(lease, timedelta) else lease
+    if not seconds >= 0.001:
+        raise ValueError("a lease must be at least a millisecond")
+    return round(min(seconds * 1000, _LAST_MILLI))

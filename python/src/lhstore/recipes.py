@@ -1,0 +1,124 @@
+"""Structures that Python and Java programs can share. Each runs its namesake in `lhstore.aio.recipes`, and is thread-safe."""
+
+import copy
+from collections.abc import Awaitable, Callable, Iterable, Iterator
+from functools import wraps
+from typing import Any, Concatenate, ParamSpec, Self, Unpack
+
+from lhstore._attempt import Attempt
+from lhstore._blocking import Snapshot, Store, Transaction, Worker
+from lhstore._columns import Bounds
+from lhstore._encoding import Name
+from lhstore._listing import BlockingListing
+from lhstore._loop_thread import blocking
+from lhstore._runs import DEADLINE_SECONDS
+from lhstore._threads import MOST_THREADS, Threads, require_plain
+from lhstore.aio import recipes as aio
+from lhstore.aio.recipes import Change, Claim
+
+__all__ = ["Change", "Claim", "Combiner", "Counter", "DueQueue", "Index"]
+
+P = ParamSpec("P")
+
+
+def _buffering(method: Callable[Concatenate[Any, P], None]) -> Callable[Concatenate[Any, P], None]:
+    """For a method that only buffers writes, and so needs no event loop."""
+
+    @wraps(method)
+    def call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> None:
+        method(self._aio, *args, **kwargs)
+
+    return call
+
+
+class DueQueue:
+    """Work that falls due, such as a crawl frontier, for any number of workers.
+
+    An item stays until a transaction that finishes it commits. One claim holds it at a time, and it can be claimed again
+    once that one's lease has ended. A new queue is spread over 16 rows, or the 1 to 1,024 given.
+    """
+
+    def __init__(self, store: Store, name: str, rows: int | None = None) -> None:
+        self._loop = store._loop
+        self._aio = self._loop.run(lambda: aio.DueQueue(store._store, name, rows))
+
+    add = _buffering(aio.DueQueue.add)
+    claim = blocking(aio.DueQueue.claim)
+    put_back = blocking(aio.DueQueue.put_back)
+    extend = blocking(aio.DueQueue.extend)
+    is_empty = blocking(aio.DueQueue.is_empty)
+
+    def finish(self, tx: Transaction, claims: Claim | Iterable[Claim]) -> None:
+        """Removes the items if the transaction commits. Raises `LeaseLostError` if a claim no longer holds."""
+        # The iterable may call the store, and so must not run on the loop's thread.
+        listed = claims if isinstance(claims, Claim) else tuple(claims)
+        self._loop.run(lambda: self._aio.finish(tx, listed))
+
+
+class Index:
+    """Sorted terms with values, which writers keep in their own transactions. Only writers of the same term conflict.
+
+    Each group of a new index is spread over 16 rows, or the 1 to 1,024 given.
+    """
+
+    def __init__(self, store: Store, name: str, rows: int | None = None) -> None:
+        self._loop = store._loop
+        self._aio = self._loop.run(lambda: aio.Index(store._store, name, rows))
+
+    put = _buffering(aio.Index.put)
+    delete = _buffering(aio.Index.delete)
+    get = blocking(aio.Index.get)
+
+    def group(self, group: str) -> Self:
+        """A part with terms and rows of its own, such as one site's."""
+        part = copy.copy(self)
+        part._aio = self._aio.group(group)
+        return part
+
+    def list(self, snapshot: Snapshot, prefix: Name = "", **bounds: Unpack[Bounds]) -> Iterator[tuple[Any, bytes]]:
+        """The `(term, value)` pairs in order, as a row's listing gives them. Terms have the type of `prefix`."""
+        return BlockingListing(self._aio.list(snapshot, prefix, **bounds), self._loop.run)
+
+
+class Counter:
+    """A number that any transactions may add to without conflicting. Its row must hold nothing else.
+
+    Each addition has a column of its own, and now and then one starts a fold of them in the background.
+    """
+
+    def __init__(self, store: Store, row: Name) -> None:
+        self._loop = store._loop
+        self._aio = aio.Counter(store._store, row)
+
+    add = _buffering(aio.Counter.add)
+    get = blocking(aio.Counter.get)
+    fold = blocking(aio.Counter.fold)
+
+
+class Combiner:
+    """Numbers at any keys, to which any transactions may add without conflicting. Nothing else should write those keys.
+
+    An observer of this name folds the queued additions into the keys a moment later, each exactly once.
+    """
+
+    def __init__(self, store: Store, name: str, queues: int = 4) -> None:
+        self._loop = store._loop
+        self._aio = aio.Combiner(store._store, name, queues)
+
+    define = blocking(aio.Combiner.define)
+    add = _buffering(aio.Combiner.add)
+    get = blocking(aio.Combiner.get)
+
+    def run(
+        self, listener: Callable[[Transaction, list[Change]], object] | None = None, *, concurrency: int = 16
+    ) -> Worker:
+        """Folds until the worker is closed. What `listener(tx, changes)` writes commits exactly with those changes."""
+        if listener is None:
+            return Worker(self._aio.run(concurrency=concurrency), self._loop)
+        require_plain(listener)
+        threads = Threads(DEADLINE_SECONDS)
+
+        def tell(attempt: Attempt, queue: bytes, changes: list[Change]) -> Awaitable[None]:
+            return threads.call(queue, lambda: listener(Transaction(attempt, self._loop), changes))
+
+        return Worker(self._aio._run(tell, min(concurrency, MOST_THREADS)), self._loop)

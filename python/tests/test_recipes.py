@@ -1,0 +1,112 @@
+import asyncio
+import math
+import os
+import time
+from datetime import UTC, datetime, timedelta
+
+import pytest
+from conftest import eventually
+
+import lhstore
+from lhstore.recipes import Combiner, Counter, DueQueue, Index
+
+
+def test_an_item_is_held_by_one_claim_until_it_is_finished(store, row):
+    queue = DueQueue(store, row, 4)
+    items = {
+        b"second": datetime(2001, 1, 1, tzinfo=UTC),
+        b"first": 1.001,
+        b"later": time.time() + 3600,
+        b"never": math.inf,
+    }
+    store.transact(lambda tx: [queue.add(tx, *item) for item in items.items()])
+    first, second = queue.claim(10, timedelta(hours=1))
+    assert (first.item, first.due, first.claims, second.item) == (b"first", 1.001, 1, b"second")
+    assert queue.claim(10, 60) == []
+
+    brief = queue.extend(first, 0.001)
+    (again,) = eventually(lambda: queue.claim(10, 3600))
+    assert (again.item, again.claims) == (b"first", 2)
+    for stale in (first, brief):
+        with pytest.raises(lhstore.LeaseLostError):
+            store.transact(lambda tx, stale=stale: queue.finish(tx, [second, stale]))
+    store.transact(lambda tx: (queue.finish(tx, again), queue.put_back(tx, second, 5)))
+    assert [(claim.item, claim.due, claim.claims) for claim in queue.claim(10, 60)] == [(b"second", 5, 2)]
+    assert not store.transact(queue.is_empty)
+    assert store.transact(DueQueue(store, row + " other").is_empty)
+
+
+def test_the_largest_claim_fits_a_commit(store, row):
+    queue, item = DueQueue(store, row), os.urandom(32 << 10)
+    for _ in range(4):
+        store.transact(lambda tx: [queue.add(tx, item, 0) for _ in range(250)])
+    claims = queue.claim(1000, 600)
+    store.transact(lambda tx: queue.finish(tx, claims))
+    assert [claim.item for claim in claims] == [item] * 1000 and store.transact(queue.is_empty)
+
+
+def test_mistakes_are_refused(cluster, store, row):
+    queue = DueQueue(store, row, 4)
+    with store.begin() as tx:
+        for mistake, complaint in [
+            (lambda: DueQueue(store, row, 5), "created with 4 rows"),
+            (lambda: Index(store, row, 0), "from 1 to 1024"),
+            (lambda: queue.claim(0, 1), "1 to 1000 items"),
+            (lambda: queue.claim(1, math.nan), "at least a millisecond"),
+            (lambda: queue.add(tx, bytes(40_000)), "the limit is 32768"),
+            (lambda: Counter(store, row).add(tx, 1 << 63), "64 bits"),
+            (
+                lambda: lhstore.aio.recipes.Index(lhstore.aio.connect(cluster.addresses), row).put(tx, "a"),
+                "await the Index",
+            ),
+        ]:
+            with pytest.raises((ValueError, RuntimeError), match=complaint):
+                mistake()
+        assert tx.commit() == tx.timestamp()
+
+
+def test_a_counter_takes_additions_without_conflicts_and_folds_them(cluster, store, row, monkeypatch):
+    async def main():
+        async with lhstore.aio.connect(cluster.addresses, timeout=120) as own:
+            counter = lhstore.aio.recipes.Counter(own, row)
+            transactions = [await own.begin() for _ in range(20)]
+            for i, tx in enumerate(transactions):
+                counter.add(tx, i)
+                counter.add(tx, -1)
+            await asyncio.gather(*(tx.commit() for tx in transactions))
+            assert (await counter.get(), await counter.fold(), await counter.get()) == (170, 40, 170)
+
+    monkeypatch.setattr("lhstore.aio.recipes._counter._ADDITIONS_PER_FOLD", 1 << 60)
+    asyncio.run(main())
+    counter = Counter(store, row)
+    store.transact(counter.add)
+    monkeypatch.setattr("lhstore.aio.recipes._counter._ADDITIONS_PER_FOLD", 1)
+    with store.begin() as dropped:
+        counter.add(dropped)
+    eventually(lambda: store.transact(lambda tx: list(tx.list(row))) == [("", (171).to_bytes(8))])
+
+
+def test_a_combiner_folds_each_addition_once_also_when_its_folds_must_shrink(store, row):
+    def listener(tx, changes):
+        if len(changes) > 60:
+            raise lhstore.LimitError("too much")
+        for change in changes:
+            tx.put(row, f"{change.row} {change.before}", b"%d" % (change.after - change.before))
+
+    combiner = Combiner(store, row, 2)
+    combiner.define()
+    amounts = {(f"{row}{i}", "n" * 1000): i for i in range(200)}
+    try:
+        with combiner.run(listener):
+            store.transact(lambda tx: [combiner.add(tx, amounts) for _ in range(3)])
+            store.transact(lambda tx: combiner.add(tx, {(row + "1", "n" * 1000): -3}))
+            store.observers.await_idle(120)
+    finally:
+        store.observers.drop(row)
+    with store.snapshot() as snapshot:
+        assert snapshot.get_all(amounts) == {key: b"%d" % (3 * i) for key, i in amounts.items() if i > 1}
+        assert combiner.get(snapshot, row + "7", "n" * 1000) == 21
+        assert sum(int(delta) for name, delta in snapshot.list(row) if name.split()[0] != row + "1") == 3 * sum(
+            range(2, 200)
+        )
+        assert list(snapshot.scan(row_prefix=f"combiner:{row}")) == []
