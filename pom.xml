@@ -23,6 +23,7 @@
     <module>simulator</module>
     <module>lab</module>
     <module>cli</module>
+    <module>testing</module>
     <module>ycsb</module>
     <module>examples</module>
   </modules>

@@ -66,7 +66,7 @@ def first_failure(monkeypatch):
         monkeypatch.setattr(asyncio.get_running_loop(), "time", lambda: now)
         cluster = Cluster(["127.0.0.1:1", "127.0.0.1:2"], None, 30)
         cluster._loop = asyncio.get_running_loop()
-        link, doubt = Link(cluster._connection()), Doubt()
+        link, doubt = Link(cluster._connection(cluster.addresses[0])), Doubt()
         calls = []
         for size in sizes:
             request = Request(coordinate={"commit": {"writes": [{"value": bytes(size)}]}})

@@ -5,6 +5,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.server.NodeProcess.Launch;
+import io.lhstore.storage.os.Disk;
 import io.lhstore.transport.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -289,6 +290,16 @@ public final class LocalCluster implements AutoCloseable {
         }
         if (ports != null) {
             ports.close();
+        }
+    }
+
+    /** Closes it, and deletes its folder. */
+    public void delete() {
+        close();
+        try {
+            Disk.deleteTree(folder);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

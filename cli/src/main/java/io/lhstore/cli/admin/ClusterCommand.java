@@ -27,7 +27,8 @@ import picocli.CommandLine.Parameters;
             ClusterCommand.Up.class,
             ClusterCommand.Start.class,
             ClusterCommand.Add.class,
-            ClusterCommand.Down.class
+            ClusterCommand.Down.class,
+            TemporaryCluster.class
         })
 public final class ClusterCommand {
     private ClusterCommand() {}

@@ -139,8 +139,10 @@ class RightsTest {
 
     @Test
     void aThinWorkerMayFindItsNodesAndSurveyTheBacklog() {
-        assertThat(requests.answer(request("coordinate { nodes { crew {} } }", ""))).isNull();
-        assertThat(requests.answer(request("coordinate { survey { image: 1 count: 1 } }", ""))).isNull();
+        assertThat(requests.answer(request("coordinate { nodes { crew {} } }", "")))
+                .isNull();
+        assertThat(requests.answer(request("coordinate { survey { image: 1 count: 1 } }", "")))
+                .isNull();
     }
 
     @Test
