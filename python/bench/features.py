@@ -100,8 +100,18 @@ if not store.transact(lambda tx: tx.get(f"row{KEYS - 1}")):
         store.transact(lambda tx, first=first: load(tx, first))
 measure("list 10", 300, 10, count(lambda tx: tx.list("wide", stop="05", reverse=True, limit=10)))
 measure("list 100,000", 2, KEYS, count(lambda tx: tx.list("wide", start="0")))
-measure("scan 100,000 in 4 parts", 2, KEYS, count(lambda tx: (e for i in range(4) for e in tx.scan(row_prefix="row", part=(i + 1, 4)))))
-measure("scan 100,000 in 500 parts", 1, KEYS, count(lambda tx: (e for i in range(500) for e in tx.scan(row_prefix="row", part=(i + 1, 500)))))
+measure(
+    "scan 100,000 in 4 parts",
+    2,
+    KEYS,
+    count(lambda tx: (e for i in range(4) for e in tx.scan(row_prefix="row", part=(i + 1, 4)))),
+)
+measure(
+    "scan 100,000 in 500 parts",
+    1,
+    KEYS,
+    count(lambda tx: (e for i in range(500) for e in tx.scan(row_prefix="row", part=(i + 1, 500)))),
+)
 measure("index 10", 200, 10, count(lambda tx: index.list(tx, start="05", limit=10)))
 measure("index 1,000", 20, 1000, count(lambda tx: index.list(tx, start="05", limit=1000)))
 measure("index 100,000", 2, KEYS, count(index.list))

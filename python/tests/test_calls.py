@@ -195,10 +195,10 @@ def test_large_commits_that_end_with_one_row_wait_at_different_keys():
     for number in range(10):
         large.put((b"%d" % number, b""), bytes(200_000))
         small.put((b"%d" % number, b""), b"small")
-    orders = [large.primary_first((), start << 20) for start in range(1, 101)]
+    orders = [large.primary_first((), start << 20, "") for start in range(1, 101)]
     assert all(order[0] == (b"0", b"") and sorted(order) == list(large.values) for order in orders)
     assert len({order[-1] for order in orders}) == 9
-    assert small.primary_first((), 1 << 20) == list(small.values)
+    assert small.primary_first((), 1 << 20, "") == list(small.values)
 
 
 def test_a_slow_function_keeps_its_turns_on_many_hot_keys(store, row):

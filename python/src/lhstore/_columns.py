@@ -2,6 +2,7 @@
 
 import asyncio
 import bisect
+import math
 import operator
 import sys
 from collections.abc import Awaitable, Callable, Iterable, Mapping
@@ -15,6 +16,8 @@ from lhstore._schema import Message
 #: Short, since many callers want only the first few.
 _FIRST_PAGE_KEYS = 1024
 _PAGE_KEYS = 10_000
+#: In the pages of all rows that are merged.
+_MERGED_KEYS = 64_000
 
 
 class Bounds(TypedDict, total=False):
@@ -86,6 +89,8 @@ class RowListing(Listing[tuple[Any, bytes]]):
         self._name = name
         self._reverse = columns.reverse
         self._left = columns.limit
+        self._page_keys, self._most_page_keys = _FIRST_PAGE_KEYS, _PAGE_KEYS
+        self._last_asked = 0
         self._own = {column: value for (r, column), value in writes.items() if r == row and column in columns}
         #: Those that no page has reached, with the nearest last.
         self._ahead = sorted(self._own, reverse=not columns.reverse)
@@ -98,8 +103,20 @@ class RowListing(Listing[tuple[Any, bytes]]):
 
     def _fetch_page(self, resume: bytes) -> Awaitable[Message]:
         # Each of its own writes may hide a key.
-        limit = min(self._left + len(self._ahead), _PAGE_KEYS if resume else _FIRST_PAGE_KEYS)
-        return self._source({**self._wanted, "limit": limit}, resume)
+        self._last_asked = min(self._left + len(self._ahead), self._page_keys, self._most_page_keys)
+        self._page_keys = 4 * self._last_asked
+        return self._source({**self._wanted, "limit": self._last_asked}, resume)
+
+    def be_one_of(self, rows: int) -> None:
+        """Columns are spread at random, so it first asks for its share of the limit and three standard deviations."""
+        share = self._left / rows
+        self._page_keys = min(self._page_keys, int(share + 3 * math.sqrt(share)) + 3)
+        self._most_page_keys = min(self._most_page_keys, _MERGED_KEYS // rows)
+
+    def top_up(self) -> Awaitable[None] | None:
+        """The next page, if half of the last is used up."""
+        wanted = min(self._last_asked // 2 + 1, self._left)
+        return self.fill(len(self._ready) + 1) if len(self._ready) < wanted and not self._fetched_all else None
 
     def _merge(self, items: Message) -> Iterable[tuple[bytes, bytes]]:
         stored = [(item.column, unpack(item.value)) for item in items]
@@ -139,6 +156,8 @@ class MergedRows(Paged[tuple[Any, bytes]]):
     def __init__(self, rows: list[RowListing], columns: Columns, name: Callable[[bytes], Name]) -> None:
         """The rows give their columns as bytes."""
         self._rows = rows
+        for row in rows:
+            row.be_one_of(len(rows))
         self._name = name
         self._left = columns.limit
         self._next = -1 if columns.reverse else 0
@@ -154,7 +173,8 @@ class MergedRows(Paged[tuple[Any, bytes]]):
         return self._rows[unread[0]].needs_page if len(unread) == 1 else any(self._rows[i].needs_page for i in unread)
 
     async def fill(self) -> None:
-        await asyncio.gather(*(self._rows[row].fill() for row in self._unread))
+        """Rows run out at about the same time, so they share one round trip."""
+        await asyncio.gather(*(page for row in self._rows if (page := row.top_up())))
 
     def take(self, end: type[Exception]) -> tuple[Any, bytes]:
         for row in self._unread:

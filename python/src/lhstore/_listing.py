@@ -66,9 +66,9 @@ class Listing(Paged[T]):
     def needs_page(self) -> bool:
         return not self._ready and not self._fetched_all
 
-    async def fill(self) -> None:
+    async def fill(self, entries: int = 1) -> None:
         async with self._fetching:
-            while self.needs_page:
+            while len(self._ready) < entries and not self._fetched_all:
                 response = await self._fetch(self._resume)
                 page = list(self._entries(response.coordinated.items))
                 self._ready.extend(page if response.resume else [*page, *self._last()])
