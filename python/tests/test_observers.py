@@ -7,6 +7,7 @@ import pytest
 from conftest import eventually
 
 import lhstore
+from lhstore._cluster import Cluster
 
 
 def status(store, observer):
@@ -151,3 +152,16 @@ def test_a_task_that_ignores_its_deadline_does_not_commit_and_closing_the_store_
         assert asyncio.all_tasks() == {asyncio.current_task()}
 
     asyncio.run(main())
+
+
+def test_the_work_of_a_node_that_the_worker_cannot_reach_comes_through_another(cluster, store, observer, monkeypatch):
+    ask_at, hidden = Cluster.ask_at, cluster.addresses.split(",")[0]
+
+    async def ask_unless_hidden(self, address, *rest):
+        return None if address == hidden else await ask_at(self, address, *rest)
+
+    monkeypatch.setattr(Cluster, "ask_at", ask_unless_hidden)
+    store.transact(lambda tx: [tx.trigger(observer, str(i)) for i in range(100)])
+    with store.observers.run(observer, lambda *_: None):
+        store.observers.await_idle(120)
+    assert status(store, observer).runs == 100
