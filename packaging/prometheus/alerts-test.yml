@@ -25,6 +25,19 @@ tests:
         exp_alerts:
           - exp_labels: {job: lhstore, instance: b, severity: warning}
             exp_annotations: {summary: b does not answer}
+  - name: a continuous backup that stands still, and not an hourly one between its points
+    interval: 1m
+    input_series:
+      - {series: 'lhstore_backup_lag_seconds{job="lhstore", instance="a"}', values: 900 960}
+      - {series: 'lhstore_backup_interval_seconds{job="lhstore", instance="a"}', values: 60 60}
+      - {series: 'lhstore_backup_lag_seconds{job="hourly", instance="b"}', values: 3500 3560}
+      - {series: 'lhstore_backup_interval_seconds{job="hourly", instance="b"}', values: 3600 3600}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LhstoreBackupBehind
+        exp_alerts:
+          - exp_labels: {job: lhstore, severity: warning}
+            exp_annotations: {summary: "the continuous backup has no recent restore point: see lhstore status"}
   - name: a feed that has used up half of its time, and not one that keeps up
     interval: 1m
     input_series:

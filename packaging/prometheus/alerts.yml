@@ -78,6 +78,15 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "the standby is behind its source: see lhstore standby status"}
+      - alert: LhstoreBackupBehind
+        expr: min by (job) (lhstore_backup_lag_seconds - 2 * lhstore_backup_interval_seconds) > 600
+        labels: {severity: warning}
+        annotations: {summary: "the continuous backup has no recent restore point: see lhstore status"}
+      - alert: LhstoreBackupFailing
+        expr: max by (job) (lhstore_backup_failing) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "the continuous backup keeps failing: lhstore status says why"}
       - alert: LhstoreCertificateExpiring
         expr: lhstore_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}

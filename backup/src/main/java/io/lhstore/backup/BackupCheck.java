@@ -1,6 +1,5 @@
 package io.lhstore.backup;
 
-import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.DamagedBackupException;
@@ -21,8 +20,7 @@ import java.util.stream.Collectors;
 final class BackupCheck {
     private BackupCheck() {}
 
-    static void run(Archive archive, Crew crew, Errand job, Tally tally) throws IOException {
-        Chain chain = Chain.read(archive, tally);
+    static void run(Chain chain, Crew crew, Errand job, Tally tally) throws IOException {
         run(chain, List.of(Range.ALL), crew, job, tally);
         tally.update(state ->
                 state.setLinks(chain.links().size()).addAllGaps(chain.newest().gaps()));

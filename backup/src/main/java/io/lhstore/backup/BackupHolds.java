@@ -34,12 +34,17 @@ final class BackupHolds {
     private boolean refused;
     private long renewedAt;
 
-    BackupHolds(Holds holds, Plan plan) {
+    /** @param wanted false if the backup is not worth resuming, and something else keeps its changes */
+    BackupHolds(Holds holds, Plan plan, boolean wanted) {
+        refused = !wanted;
         this.holds = holds;
         this.plan = plan;
     }
 
     void take(Snapshot snapshot) {
+        if (refused) {
+            return;
+        }
         try {
             holds.create(snapshotName(), snapshot, RESUMABLE);
             renewedAt = System.nanoTime();
@@ -110,7 +115,11 @@ final class BackupHolds {
     }
 
     private String snapshotName() {
-        return "backup-" + HexFormat.of().toHexDigits(plan.job());
+        return snapshotName(plan.job());
+    }
+
+    static String snapshotName(long backup) {
+        return "backup-" + HexFormat.of().toHexDigits(backup);
     }
 
     private String sinceName() {

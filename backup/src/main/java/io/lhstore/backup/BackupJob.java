@@ -59,12 +59,25 @@ final class BackupJob {
     /** The control group has been waited for in vain, which is done only once. */
     private boolean uncontrolled;
 
+    /** 0 unless it is an incremental point of a continuous backup. */
+    private int pointParts;
+
     BackupJob(Store store, Archive archive, Crew crew, Errand job, Tally tally) {
         this.store = store;
         this.archive = archive;
         this.crew = crew;
         this.job = job;
         this.tally = tally;
+    }
+
+    /** Makes it the changes since that point of a continuous backup, in so many files. A feed keeps those changes. */
+    void follow(Chain point, int parts) {
+        earlier = point;
+        pointParts = parts;
+    }
+
+    private boolean isPoint() {
+        return pointParts != 0;
     }
 
     void run() throws IOException {
@@ -109,7 +122,7 @@ final class BackupJob {
                             : "a backup --since " + plan.parent().url(archive.url()) + " was begun there");
         } else if (files.contains(Contents.SUMS)) {
             // This job's earlier director got that far, and may have left its hold.
-            finish(new BackupHolds(store.admin().holds(), plan), Contents.read(archive));
+            finish(new BackupHolds(store.admin().holds(), plan, !isPoint()), Contents.read(archive));
             return;
         }
         if (plan.generation() != RecoveryPlans.id(layout.recovery())) {
@@ -121,7 +134,7 @@ final class BackupJob {
         }
     }
 
-    private static boolean isBeingRestored(List<ClusterJob> jobs) {
+    static boolean isBeingRestored(List<ClusterJob> jobs) {
         ClusterJob restore = Restorations.running(jobs);
         return restore != null
                 && Restorations.isWhole(restore.getRestore())
@@ -158,7 +171,7 @@ final class BackupJob {
                 layout.parameters().getCluster(),
                 RecoveryPlans.id(layout.recovery()),
                 snapshot.timestamp(),
-                layout.buckets(),
+                isPoint() ? pointParts : layout.buckets(),
                 observers(snapshot),
                 earlier == null ? null : Parent.of(earlier.links().getFirst(), archive),
                 backfills(layout, snapshot));
@@ -219,9 +232,11 @@ final class BackupJob {
                 .map(range -> new Dispatcher.Part(
                         range.first(), () -> errand(range, plan, attempts.getOrDefault(range, List.of()))))
                 .toList();
-        BackupHolds holds = new BackupHolds(store.admin().holds(), plan);
+        BackupHolds holds = new BackupHolds(store.admin().holds(), plan, !isPoint());
         holds.take(snapshot);
-        List<Dispatcher.Result> results = new Dispatcher(crew, job, tally, parts).run(_ -> holds.renewIfDue(snapshot));
+        Dispatcher dispatcher = new Dispatcher(crew, job, tally, parts);
+        List<Dispatcher.Result> results =
+                (isPoint() ? dispatcher.gently(2) : dispatcher).run(_ -> holds.renewIfDue(snapshot));
 
         Set<String> present = archive.list();
         // A claim can fail to exclude on a server that lists late. Of two backups that both write and then look, one

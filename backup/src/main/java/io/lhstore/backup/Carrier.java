@@ -64,9 +64,11 @@ final class Carrier {
             // Whoever has the job now goes on.
         } catch (IOException | RuntimeException e) {
             if (isWanted(cluster.order(job, JobOrder.newBuilder()))) {
-                String reason = Errands.explain(e);
+                String reason = Errands.explainToAll(e);
                 JobOrder.Builder order = JobOrder.newBuilder();
-                cluster.order(job, Errands.isRefusal(e) ? order.setFail(reason) : order.setTrouble(reason));
+                cluster.order(
+                        job,
+                        job.hasRestore() && Errands.isRefusal(e) ? order.setFail(reason) : order.setTrouble(reason));
             }
         }
     }
@@ -90,6 +92,7 @@ final class Carrier {
                 && job.getRound() == assigned.getRound()
                 && job.getCarrier() == assigned.getCarrier()
                 && job.getAttended() == assigned.getAttended()
+                && job.getContinuous().equals(assigned.getContinuous())
                 && job.getRestore().equals(assigned.getRestore());
     }
 }

@@ -60,6 +60,7 @@ final class Dispatcher {
     private final Deque<Integer> secondTries = new ArrayDeque<>();
     private final Set<String> unfit = ConcurrentHashMap.newKeySet();
     private final Map<String, String> troubles = new ConcurrentSkipListMap<>();
+    private int partsPerWorker = PARTS_PER_WORKER;
     private volatile boolean alone;
     private volatile @Nullable Exception failure;
     private volatile boolean stopped;
@@ -69,6 +70,12 @@ final class Dispatcher {
         this.job = job;
         this.tally = tally;
         this.parts = parts;
+    }
+
+    /** For work that goes on all day, and must leave room for the cluster's own and for other backups. */
+    Dispatcher gently(int parts) {
+        partsPerWorker = parts;
+        return this;
     }
 
     /** @param beat is called every few seconds with the results so far, by the parts' indexes */
@@ -111,7 +118,7 @@ final class Dispatcher {
             workers.removeAll(unfit);
             alone = workers.size() == 1;
             Collections.shuffle(workers);
-            for (int slot = 0; slot < PARTS_PER_WORKER; slot++) {
+            for (int slot = 0; slot < partsPerWorker; slot++) {
                 for (String worker : workers) {
                     Integer first = take(worker, !byNearness);
                     threads.execute(() -> work(worker, first));

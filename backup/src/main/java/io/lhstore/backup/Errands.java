@@ -4,6 +4,7 @@ import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.PartFile;
 import io.lhstore.backup.format.PartReader;
 import io.lhstore.backup.format.Tally;
+import io.lhstore.backup.points.PartMerger;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
@@ -12,22 +13,24 @@ import io.lhstore.protocol.wire.ErrandState;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.concurrent.ExecutionException;
 
 /** Does an errand of any kind in this process, to its end. */
 final class Errands {
+    private static final int LONGEST_TROUBLE = 1000;
+
     private Errands() {}
 
     static ErrandState run(Errand errand, Store store, Crew crew, Tally tally) throws IOException {
         Archive archive = Archive.at(errand.getUrl());
         switch (errand.getKindCase()) {
             case BACKUP -> new BackupJob(store, archive, crew, errand, tally).run();
-            case RESTORE -> {
-                if (errand.getRestore().getOnlyCheck() && errand.getRestore().getRangesCount() == 0) {
-                    BackupCheck.run(archive, crew, errand, tally);
-                } else {
-                    new RestoreErrand(store, archive, crew, errand, tally).run();
-                }
+            case RESTORE -> RestoreErrand.run(store, archive, crew, errand, tally);
+            case CONTINUOUS -> ContinuousErrand.run(store, archive, errand);
+            case MERGE -> {
+                use(errand.getMerge().getLinksList(), tally);
+                PartMerger.run(archive, errand.getMerge(), Archive::at, tally);
             }
             case SAVE -> {
                 requirePart(errand.getSave().getFile());
@@ -41,9 +44,7 @@ final class Errands {
                     PartReader.check(archive, read, tally);
 
                 } else {
-                    read.getLinksList()
-                            .forEach(link -> link.getFilesList().forEach(file -> requirePart(file.getFile())));
-                    read.getLinksList().forEach(link -> tally.use(link.getUrl()));
+                    use(read.getLinksList(), tally);
                     new PartLoader(store, read, tally).load();
                 }
             }
@@ -74,6 +75,19 @@ final class Errands {
         return failure instanceof FileSystemException || failure.getMessage() == null
                 ? failure.toString()
                 : failure.getMessage();
+    }
+
+    private static void use(List<Errand.Read.Link> links, Tally tally) {
+        links.forEach(link -> link.getFilesList().forEach(file -> requirePart(file.getFile())));
+        links.forEach(link -> tally.use(link.getUrl()));
+    }
+
+    /** For the table, which every client can fetch: short, and without the keys that an error may quote. */
+    static String explainToAll(Throwable failure) {
+        String text = explain(failure);
+        return text.substring(0, Math.min(text.length(), LONGEST_TROUBLE))
+                .replaceAll("\\p{Cc}", "?")
+                .replaceAll("\\b(row|column) \"(\\\\.|[^\"])*+\"?", "a $1");
     }
 
     private static void requirePart(String name) {

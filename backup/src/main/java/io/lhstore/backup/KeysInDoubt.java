@@ -2,10 +2,8 @@ package io.lhstore.backup;
 
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
-import io.lhstore.backup.format.Contents;
-import io.lhstore.backup.format.MergedLinks;
 import io.lhstore.backup.format.Tally;
-import io.lhstore.protocol.Keys;
+import io.lhstore.backup.points.BackupKeys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -16,7 +14,6 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepPlan;
 import java.io.IOException;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.NullMarked;
 
 /**
@@ -50,16 +47,14 @@ final class KeysInDoubt {
         List<SweepPlan> inForce = Deletions.rules(jobs, chain.newest().timestamp())
                 .filter(rule -> rule.getStage() != SweepPlan.Stage.STOPPING)
                 .toList();
-        for (Contents.Part part : chain.largest().contents().partsIn(ranges)) {
-            search(chain, part, ranges, tally, entry -> {
-                requireDated(entry, deletions);
-                for (SweepPlan rule : rules) {
-                    if (mayHaveTaken(rule, entry) && inForce.stream().noneMatch(next -> takesAgain(next, entry))) {
-                        throw refusal(rule);
-                    }
+        BackupKeys.read(chain, ranges, Archive::at, tally, entry -> {
+            requireDated(entry, deletions);
+            for (SweepPlan rule : rules) {
+                if (mayHaveTaken(rule, entry) && inForce.stream().noneMatch(next -> takesAgain(next, entry))) {
+                    throw refusal(rule);
                 }
-            });
-        }
+            }
+        });
     }
 
     private static void requireDated(Response.Entry entry, List<ClusterJob> deletions) {
@@ -81,20 +76,6 @@ final class KeysInDoubt {
 
     private static boolean isDue(SweepPlan rule, Response.Entry entry) {
         return entry.getCommit() < RefillCommits.dueBefore(rule) && SweepPlans.takes(rule.getTask(), entry.getKey());
-    }
-
-    private static void search(
-            Chain chain, Contents.Part part, List<Range> ranges, Tally tally, Consumer<Response.Entry> judge)
-            throws IOException {
-        List<Range> wanted = Chain.within(part, ranges);
-        try (MergedLinks entries = new MergedLinks(chain.filesFor(part, wanted), Archive::at, tally, (_, _) -> {})) {
-            for (Response.Entry entry; (entry = entries.next()) != null; ) {
-                long position = Keys.position(entry.getKey());
-                if (wanted.stream().anyMatch(range -> range.contains(position))) {
-                    judge.accept(entry);
-                }
-            }
-        }
     }
 
     private static IllegalArgumentException refusal(SweepPlan rule) {

@@ -84,10 +84,14 @@ public final class NodeErrands {
         carriers.computeIfAbsent(new Try(job.getRound(), job.getTries(), job.getRestore()), _ -> {
             Thread thread = threads.newThread(() -> {
                 try {
+                    Crew crew = new Nodes(() -> {});
                     new Carrier(
                                     store().admin().restores(),
                                     job,
-                                    new WatchedWork(new RestoreWork(new Nodes(() -> {}))),
+                                    new WatchedWork(
+                                            job.hasContinuous()
+                                                    ? new ContinuousWork(store(), crew, threads)
+                                                    : new RestoreWork(crew)),
                                     _ -> {})
                             .run();
                 } catch (StoreException e) {
@@ -118,7 +122,7 @@ public final class NodeErrands {
     }
 
     private static boolean isPart(Errand errand) {
-        return errand.hasSave() || errand.hasRead();
+        return errand.hasSave() || errand.hasRead() || errand.hasMerge();
     }
 
     private Store store() {

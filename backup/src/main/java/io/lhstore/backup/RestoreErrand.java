@@ -5,7 +5,10 @@ import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.Tally;
+import io.lhstore.backup.points.PointArchive;
+import io.lhstore.backup.points.Reading;
 import io.lhstore.client.Entry;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
@@ -42,32 +45,67 @@ final class RestoreErrand {
     private final Contents contents;
     private final RestorePlan plan;
 
-    RestoreErrand(Store store, Archive archive, Crew crew, Errand errand, Tally tally) throws IOException {
+    private RestoreErrand(Store store, Reading point, Crew crew, Errand errand, Tally tally) {
         this.store = store;
         this.crew = crew;
         this.errand = errand;
         this.tally = tally;
         attended = crew instanceof LocalBackups;
         restores = store.admin().restores();
-        chain = Chain.read(archive, tally);
+        chain = point.chain();
         contents = chain.newest();
-        plan = plan();
+        plan = plan(point.identity());
     }
 
-    void run() throws IOException {
+    static void run(Store store, Archive archive, Crew crew, Errand errand, Tally tally) throws IOException {
+        try (Reading point = new Reading(archive, timeOf(errand, archive, store), tally)) {
+            try {
+                if (errand.getRestore().getOnlyCheck() && errand.getRestore().getRangesCount() == 0) {
+                    BackupCheck.run(point.chain(), crew, errand, tally);
+                } else {
+                    new RestoreErrand(store, point, crew, errand, tally).run();
+                }
+            } catch (IllegalArgumentException | RefusedException e) {
+                point.release();
+                throw e;
+            }
+            point.release();
+        }
+    }
+
+    /** A continuous backup may have newer points by now than the restore that this errand is to join. */
+    private static long timeOf(Errand errand, Archive archive, Store store) throws IOException {
+        long to = errand.getRestore().getTo();
+        long asked = to == 0 ? Reading.NEWEST : to;
+        if (errand.getRestore().getOnlyCheck() || !new PointArchive(archive).exists()) {
+            return asked;
+        }
+        return store.admin()
+                .restores()
+                .newest()
+                .filter(job -> job.getCommand() == errand.getId()
+                        || (to == 0
+                                && isUnreported(job, errand)
+                                && job.getRestore().getUrl().equals(errand.getUrl())))
+                .map(job -> job.getRestore().getBackupTimestamp())
+                .orElse(asked);
+    }
+
+    private static boolean isUnreported(ClusterJob job, Errand errand) {
+        return isRunning(job)
+                || (job.getState() == State.DONE
+                        && !job.getReported()
+                        && errand.getRestore().getRangesCount() == 0);
+    }
+
+    private void run() throws IOException {
         store.admin().copying().layoutFor(errand);
         List<Range> ranges = Restorations.ranges(plan);
-        List<KeyGap> gaps = contents.gaps().stream()
-                .filter(gap -> ranges.stream().anyMatch(new Range(gap.getFirst(), gap.getLast())::overlaps))
-                .toList();
         if (!Restorations.isWhole(plan)) {
             requireOwn();
             requireDates(ranges);
         }
-        if (!gaps.isEmpty() && !errand.getSkipUnavailable()) {
-            throw new IllegalArgumentException("the backup is partial, and lacks some of the keys that are asked for:"
-                    + " `restore --check` lists what it lacks, and --skip-unavailable takes the rest");
-        }
+        List<KeyGap> gaps = chain.gapsIn(ranges, errand.getSkipUnavailable());
         tally.update(state -> state.setTimestamp(contents.timestamp()));
         if (errand.getRestore().getOnlyCheck()) {
             BackupCheck.run(chain, ranges, crew, errand, tally);
@@ -82,10 +120,10 @@ final class RestoreErrand {
         tally.update(state -> state.addAllGaps(gaps).setLinks(chain.links().size()));
     }
 
-    private RestorePlan plan() {
+    private RestorePlan plan(String identity) {
         RestorePlan.Builder plan = RestorePlan.newBuilder()
                 .setUrl(errand.getUrl())
-                .setBackup(contents.identity())
+                .setBackup(identity)
                 .setBackupTimestamp(contents.timestamp())
                 .setOwn(contents.cluster()
                         == store.admin().copying().layout().parameters().getCluster())

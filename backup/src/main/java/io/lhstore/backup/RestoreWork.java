@@ -6,6 +6,7 @@ import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.Strays;
 import io.lhstore.backup.format.Tally;
+import io.lhstore.backup.points.Reading;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -40,19 +41,39 @@ final class RestoreWork implements Carrier.Work {
 
     @Override
     public void run(ClusterJob job, Tally tally) throws IOException {
+        RestorePlan plan = job.getRestore();
         inherited = RestoreCheckpoint.parseFrom(job.getProgress().getCheckpoint());
+        reached = inherited;
+        try (Reading point = new Reading(Archive.at(plan.getUrl()), plan.getBackupTimestamp(), tally)) {
+            if (!point.identity().equals(plan.getBackup())) {
+                throw new IllegalArgumentException(plan.getUrl() + " holds another backup than when the restore began");
+            }
+            load(point.chain(), job, tally);
+            point.release();
+        }
+    }
+
+    /** What is left of a checkpoint if the parts are that link's files. To load a part again does no harm. */
+    private static RestoreCheckpoint forLink(RestoreCheckpoint checkpoint, long link) {
+        return checkpoint.getLink() == 0 || checkpoint.getLink() == link
+                ? checkpoint
+                : RestoreCheckpoint.getDefaultInstance();
+    }
+
+    private void load(Chain chain, ClusterJob job, Tally tally) throws IOException {
+        long link = chain.largest().contents().backup();
+        inherited = forLink(reached, link);
         reached = inherited;
         RestorePlan plan = job.getRestore();
         Errand place = Errand.newBuilder().setUrl(plan.getUrl()).build();
-        Chain chain = Chain.read(Archive.at(plan.getUrl()), tally);
-        if (!chain.newest().identity().equals(plan.getBackup())) {
-            throw new IllegalArgumentException(plan.getUrl() + " holds another backup than when the restore began");
-        }
         List<Range> ranges = Restorations.ranges(plan);
         List<Contents.Part> parts = chain.largest().contents().partsIn(ranges);
         if (!inherited.getChecked().equals(plan.getUrl())) {
             BackupCheck.run(chain, ranges, crew, place, tally);
-            reached = inherited.toBuilder().setChecked(plan.getUrl()).build();
+            reached = inherited.toBuilder()
+                    .setChecked(plan.getUrl())
+                    .setLink(link)
+                    .build();
         }
         tally.update(state -> state.clear());
 

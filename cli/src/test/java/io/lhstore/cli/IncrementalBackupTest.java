@@ -73,6 +73,7 @@ class IncrementalBackupTest {
             Backups.Progress third = backups.since(url("b")).save(url("c"));
             assertThat(store.admin().holds().list()).map(Holds.Hold::timestamp).containsExactly(third.timestamp());
             restoresOnOneNode(saved);
+            assertThat(backups.check(url("c"), third.timestamp() - 1).links()).isEqualTo(2);
 
             cluster.kill(3);
             Files.move(cluster.data(3), folder.resolve("lost"));

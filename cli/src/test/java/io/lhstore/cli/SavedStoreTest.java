@@ -62,6 +62,7 @@ class SavedStoreTest {
     @MethodSource("archives")
     void aSavedBackupRestoresEveryKey(Path archive) throws IOException {
         extract(archive, "backup");
+        assertHasEveryKey(new Cli(folder, "").run("export", "-", "--from-backup", "backup"));
         try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
                 .up(LocalCluster.Options.forTests().nodes(1).replicas(1))) {
             Cli cli = new Cli(folder, cluster.addresses());
@@ -80,6 +81,7 @@ class SavedStoreTest {
                         .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
                 Store store = cluster.builder().connect()) {
             store.admin().backups().restore("file://" + folder.resolve("backup"));
+            assertHasEveryKey(new Cli(folder, "").run("export", "-", "--from-backup", "backup"));
             assertHasEveryKey(new Cli(folder, cluster.addresses()));
             assertThat(store.observers().definitions())
                     .map(Observers.Definition::name)
@@ -99,7 +101,11 @@ class SavedStoreTest {
 
     private static void assertHasEveryKey(Cli cli) throws IOException {
         // The deadline includes the node's start.
-        byte[] exported = cli.run("export", "-", "--timeout", "120s").ok().getBytes(StandardCharsets.UTF_8);
+        assertHasEveryKey(cli.run("export", "-", "--timeout", "120s"));
+    }
+
+    private static void assertHasEveryKey(Cli.Result export) throws IOException {
+        byte[] exported = export.ok().getBytes(StandardCharsets.UTF_8);
         Map<Key, byte[]> found = new HashMap<>();
         try (JsonLinesReader reader = new JsonLinesReader(new ByteArrayInputStream(exported))) {
             for (Cell cell; (cell = reader.next()) != null; ) {

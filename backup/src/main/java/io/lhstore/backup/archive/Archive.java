@@ -26,6 +26,9 @@ public interface Archive {
     /** Makes the place, if it is missing. */
     default void create() throws IOException {}
 
+    /** The place of that name within this one. It need not exist. */
+    Archive child(String name);
+
     Set<String> list() throws IOException;
 
     InputStream read(String name) throws IOException;
@@ -35,6 +38,12 @@ public interface Archive {
 
     /** As {@link #write}, unless the file exists. Of several who try at once, at most one gets true. */
     boolean claim(String name, byte[] content) throws IOException;
+
+    /** It need not exist. */
+    void delete(String name) throws IOException;
+
+    /** Removes a place that has only files, with them all. It need not exist. */
+    void erase() throws IOException;
 
     /** Removes what writers left that died, and makes the place itself durable. */
     default void finish() throws IOException {}

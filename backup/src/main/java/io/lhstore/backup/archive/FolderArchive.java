@@ -103,6 +103,29 @@ public record FolderArchive(Path folder) implements Archive {
     }
 
     @Override
+    public Archive child(String name) {
+        return new FolderArchive(folder.resolve(name));
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        LinklessClaim.remove(folder.resolve(name));
+    }
+
+    @Override
+    public void erase() throws IOException {
+        try {
+            for (String name : list()) {
+                delete(name);
+            }
+            Files.delete(folder);
+        } catch (NoSuchFileException e) {
+            // It was never made, or an earlier try has removed it.
+        }
+        Durable.sync(folder.resolveSibling("."));
+    }
+
+    @Override
     public void finish() throws IOException {
         for (String name : list()) {
             if (name.endsWith(Durable.PARTIAL)) {

@@ -3,16 +3,19 @@ package io.lhstore.backup.archive;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.LongToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -26,6 +29,7 @@ final class S3Archive implements Archive {
     /** Each piece of a file but the last must have at least 5 MiB. */
     private static final int LEAST_PIECE_BYTES = 8 << 20;
 
+    private static final int DELETIONS_AT_ONCE = 32;
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final S3Connection connection;
@@ -97,6 +101,43 @@ final class S3Archive implements Archive {
         long own = RANDOM.nextLong();
         long winner = ballots.elect(own, content);
         return putIfAbsent(name, winner == own ? content : ballots.contentOf(winner)) && winner == own;
+    }
+
+    @Override
+    public Archive child(String name) {
+        return new S3Archive(url() + "/" + name, connection, pieceBytes);
+    }
+
+    /** Its ballots go first, since no listing would lead to them afterwards. */
+    @Override
+    public void delete(String name) throws IOException {
+        deleteAll(list(name + ".").stream().filter(Ballots::isBallot).toList());
+        deleteAll(List.of(name));
+    }
+
+    @Override
+    public void erase() throws IOException {
+        deleteAll(list(""));
+    }
+
+    /** One request for each, since servers differ in the checksum that they want of a request for many. */
+    private void deleteAll(Collection<String> names) throws IOException {
+        try {
+            names.stream()
+                    .gather(Gatherers.mapConcurrent(DELETIONS_AT_ONCE, this::deleted))
+                    .forEach(_ -> {});
+        } catch (UncheckedIOException e) {
+            throw e.getCause();
+        }
+    }
+
+    private String deleted(String name) {
+        try {
+            ask(s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+            return name;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** If the reply is lost, the next attempt finds the file there, and the caller reads whose it is. */

@@ -251,8 +251,9 @@ final class S3Connection {
         Optional<String> id = key(source, "AWS_ACCESS_KEY_ID");
         Optional<String> secret = key(source, "AWS_SECRET_ACCESS_KEY");
         if (id.isEmpty() || secret.isEmpty()) {
-            throw new BadKeysException("no keys for S3: give every node AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,"
-                    + " or an AWS_SHARED_CREDENTIALS_FILE that has them");
+            throw new BadKeysException(
+                    "no keys for S3: give every node, or a command that needs none, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY,"
+                            + " or an AWS_SHARED_CREDENTIALS_FILE that has them");
         }
         return key(source, "AWS_SESSION_TOKEN")
                 .<AwsCredentials>map(token -> AwsSessionCredentials.create(id.get(), secret.get(), token))

@@ -3,6 +3,7 @@ package io.lhstore.backup.format;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.KeyGap;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -22,6 +23,9 @@ public record Chain(List<Link> links) {
     public static Chain read(Archive archive, Tally tally) throws IOException {
         tally.use(archive.url());
         Contents newest = Contents.read(archive);
+        if (newest.isMerged()) {
+            throw new IllegalArgumentException(archive + " is a piece of a continuous backup: name the place of that");
+        }
         Link link = new Link(archive.url(), newest);
         List<Link> links = new ArrayList<>(List.of(link));
         for (Parent parent; (parent = link.contents.parent()) != null; links.add(link)) {
@@ -59,6 +63,18 @@ public record Chain(List<Link> links) {
 
     public Contents newest() {
         return links.getFirst().contents;
+    }
+
+    /** What the backup lacks of those ranges. Unless that is allowed, it throws if there is any. */
+    public List<KeyGap> gapsIn(List<Range> ranges, boolean allowed) {
+        List<KeyGap> gaps = newest().gaps().stream()
+                .filter(gap -> ranges.stream().anyMatch(new Range(gap.getFirst(), gap.getLast())::overlaps))
+                .toList();
+        if (!gaps.isEmpty() && !allowed) {
+            throw new IllegalArgumentException("the backup is partial, and lacks some of the keys that are asked for:"
+                    + " `restore --check` lists what it lacks, and --skip-unavailable takes the rest");
+        }
+        return gaps;
     }
 
     /** Throws unless that cluster's changes since the newest link would make this chain one link longer. */

@@ -72,6 +72,10 @@ public record Contents(
             .disable(JsonGenerator.Feature.AUTO_CLOSE_TARGET);
 
     private static final int FORMAT = 3;
+
+    /** A link that was merged from others. It has no notifications, so no chain ends with it. */
+    private static final int MERGED_FORMAT = 4;
+
     private static final String MANIFEST = "manifest.json";
     private static final String LATER_MANIFEST = "manifest\\.\\p{XDigit}{16}\\.json";
     private static final HexFormat HEX = HexFormat.of();
@@ -88,6 +92,31 @@ public record Contents(
                 gaps,
                 plan.observers(),
                 parts.stream().sorted(Comparator.comparing(Part::file)).toList());
+    }
+
+    /** Of the link that stands for all of those. */
+    public static Contents merged(Chain links, long backup, List<Part> parts) {
+        Contents newest = links.newest();
+        return new Contents(
+                MERGED_FORMAT,
+                newest.cluster,
+                backup,
+                newest.generation,
+                links.links().getLast().contents().parent,
+                newest.timestamp,
+                parts.stream().mapToLong(Part::keys).sum(),
+                List.of(),
+                List.of(),
+                parts);
+    }
+
+    boolean isMerged() {
+        return format == MERGED_FORMAT;
+    }
+
+    /** The timestamp of the backup that it follows, or 0. */
+    public long since() {
+        return parent == null ? 0 : parent.timestamp();
     }
 
     /** Checks all but the contents of the parts, which {@link io.lhstore.backup.BackupCheck} does. */
@@ -143,9 +172,9 @@ public record Contents(
         try {
             JsonNode manifest = JSON.readTree(text);
             int format = manifest.path("format").asInt();
-            if (format < 1 || format > FORMAT) {
+            if (format < 1 || format > MERGED_FORMAT) {
                 throw new IllegalArgumentException(archive + " has backup format " + manifest.path("format")
-                        + ", and this version reads up to " + FORMAT);
+                        + ", and this version reads up to " + MERGED_FORMAT);
             }
             List<KeyGap> gaps = new ArrayList<>();
             manifest.path("leftOut")
@@ -214,8 +243,7 @@ public record Contents(
     /** The order to read that part, with all that the reader is to compare it with. */
     public Errand.Read.Builder reading(Part part) {
         Errand.Read.Builder read = Errand.Read.newBuilder().setFile(part.file).setSha256(part.sha256);
-        long since = parent == null ? 0 : parent.timestamp();
-        return format < 3 ? read : read.setLabel(PartFile.label(cluster, backup, since, timestamp, part.range()));
+        return format < 3 ? read : read.setLabel(PartFile.label(cluster, backup, since(), timestamp, part.range()));
     }
 
     /** Those that may have keys for the ranges, in their order. */

@@ -49,25 +49,33 @@ public final class MergedLinks implements Closeable {
 
     /** Null at the end. */
     public Response.@Nullable Entry next() throws IOException {
+        Response.Entry entry = nextChange();
+        while (entry != null && entry.getDeleted()) {
+            entry = nextChange();
+        }
+        return entry;
+    }
+
+    /** The same with the deletions, for links that follow another. */
+    public Response.@Nullable Entry nextChange() throws IOException {
         if (!begun) {
             begun = true;
             for (Cursor cursor : cursors) {
                 cursor.advance();
             }
         }
-        for (Cursor first; (first = heads.poll()) != null; ) {
-            Response.Entry entry = first.take();
-            while (!heads.isEmpty() && heads.element().key.equals(entry.getKey())) {
-                Cursor older = heads.remove();
-                older.take();
-                older.advance();
-            }
-            first.advance();
-            if (!entry.getDeleted()) {
-                return entry;
-            }
+        Cursor first = heads.poll();
+        if (first == null) {
+            return null;
         }
-        return null;
+        Response.Entry entry = first.take();
+        while (!heads.isEmpty() && heads.element().key.equals(entry.getKey())) {
+            Cursor older = heads.remove();
+            older.take();
+            older.advance();
+        }
+        first.advance();
+        return entry;
     }
 
     @Override

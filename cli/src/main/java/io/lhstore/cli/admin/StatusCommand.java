@@ -59,6 +59,9 @@ public final class StatusCommand extends AdminCommand {
             if (status.standby() != null) {
                 System.out.printf("standby   %s%n%n", status.standby());
             }
+            if (status.backup() != null) {
+                System.out.printf("backup    %s%n%n", status.backup());
+            }
             printNodes(status.nodes());
             printObservers(status.observers());
             if (!status.sweeps().isEmpty()) {

@@ -2,10 +2,12 @@ package io.lhstore.cli.backup;
 
 import io.lhstore.backup.LocalBackups;
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.SnapshotOptions;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -45,7 +47,7 @@ public final class BackupCommands {
         return path.normalize();
     }
 
-    private static boolean isUrl(String place) {
+    static boolean isUrl(String place) {
         return place.matches("(?s)[a-zA-Z][a-zA-Z0-9]*://.*");
     }
 
@@ -55,10 +57,11 @@ public final class BackupCommands {
             footer = {
                 "  lhstore backup s3://backups/$(date +%%F)",
                 "  lhstore backup s3://backups/tuesday --since s3://backups/monday",
+                "  lhstore backup s3://backups/live --continuous --keep 3d",
                 "  lhstore backup /backups/monday"
             })
     public static final class Save extends CopyCommand {
-        @Parameters(paramLabel = "PLACE", description = PLACE)
+        @Parameters(paramLabel = "PLACE", arity = "0..1", description = PLACE)
         String place = "";
 
         @Option(names = "--skip-unavailable", description = "Go on without buckets that have no quorum, and list them.")
@@ -79,7 +82,30 @@ public final class BackupCommands {
         Duration chainFor = Backups.DEFAULT_CHAIN_TIME;
 
         @Mixin
+        final ContinuousOptions points = new ContinuousOptions();
+
+        @Mixin
         final SnapshotOptions source = new SnapshotOptions();
+
+        @Override
+        public Integer call() throws IOException {
+            boolean single = resume
+                    || skipUnavailable
+                    || since != null
+                    || source.at != null
+                    || !chainFor.equals(Backups.DEFAULT_CHAIN_TIME);
+            points.check(place, single);
+            if (points.list) {
+                ContinuousOptions.list(urlOf(place));
+            } else if (points.continuous || points.stop) {
+                try (Store store = connect()) {
+                    points.order(place, store.admin().continuousBackup());
+                }
+            } else {
+                return super.call();
+            }
+            return Exit.DONE;
+        }
 
         @Override
         String place() {

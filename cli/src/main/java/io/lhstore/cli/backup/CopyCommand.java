@@ -7,6 +7,7 @@ import io.lhstore.cli.shared.ScanOptions;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Backups;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
@@ -41,7 +42,7 @@ abstract class CopyCommand implements Callable<Integer> {
     }
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         String place = place();
         String url = BackupCommands.urlOf(place);
         Progress checked = new Progress(System.err, "checked");

@@ -2,9 +2,12 @@ package io.lhstore.cli.backup;
 
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.Moment;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,6 +20,7 @@ import picocli.CommandLine.Parameters;
                 + " end. Run again, it joins the restore that is under way.",
         footer = {
             "  lhstore restore s3://backups/monday",
+            "  lhstore restore s3://backups/live --to 2027-01-07T09:00:00Z",
             "  lhstore restore /backups/monday --check",
             "  lhstore restore --abandon"
         })
@@ -35,14 +39,22 @@ public final class RestoreCommand extends CopyCommand {
     @Option(names = "--skip-unavailable", description = "Take a backup that was made without some buckets.")
     boolean skipUnavailable;
 
+    @Option(
+            names = "--to",
+            paramLabel = "TIME",
+            converter = Moment.Converter.class,
+            description = "Take the last point at or before " + Moment.FORMS + ". Default: the newest.")
+    @Nullable
+    Moment to;
+
     @Mixin
     final ClusterOptions cluster = new ClusterOptions();
 
     private boolean earlier;
 
     @Override
-    public Integer call() {
-        if (abandon ? !place.isEmpty() || onlyCheck || resume || skipUnavailable : place.isEmpty()) {
+    public Integer call() throws IOException {
+        if (abandon ? !place.isEmpty() || onlyCheck || resume || skipUnavailable || to != null : place.isEmpty()) {
             throw new BadInputException("give the PLACE of a backup, or --abandon by itself");
         } else if (!abandon) {
             return super.call();
@@ -80,9 +92,10 @@ public final class RestoreCommand extends CopyCommand {
     @Override
     Backups.Progress run(Store store, Backups backups, String url) {
         if (onlyCheck) {
-            return backups.check(url);
+            return to == null ? backups.check(url) : backups.check(url, to.limit());
         }
-        Backups.Progress end = backups.skippingUnavailable(skipUnavailable).restore(url);
+        Backups chosen = backups.skippingUnavailable(skipUnavailable);
+        Backups.Progress end = to == null ? chosen.restore(url) : chosen.restore(url, to.limit());
         earlier = end.repeated();
         return end;
     }

@@ -1,13 +1,17 @@
 package io.lhstore.cli.bulk;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.backup.format.Chain;
+import io.lhstore.backup.points.BackupKeys;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.cli.text.JsonLinesWriter;
 import io.lhstore.client.Entry;
+import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.ScanFilters;
@@ -27,11 +31,23 @@ public final class JsonLines {
                 JsonLinesWriter writer = new JsonLinesWriter(out)) {
             for (Iterator<Entry> entries = scan.iterator(); entries.hasNext(); ) {
                 Entry entry = entries.next();
-                Cell cell = new Cell(entry.key(), entry.value());
-                writer.write(entry.key(), entry.value());
-                progress.add(1, cell.bytes());
+                write(entry.key(), entry.value(), writer, progress);
             }
         }
+    }
+
+    public static void export(Chain backup, Scan which, OutputStream out, Progress progress) throws IOException {
+        try (JsonLinesWriter writer = new JsonLinesWriter(out)) {
+            BackupKeys.scan(
+                    backup,
+                    which,
+                    entry -> write(Key.decode(entry.getKey()), ValueCodec.unpack(entry.getValue()), writer, progress));
+        }
+    }
+
+    private static void write(Key key, byte[] value, JsonLinesWriter writer, Progress progress) throws IOException {
+        writer.write(key, value);
+        progress.add(1, new Cell(key, value).bytes());
     }
 
     /**

@@ -1,7 +1,11 @@
 package io.lhstore.cli.data;
 
+import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.archive.Durable;
+import io.lhstore.backup.format.Tally;
+import io.lhstore.backup.points.Reading;
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.backup.BackupCommands;
 import io.lhstore.cli.bulk.Bookmark;
 import io.lhstore.cli.bulk.ImportedAdditions;
 import io.lhstore.cli.bulk.JsonLines;
@@ -64,28 +68,57 @@ public final class BulkCommands {
         @Mixin
         final ScanOptions which = new ScanOptions();
 
+        @Option(
+                names = "--from-backup",
+                paramLabel = "PLACE",
+                description =
+                        "Read that backup, with no cluster. --at then takes its last point at or before that time.")
+        @Nullable
+        String backup;
+
         @Override
         public Integer call() throws IOException {
             Scan scan = which.scan();
-            try (Store store = source.connect();
-                    Snapshot snapshot = source.open(store)) {
-                Progress progress = new Progress(System.err, "exported");
-                if (file.equals(STANDARD_STREAM)) {
-                    JsonLines.export(snapshot, scan, new Stdout(), progress);
-                } else if (Files.notExists(file) || (Files.isRegularFile(file) && !isOpenDescriptor(file))) {
-                    Durable.write(
-                            Files.exists(file) ? file.toRealPath() : file,
-                            out -> JsonLines.export(snapshot, scan, out, progress));
-                } else {
-                    // A pipe, a device or a file that the shell has opened must be written to, not replaced.
-                    try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
-                        JsonLines.export(snapshot, scan, out, progress);
-                    }
+            if (backup != null) {
+                fromBackup(Archive.at(BackupCommands.urlOf(backup)), scan);
+            } else {
+                try (Store store = source.connect();
+                        Snapshot snapshot = source.open(store)) {
+                    Progress progress = new Progress(System.err, "exported");
+                    write(out -> JsonLines.export(snapshot, scan, out, progress), progress, snapshot.timestamp());
                 }
-                System.err.println(progress + ", as of timestamp " + snapshot.timestamp());
-                which.reportGaps();
-                return Exit.DONE;
             }
+            which.reportGaps();
+            return Exit.DONE;
+        }
+
+        private void fromBackup(Archive place, Scan scan) throws IOException {
+            Tally tally = new Tally();
+            Reading point = new Reading(place, source.at == null ? Reading.NEWEST : source.at.limit(), tally);
+            try (point) {
+                tally.state().getWarningsList().forEach(warning -> System.err.println("warning: " + warning));
+                Progress progress = new Progress(System.err, "exported");
+                write(
+                        out -> JsonLines.export(point.chain(), scan, out, progress),
+                        progress,
+                        point.chain().newest().timestamp());
+            } finally {
+                point.release();
+            }
+        }
+
+        private void write(Durable.Content lines, Progress progress, long timestamp) throws IOException {
+            if (file.equals(STANDARD_STREAM)) {
+                lines.writeTo(new Stdout());
+            } else if (Files.notExists(file) || (Files.isRegularFile(file) && !isOpenDescriptor(file))) {
+                Durable.write(Files.exists(file) ? file.toRealPath() : file, lines);
+            } else {
+                // A pipe, a device or a file that the shell has opened must be written to, not replaced.
+                try (OutputStream out = Files.newOutputStream(file, StandardOpenOption.APPEND)) {
+                    lines.writeTo(out);
+                }
+            }
+            System.err.println(progress + ", as of timestamp " + timestamp);
         }
     }
 

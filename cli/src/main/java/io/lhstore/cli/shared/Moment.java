@@ -16,6 +16,18 @@ public interface Moment {
 
     long timestamp(Store store);
 
+    /** The last timestamp that is not after it, for a backup. No cluster is asked, so "ago" goes by this machine's clock. */
+    default long limit() {
+        return Long.MAX_VALUE;
+    }
+
+    record Parsed(Moment inCluster, long limit) implements Moment {
+        @Override
+        public long timestamp(Store store) {
+            return inCluster.timestamp(store);
+        }
+    }
+
     final class Converter implements ITypeConverter<Moment> {
         private static final Instant LAST = Instant.ofEpochMilli(Timestamps.millis(Long.MAX_VALUE));
 
@@ -24,7 +36,7 @@ public interface Moment {
             try {
                 if (text.matches("-?[0-9]+")) {
                     long timestamp = Long.parseLong(text);
-                    return _ -> timestamp;
+                    return new Parsed(_ -> timestamp, timestamp);
                 }
                 return text.matches(".*[smhd]")
                         ? ago(text)
@@ -35,20 +47,26 @@ public interface Moment {
         }
 
         private static Moment at(Instant time) {
-            return store -> {
+            Moment inCluster = store -> {
                 if (time.isAfter(LAST) || time.toEpochMilli() > Timestamps.millis(store.timestamp())) {
                     throw new BadInputException(time + " is in the future");
                 }
                 return ofMillis(time.toEpochMilli(), time.toString());
             };
+            return new Parsed(inCluster, time.isAfter(LAST) ? Long.MAX_VALUE : endOf(time.toEpochMilli()));
         }
 
         /** By the cluster's time, which this machine's clock need not agree with. */
         private static Moment ago(String text) {
             long millis = new ClusterOptions.Durations().convert(text).toMillis();
-            return store -> millis == 0
+            Moment inCluster = store -> millis == 0
                     ? store.timestamp()
                     : ofMillis(Timestamps.millis(store.timestamp()) - millis, text + " ago");
+            return new Parsed(inCluster, endOf(System.currentTimeMillis() - millis));
+        }
+
+        private static long endOf(long millis) {
+            return Timestamps.ofMillis(millis + 1) - 1;
         }
 
         private static long ofMillis(long millis, String name) {

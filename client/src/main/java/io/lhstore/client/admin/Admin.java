@@ -9,6 +9,7 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
+import io.lhstore.client.backup.ContinuousBackup;
 import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
@@ -178,6 +179,10 @@ public final class Admin {
 
     public Backups backups() {
         return new Backups(copying()::direct);
+    }
+
+    public ContinuousBackup continuousBackup() {
+        return new ContinuousBackup(cluster, errand -> copying().direct(errand, state -> {}));
     }
 
     /** For {@code import}. It needs no admin certificate. */

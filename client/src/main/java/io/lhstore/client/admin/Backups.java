@@ -129,10 +129,7 @@ public final class Backups {
 
     /** Copies an earlier snapshot. */
     public Progress save(String url, long timestamp) {
-        if (timestamp <= 0) {
-            throw new IllegalArgumentException(timestamp + " is not a timestamp");
-        }
-        return save(url, options.getBackup().toBuilder().setTimestamp(timestamp));
+        return save(url, options.getBackup().toBuilder().setTimestamp(valid(timestamp)));
     }
 
     private Progress save(String url, Errand.Backup.Builder backup) {
@@ -155,6 +152,27 @@ public final class Backups {
      */
     public Progress restore(String url) {
         return run(url, options.toBuilder().setRestore(Errand.Restore.getDefaultInstance()));
+    }
+
+    /** The same for the last point at or before that timestamp, of a continuous backup or of a chain. */
+    public Progress restore(String url, long timestamp) {
+        return run(url, options.toBuilder().setRestore(to(timestamp)));
+    }
+
+    /** Checks what {@link #restore(String, long)} would read. */
+    public Progress check(String url, long timestamp) {
+        return run(url, options.toBuilder().setRestore(to(timestamp).setOnlyCheck(true)));
+    }
+
+    private static Errand.Restore.Builder to(long timestamp) {
+        return Errand.Restore.newBuilder().setTo(valid(timestamp));
+    }
+
+    private static long valid(long timestamp) {
+        if (timestamp <= 0) {
+            throw new IllegalArgumentException(timestamp + " is not a timestamp");
+        }
+        return timestamp;
     }
 
     /** Fills ranges that {@linkplain Restores#awaiting await their data} from a backup of this cluster, and opens them. */

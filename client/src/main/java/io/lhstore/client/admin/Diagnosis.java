@@ -4,6 +4,7 @@ import io.lhstore.client.admin.survey.NodeTrouble;
 import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
+import io.lhstore.client.backup.BackupStatus;
 import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.protocol.Groups;
@@ -122,6 +123,8 @@ final class Diagnosis {
         List<ObserverHealth> observers = ObserverHealth.of(survey.infos(), observerLag);
         observers.stream().filter(ObserverHealth::behind).forEach(observer -> problems.add(observer.problem()));
         List<FeedHealth> feeds = FeedHealth.of(layout.feeds(), System.currentTimeMillis());
+        Optional<BackupStatus> backup = BackupStatus.of(layout.jobs());
+        backup.flatMap(BackupStatus::problem).ifPresent(problems::add);
         return new Status(
                 nodes.stream().allMatch(Status.Node::up)
                         && survey.infos().stream()
@@ -164,6 +167,7 @@ final class Diagnosis {
                 Optional.ofNullable(StandbyPlans.running(layout.jobs()))
                         .map(StandbyStatus::of)
                         .orElse(null),
+                backup.orElse(null),
                 problems,
                 holdups(),
                 Stream.concat(warnings().stream(), feeds.stream().flatMap(feed -> feed.warning().stream()))

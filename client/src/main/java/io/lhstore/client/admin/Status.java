@@ -2,6 +2,7 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Survey;
+import io.lhstore.client.backup.BackupStatus;
 import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.protocol.table.Layout;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param controlLeader a node id, or 0
  * @param sweeps those that run, expiry rules included
  * @param standby null unless the cluster is one
+ * @param backup null unless a continuous backup runs
  * @param problems what is wrong and what to do, in plain words
  * @param holdups the background work that stands still (clean-up, splits, repair, a drain), each with its cause
  * @param warnings what will become a problem unless somebody acts: certificates that expire within 30 days, hot rows, and feeds that are far behind
@@ -61,6 +63,7 @@ public record Status(
         List<Sweep> sweeps,
         List<FeedHealth> feeds,
         @Nullable StandbyStatus standby,
+        @Nullable BackupStatus backup,
         List<String> problems,
         List<String> holdups,
         List<String> warnings,

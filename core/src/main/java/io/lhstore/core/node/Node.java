@@ -30,6 +30,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -266,6 +267,10 @@ public final class Node {
         ClusterJob standby = StandbyPlans.running(context.layout.jobs());
         if (standby != null) {
             info.getConditionBuilder().setStandbyLagMillis(StandbyPlans.lagMillis(standby, context.clock.wall()));
+        }
+        ClusterJob backup = ContinuousPlans.running(context.layout.jobs());
+        if (backup != null) {
+            info.getConditionBuilder().setBackup(ContinuousPlans.lag(backup, context.clock.wall()));
         }
         mender.describe(info.getConditionBuilder());
         Inspection.describe(replicas, what, info);

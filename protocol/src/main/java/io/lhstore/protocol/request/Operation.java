@@ -2,6 +2,7 @@ package io.lhstore.protocol.request;
 
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -49,6 +50,7 @@ public enum Operation {
 
     JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::job),
     STANDBY(Target.CONTROL, Stage.OTHER, Access.ADMIN, StandbyPlans.FEATURE_LEVEL, Validation::job),
+    CONTINUOUS_BACKUP(Target.CONTROL, Stage.OTHER, Access.ADMIN, ContinuousPlans.FEATURE_LEVEL, Validation::job),
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
     /** The same with the number of replicas, settings or certificates. */
     RECONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, LiveChanges.FEATURE_LEVEL, Validation::configure),
@@ -176,7 +178,10 @@ public enum Operation {
                         ? LIST_HOLDS
                         : admin.getHold().getDeletionsOnly() ? HOLD_DELETIONS : HOLD;
             case ERRAND -> ERRAND;
-            case JOB -> admin.getJob().getSubmit().getRestore().hasStandby() ? STANDBY : JOB;
+            case JOB ->
+                admin.getJob().getSubmit().getRestore().hasStandby()
+                        ? STANDBY
+                        : admin.getJob().getSubmit().hasContinuous() ? CONTINUOUS_BACKUP : JOB;
             case FEED -> FeedStates.defines(admin.getFeed()) ? DEFINE_FEED : USE_FEED;
             case ACTION_NOT_SET -> UNKNOWN;
         };

@@ -66,6 +66,12 @@ final class LoopFigures {
         figures.put("queue_seconds", Unit.millisToSeconds(node.getQueueMillis()));
 
         figures.put("permit_wait_seconds", Unit.millisToSeconds(node.getPermitWaitMillis()));
+        if (node.getCondition().hasBackup()) {
+            var backup = node.getCondition().getBackup();
+            figures.put("backup_lag_seconds", Unit.millisToSeconds(backup.getLagMillis()));
+            figures.put("backup_interval_seconds", Unit.millisToSeconds(backup.getEveryMillis()));
+            figures.put("backup_failing", backup.getFailing() ? 1 : 0);
+        }
         if (node.getCondition().hasStandbyLagMillis()) {
             figures.put(
                     "standby_lag_seconds",

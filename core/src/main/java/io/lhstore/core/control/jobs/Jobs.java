@@ -5,6 +5,7 @@ import io.lhstore.core.control.members.Roster;
 import io.lhstore.core.control.retention.Horizons;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext.Question;
+import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.SweepPlans;
@@ -34,6 +35,7 @@ public final class Jobs {
     private final Roster roster;
     private final RestorePhases restore;
     private final SweepPasses sweep;
+    private final ContinuousBackups continuous = new ContinuousBackups();
     private final List<ClusterJob.Builder> jobs = new ArrayList<>();
     private final List<ClusterJob> retired = new ArrayList<>();
 
@@ -144,6 +146,14 @@ public final class Jobs {
     private boolean givesWay(ClusterJob.Builder rival, ClusterJob.Builder wanted) {
         return isRunningRule(rival)
                 && !SweepPlans.goesOnWith(rival.getSweep(), wanted.getSweep().getTask());
+    }
+
+    /** Whether it is the feed of a continuous backup that has been stopped. */
+    public boolean hasLeft(String feed) {
+        return jobs.stream()
+                .anyMatch(job -> job.hasContinuous()
+                        && job.getState() != State.RUNNING
+                        && ContinuousPlans.feed(job).equals(feed));
     }
 
     public boolean hasRule() {
@@ -280,6 +290,7 @@ public final class Jobs {
         return switch (job.getPlanCase()) {
             case RESTORE -> restore;
             case SWEEP -> sweep;
+            case CONTINUOUS -> continuous;
             case PLAN_NOT_SET -> throw new IllegalStateException("job " + job.getId() + " has no plan");
         };
     }

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The feeds, with the changes that the table does not show yet. */
@@ -51,6 +52,10 @@ public final class FeedCatalog {
      */
     public void review(long wallMillis, BooleanSupplier squeezed) {
         feeds.replaceAll((_, feed) -> FeedStates.isLive(feed) ? reviewed(feed, wallMillis, squeezed) : feed);
+    }
+
+    public void dropIf(Predicate<String> unwanted) {
+        feeds.keySet().removeIf(unwanted);
     }
 
     private FeedState reviewed(FeedState feed, long wallMillis, BooleanSupplier squeezed) {

@@ -1,0 +1,183 @@
+package io.lhstore.backup;
+
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Chain;
+import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.Tally;
+import io.lhstore.backup.points.Catalog;
+import io.lhstore.backup.points.MergePolicy;
+import io.lhstore.backup.points.PointArchive;
+import io.lhstore.client.Cursor;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Store;
+import io.lhstore.client.admin.Copying;
+import io.lhstore.client.feed.FeedHealth;
+import io.lhstore.client.feed.Feeds;
+import io.lhstore.protocol.table.ContinuousPlans;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.ErrandState;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds restore points. A feed keeps the changes since the newest one: it is acknowledged only once the catalog has a point,
+ * so a feed that is ahead of the catalog, has ended or is missing calls for a full copy.
+ */
+final class PointTaker {
+    /** A full copy that keeps failing is begun again after so many tries, since its snapshot holds up clean-up. */
+    private static final int TRIES_OF_A_COPY = 32;
+
+    private final Store store;
+    private final Feeds feeds;
+    private final PointArchive archive;
+    private final Crew crew;
+    private final ClusterJob job;
+    private final String feed;
+    private final Tally tally;
+    private volatile boolean copyingAll;
+
+    PointTaker(Store store, PointArchive archive, Crew crew, ClusterJob job, Tally tally) {
+        this.store = store;
+        this.archive = archive;
+        this.crew = crew;
+        this.job = job;
+        this.tally = tally;
+        feeds = store.admin().feeds();
+        feed = ContinuousPlans.feed(job);
+    }
+
+    boolean isCopyingAll() {
+        return copyingAll;
+    }
+
+    /** Gives up what earlier tries have left unfinished, but for a full copy that can go on. */
+    void takeOver(Catalog catalog, long nowMillis) throws IOException {
+        boolean resumes = position().isPresent() && (job.getTries() + 1) % TRIES_OF_A_COPY != 0;
+        for (Catalog.Draft draft : catalog.drafts()) {
+            if (!draft.resumable() || !resumes) {
+                giveUp(draft, nowMillis);
+            }
+        }
+    }
+
+    private void giveUp(Catalog.Draft draft, long nowMillis) throws IOException {
+        if (draft.resumable()) {
+            store.admin().holds().release(BackupHolds.snapshotName(draft.id()));
+        }
+        archive.change(catalog -> catalog.giveUp(draft.id(), nowMillis));
+    }
+
+    Catalog take(Layout layout) throws IOException {
+        // In this order, so that another director's point can't make the feed seem ahead.
+        Optional<Long> position = position();
+        Catalog catalog = archive.readOwn(layout.parameters().getCluster());
+        Catalog.Link last = catalog.newest().orElse(null);
+        boolean follows = position.isPresent() ? last != null && position.get() <= last.timestamp() : createFeed(last);
+        Chain parent = follows && last != null ? archive.open(List.of(last)) : null;
+        if (parent != null && parent.newest().generation() != RecoveryPlans.id(layout.recovery())) {
+            parent = null;
+        }
+        boolean full = parent == null;
+        Catalog.Draft draft = catalog.drafts().stream()
+                .filter(begun -> full && begun.resumable())
+                .findFirst()
+                .orElseGet(() -> new Catalog.Draft(ThreadLocalRandom.current().nextLong(), full));
+        if (!catalog.drafts().contains(draft)) {
+            archive.change(now -> now.begin(draft));
+        }
+        Archive folder = archive.folder(draft.id());
+        folder.create();
+        Errand errand =
+                Errand.newBuilder().setId(draft.id()).setUrl(folder.url()).build();
+        BackupJob backup = new BackupJob(store, folder, crew, errand, tally);
+        if (parent != null && last != null) {
+            backup.follow(parent, parts(last, layout));
+        }
+        tally.update(ErrandState.Builder::clear);
+        copyingAll = full;
+        try {
+            backup.run();
+        } catch (RuntimeException e) {
+            if (Errands.isRefusal(e)
+                    || (e instanceof CancellationException && position().isEmpty())) {
+                giveUp(draft, layout.writtenMillis());
+            }
+            throw e;
+        } finally {
+            copyingAll = false;
+        }
+        return publish(folder, errand, layout);
+    }
+
+    private Catalog publish(Archive folder, Errand errand, Layout layout) throws IOException {
+        Contents sealed = Contents.read(folder);
+        if (sealed.keys() > 0 && tally.state().getBytes() == 0) {
+            // An earlier director sealed it, and only the files tell its size.
+            BackupCheck.run(new Chain(List.of(new Chain.Link(folder.url(), sealed))), crew, errand, tally);
+        }
+        Catalog.Link link = new Catalog.Link(
+                sealed.backup(),
+                sealed.since(),
+                sealed.timestamp(),
+                0,
+                sealed.keys(),
+                tally.state().getBytes());
+        Catalog catalog = archive.change(now -> now.add(link, layout.writtenMillis()));
+        if (!catalog.links().contains(link)) {
+            throw new IOException("a new point does not follow the newest one in the catalog");
+        }
+        store.feed(feed).acknowledge(cursor(sealed));
+        return catalog;
+    }
+
+    private Optional<Long> position() {
+        return own().filter(one -> one.ended().isEmpty()).map(FeedHealth::keptFrom);
+    }
+
+    private Optional<FeedHealth> own() {
+        return feeds.list().stream().filter(one -> one.name().equals(feed)).findFirst();
+    }
+
+    /** Returns whether it begins at that point, as it may if an earlier job has only just been stopped. */
+    private boolean createFeed(Catalog.@Nullable Link last) throws IOException {
+        if (own().filter(one -> !one.ended().isEmpty()).isPresent()) {
+            feeds.drop(feed);
+        }
+        if (last != null && last.timestamp() < job.getContinuous().getBegan()) {
+            try {
+                feeds.create(feed, cursor(archive.open(List.of(last)).newest()), Feeds.DEFAULT_LIMIT);
+                return true;
+            } catch (RefusedException | IllegalArgumentException | NoSuchFileException e) {
+                // The changes since then are gone, or the point is.
+            }
+        }
+        feeds.create(feed);
+        return false;
+    }
+
+    private static Cursor cursor(Contents point) {
+        return new Cursor(point.timestamp(), point.generation() != 0 ? point.generation() : point.cluster());
+    }
+
+    /** At least one for each process, and more if changes have kept coming at the last point's rate. */
+    private int parts(Catalog.Link last, Layout layout) {
+        double share = (double) (store.timestamp() - last.timestamp()) / (last.timestamp() - last.since());
+        long processes = Copying.workers(layout).stream()
+                .filter(address -> !address.contains("/"))
+                .count();
+        return last.since() == 0
+                ? layout.buckets()
+                : Math.clamp(
+                        processes,
+                        MergePolicy.files((long) (share * last.bytes()), layout.buckets()),
+                        layout.buckets());
+    }
+}

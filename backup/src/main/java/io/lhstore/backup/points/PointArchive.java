@@ -1,0 +1,193 @@
+package io.lhstore.backup.points;
+
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Chain;
+import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.DamagedBackupException;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
+/**
+ * The place of a continuous backup. A change of its catalog claims the file of the next version, so that a director
+ * which was given up on can't undo what another has done.
+ */
+public final class PointArchive {
+    /** A version's name is free again once it is so far behind. Whoever has used one checks afterwards that it was not. */
+    private static final int VERSIONS_KEPT = 8;
+
+    private static final Pattern VERSION = Pattern.compile("catalog\\.(\\d{12})\\.json\\.gz");
+
+    public interface Change {
+        Catalog apply(Catalog before) throws IOException;
+    }
+
+    private final Archive root;
+    private final Archive index;
+    private final Archive links;
+
+    public PointArchive(Archive root) {
+        this.root = root;
+        index = root.child("points");
+        links = root.child("links");
+    }
+
+    /** Whether the place is a continuous backup's. */
+    public boolean exists() throws IOException {
+        try {
+            return newestOf(index.list()) != 0;
+        } catch (NoSuchFileException | NotDirectoryException e) {
+            return false;
+        }
+    }
+
+    /** Takes an empty place, or one that is this cluster's already. */
+    public Catalog claim(long cluster, long keepMillis) throws IOException {
+        if (!exists()) {
+            root.create();
+            if (!root.list().stream().allMatch(name -> name.matches("points|links|points/catalog\\..*"))) {
+                throw new IllegalArgumentException(
+                        root + " is not empty: a continuous backup needs a new or empty place");
+            }
+            index.create();
+            links.create();
+            links.finish();
+            root.finish();
+            var _ = index.claim(name(1), encode(Catalog.empty(cluster, keepMillis)));
+        }
+        return readOwn(cluster);
+    }
+
+    public Catalog readOwn(long cluster) throws IOException {
+        Catalog catalog = read();
+        if (catalog.cluster() != cluster) {
+            throw new IllegalArgumentException(root + " is not empty: it has a continuous backup of another cluster");
+        }
+        return catalog;
+    }
+
+    public Catalog read() throws IOException {
+        for (long version = newestOf(index.list()); ; ) {
+            if (version == 0) {
+                throw new IllegalArgumentException(root + " has no catalog of restore points");
+            }
+            byte[] bytes = null;
+            try {
+                bytes = index.readAll(name(version));
+            } catch (IOException | IllegalArgumentException e) {
+                if (isKept(version, newestOf(index.list()))) {
+                    throw e;
+                }
+            }
+            long newest = newestOf(index.list());
+            if (bytes != null && isKept(version, newest)) {
+                return decode(bytes, version);
+            }
+            version = newest;
+        }
+    }
+
+    /** Gives the catalog with the change, which may be tried on several versions. */
+    public synchronized Catalog change(Change change) throws IOException {
+        while (true) {
+            Catalog before = read();
+            Catalog changed = change.apply(before);
+            if (changed.equals(before)) {
+                return before;
+            }
+            Catalog after = changed.next();
+            if (index.claim(name(after.version()), encode(after))) {
+                Set<String> names = index.list();
+                long newest = newestOf(names);
+                for (String name : names) {
+                    Matcher old = VERSION.matcher(name);
+                    if (old.lookingAt() && !isKept(Long.parseLong(old.group(1)), newest)) {
+                        index.delete(name);
+                    }
+                }
+                if (isKept(after.version(), newest)) {
+                    return after;
+                }
+            }
+        }
+    }
+
+    public Archive folder(long id) {
+        return links.child(HexFormat.of().toHexDigits(id));
+    }
+
+    /** Reads the manifests of links that follow one another, the newest first. */
+    public Chain open(List<Catalog.Link> wanted) throws IOException {
+        List<Chain.Link> opened = new ArrayList<>();
+        for (Catalog.Link link : wanted) {
+            if (!opened.isEmpty() && opened.getLast().contents().since() != link.timestamp()) {
+                throw new IllegalStateException("links of " + root + " were taken for neighbours, and are not");
+            }
+            Archive folder = folder(link.id());
+            Contents contents = Contents.read(folder);
+            if (contents.backup() != link.id()
+                    || contents.since() != link.since()
+                    || contents.timestamp() != link.timestamp()) {
+                throw new DamagedBackupException(folder + " is not the link that the catalog names");
+            }
+            opened.add(new Chain.Link(folder.url(), contents));
+        }
+        return new Chain(opened);
+    }
+
+    /** Where the catalog is, and the readers' marks. */
+    Archive index() {
+        return index;
+    }
+
+    private static boolean isKept(long version, long newest) {
+        return version > newest - VERSIONS_KEPT;
+    }
+
+    private static long newestOf(Set<String> names) {
+        return names.stream()
+                .map(VERSION::matcher)
+                .filter(Matcher::matches)
+                .mapToLong(name -> Long.parseLong(name.group(1)))
+                .max()
+                .orElse(0);
+    }
+
+    private static String name(long version) {
+        return String.format(Locale.ROOT, "catalog.%012d.json.gz", version);
+    }
+
+    private static byte[] encode(Catalog catalog) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        try (OutputStream out = new GZIPOutputStream(bytes)) {
+            Contents.JSON.writeValue(out, catalog);
+        }
+        return bytes.toByteArray();
+    }
+
+    private Catalog decode(byte[] bytes, long version) {
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+            // To its end, where the checksum is.
+            Catalog catalog = Contents.JSON.readValue(in.readAllBytes(), Catalog.class);
+            if (catalog.format() == Catalog.FORMAT && catalog.version() == version) {
+                return catalog;
+            }
+        } catch (IOException e) {
+            // These bytes are in memory, so they are at fault.
+        }
+        throw new DamagedBackupException(index + "/" + name(version) + " is garbled, or of a later release");
+    }
+}

@@ -1,0 +1,63 @@
+package io.lhstore.backup.points;
+
+import io.lhstore.protocol.Timestamps;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/** Drops the points that are too old, and removes the folders that neither a point nor a reader needs. */
+public final class Pruner {
+    private final PointArchive archive;
+    private final LongSupplier nanos;
+
+    /** When each reader's mark was first seen. */
+    private final Map<String, Long> seen = new HashMap<>();
+
+    public Pruner(PointArchive archive, LongSupplier nanos) {
+        this.archive = archive;
+        this.nanos = nanos;
+    }
+
+    /** The time counts back from the newest point at the latest, so a backup that stands still loses none. */
+    public Catalog prune(long keepMillis, long nowMillis) throws IOException {
+        Catalog catalog = archive.change(now -> {
+            long read = marks().stream().mapToLong(Mark::point).min().orElse(Long.MAX_VALUE);
+            long newest =
+                    Timestamps.millis(now.newest().map(Catalog.Link::timestamp).orElse(0L));
+            return now.dropBefore(
+                    Math.min(read, Timestamps.ofMillis(Math.min(nowMillis, newest) - keepMillis)), nowMillis);
+        });
+        // A reader whose mark comes after this look reads that catalog or a later one.
+        long version = marks().stream().mapToLong(Mark::version).min().orElse(Long.MAX_VALUE);
+        Set<Catalog.Retired> erased = new HashSet<>();
+        for (Catalog.Retired old : catalog.retired()) {
+            if (old.version() <= version && old.untilMillis() <= nowMillis) {
+                archive.folder(old.id()).erase();
+                erased.add(old);
+            }
+        }
+        return erased.isEmpty() ? catalog : archive.change(now -> now.forget(erased));
+    }
+
+    private List<Mark> marks() throws IOException {
+        Set<String> names = archive.index().list();
+        seen.keySet().retainAll(names);
+        long now = nanos.getAsLong();
+        List<Mark> live = new ArrayList<>();
+        for (String name : names) {
+            Optional<Mark> mark = Mark.of(name);
+            if (mark.isPresent() && now - seen.computeIfAbsent(name, _ -> now) > Mark.LASTS.toNanos()) {
+                archive.index().delete(name);
+            } else {
+                mark.ifPresent(live::add);
+            }
+        }
+        return live;
+    }
+}

@@ -1,0 +1,143 @@
+package io.lhstore.backup.points;
+
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Chain;
+import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.Tally;
+import io.lhstore.protocol.Timestamps;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** One restore point of any backup, open for reading. A continuous backup keeps the point and its files meanwhile. */
+public final class Reading implements AutoCloseable {
+    /** As a time: whatever is newest. */
+    public static final long NEWEST = Long.MAX_VALUE;
+
+    private static final Duration RENEWAL = Mark.LASTS.dividedBy(6);
+
+    /** Its keys are those that it has copied, deletions among them. */
+    public record Point(long timestamp, boolean full, long keys) {}
+
+    private final Archive archive;
+    private final PointArchive points;
+    private final List<String> marks = new CopyOnWriteArrayList<>();
+    private final boolean continuous;
+    private final Chain chain;
+    private @Nullable Thread renewer;
+
+    /** Opens the last point at or before that timestamp. */
+    public Reading(Archive archive, long timestamp, Tally tally) throws IOException {
+        this.archive = archive;
+        points = new PointArchive(archive);
+        tally.use(archive.url());
+        continuous = points.exists();
+        chain = continuous ? marked(timestamp, tally) : cut(Chain.read(archive, tally), timestamp);
+        if (renewer != null) {
+            renewer.start();
+        }
+    }
+
+    /** The oldest first. Those of an ordinary backup are the links of its chain. */
+    public static List<Point> list(Archive archive) throws IOException {
+        PointArchive points = new PointArchive(archive);
+        return points.exists()
+                ? points.read().points().stream()
+                        .map(link -> new Point(link.timestamp(), link.since() == 0, link.keys()))
+                        .toList()
+                : Chain.read(archive, new Tally()).links().reversed().stream()
+                        .map(Chain.Link::contents)
+                        .map(link -> new Point(link.timestamp(), link.since() == 0, link.keys()))
+                        .toList();
+    }
+
+    public Chain chain() {
+        return chain;
+    }
+
+    /** Tells the point from any other, for people too. No merge changes it. */
+    public String identity() {
+        Contents newest = chain.newest();
+        return continuous
+                ? "the point at timestamp %d, id %016x".formatted(newest.timestamp(), newest.backup())
+                : newest.identity();
+    }
+
+    private Chain cut(Chain whole, long timestamp) {
+        List<Chain.Link> links = whole.links().stream()
+                .dropWhile(link -> link.contents().timestamp() > timestamp)
+                .toList();
+        if (links.isEmpty()) {
+            throw tooEarly(whole.links().getLast().contents().timestamp());
+        }
+        return new Chain(links);
+    }
+
+    /** The catalog is read again after the mark is there: a director that missed the mark had changed it by then. */
+    private Chain marked(long timestamp, Tally tally) throws IOException {
+        Catalog seen = points.read();
+        Mark mark = new Mark(pointAt(seen, timestamp).timestamp(), seen.version());
+        if (!leave(mark)) {
+            tally.update(state -> state.addWarnings(
+                    archive + " can't be written to, so a backup that still runs there does not wait for this reader"));
+        }
+        renewer = Thread.ofVirtual().unstarted(() -> renew(mark));
+        Catalog catalog = points.read();
+        return points.open(catalog.chainOf(pointAt(catalog, timestamp)));
+    }
+
+    private Catalog.Link pointAt(Catalog catalog, long timestamp) {
+        if (catalog.points().isEmpty()) {
+            throw new IllegalArgumentException(archive + " has no restore point yet: its first copy is unfinished");
+        }
+        return catalog.pointAt(timestamp)
+                .orElseThrow(() -> tooEarly(catalog.points().getFirst().timestamp()));
+    }
+
+    private IllegalArgumentException tooEarly(long oldest) {
+        return new IllegalArgumentException("%s has no restore point that early: its oldest is of %s (timestamp %d)"
+                .formatted(archive, Instant.ofEpochMilli(Timestamps.millis(oldest)), oldest));
+    }
+
+    private boolean leave(Mark mark) {
+        String name = mark.newName();
+        try {
+            points.index().write(name, _ -> {});
+            return marks.add(name);
+        } catch (IOException | IllegalArgumentException e) {
+            return false;
+        }
+    }
+
+    private void renew(Mark mark) {
+        try {
+            while (true) {
+                Thread.sleep(RENEWAL);
+                var _ = leave(mark);
+            }
+        } catch (InterruptedException e) {
+            // It is closed.
+        }
+    }
+
+    /** Says that nobody will take this reader's work over. Otherwise its marks stay for a while. */
+    public void release() {
+        try {
+            for (String name : marks) {
+                points.index().delete(name);
+            }
+        } catch (IOException | IllegalArgumentException e) {
+            // They run out.
+        }
+    }
+
+    @Override
+    public void close() {
+        if (renewer != null) {
+            renewer.interrupt();
+        }
+    }
+}

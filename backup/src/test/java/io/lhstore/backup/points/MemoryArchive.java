@@ -1,0 +1,73 @@
+package io.lhstore.backup.points;
+
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.archive.Durable;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.NoSuchFileException;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Files by their URLs. Anything may happen before each step, which is one file's change or one look. */
+record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before) implements Archive {
+    interface Step {
+        void comes(boolean changes) throws IOException;
+    }
+
+    Archive at(String other) {
+        return new MemoryArchive(files, other, before);
+    }
+
+    @Override
+    public Archive child(String name) {
+        return at(url + "/" + name);
+    }
+
+    @Override
+    public Set<String> list() throws IOException {
+        before.comes(false);
+        return files.subMap(url + "/", url + "0").keySet().stream()
+                .map(name -> name.substring(url.length() + 1))
+                .collect(Collectors.toSet());
+    }
+
+    @Override
+    public InputStream read(String name) throws IOException {
+        before.comes(false);
+        byte[] bytes = files.get(url + "/" + name);
+        if (bytes == null) {
+            throw new NoSuchFileException(url + "/" + name);
+        }
+        return new ByteArrayInputStream(bytes);
+    }
+
+    @Override
+    public void write(String name, Durable.Content content) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        content.writeTo(bytes);
+        before.comes(true);
+        files.put(url + "/" + name, bytes.toByteArray());
+    }
+
+    @Override
+    public boolean claim(String name, byte[] content) throws IOException {
+        before.comes(true);
+        return files.putIfAbsent(url + "/" + name, content) == null;
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+        before.comes(true);
+        files.remove(url + "/" + name);
+    }
+
+    @Override
+    public void erase() throws IOException {
+        for (String name : list()) {
+            delete(name);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package io.lhstore.protocol.table;
+
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.BackupLag;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJobOrBuilder;
+import io.lhstore.protocol.wire.ContinuousPlan;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What nodes and commands alike read from the record of a continuous backup. */
+public final class ContinuousPlans {
+    public static final int FEATURE_LEVEL = 5;
+    public static final Duration DEFAULT_EVERY = Duration.ofMinutes(1);
+    public static final Duration DEFAULT_KEEP = Duration.ofDays(7);
+
+    /** One file lists them all. */
+    private static final int MOST_POINTS = 1_000_000;
+
+    private static final int LONGEST_URL = 900;
+
+    private ContinuousPlans() {}
+
+    public static @Nullable ClusterJob running(List<ClusterJob> jobs) {
+        return jobs.stream()
+                .filter(job -> job.hasContinuous() && job.getState() == ClusterJob.State.RUNNING)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** The name of the feed that keeps the changes since its newest point. */
+    public static String feed(ClusterJobOrBuilder job) {
+        return "backup:" + job.getId();
+    }
+
+    /** Its last error, or nothing if that is over. */
+    public static String trouble(ClusterJob job) {
+        return job.getTrouble().isEmpty() ? job.getProgress().getPoints().getTrouble() : job.getTrouble();
+    }
+
+    public static BackupLag lag(ClusterJob job, long nowMillis) {
+        long newest = job.getProgress().getPoints().getNewest();
+        long from = Timestamps.millis(newest == 0 ? job.getContinuous().getBegan() : newest);
+        return BackupLag.newBuilder()
+                .setLagMillis(Math.max(0, nowMillis - from))
+                .setEveryMillis(job.getContinuous().getEveryMillis())
+                .setFailing(!trouble(job).isEmpty())
+                .build();
+    }
+
+    /** What is wrong with the plan, or null. */
+    public static @Nullable String problem(ContinuousPlan plan) {
+        long every = plan.getEveryMillis();
+        long keep = plan.getKeepMillis();
+        if (plan.getUrl().length() > LONGEST_URL || !plan.getUrl().matches("[^?\\p{Cc}]+")) {
+            return "every client can see a continuous backup's URL, so it is short and has no '?': give keys to the nodes";
+        } else if (every < 1000 || every > TimeUnit.DAYS.toMillis(1)) {
+            return "the time between restore points is from a second to a day";
+        } else if (keep < 1000 || keep > TimeUnit.DAYS.toMillis(3650)) {
+            return "restore points are kept from a second to ten years";
+        }
+        return keep / every > MOST_POINTS
+                ? "that would be over a million restore points: take fewer, or keep them less long"
+                : null;
+    }
+
+    /** Why a command for that place can't change the job that runs, or null. */
+    public static @Nullable String rivalry(ClusterJobOrBuilder running, String url) {
+        String own = running.getContinuous().getUrl();
+        return own.equals(url)
+                ? null
+                : "a continuous backup to " + own + " is running: end it first, with `lhstore backup --stop`";
+    }
+}
