@@ -52,6 +52,41 @@ a node that is not the bottleneck raises its rate until its whole backlog is let
 
 Three nodes on two cores of a busy machine, with 2,000 stores, one run: 107% of a peak of 1,493, and 93 to 120% in each 5 s. The allowance still swung between 2 and 160 a tick, so it now changes over 40 ticks and not 16.
 
+**The target of 95% is missed.** The same command, on the machine of 32 cores with a quiet host, three clusters at once, two runs:
+
+| | cores of nodes, generator | peak | of the peak | every 5 s | failed | µs a commit, at the peak and flooded |
+|---|--:|--:|--:|---|--:|--:|
+| Coordinated, 5 nodes | 6, 5 | 12,894 | **66%** | 79, 73, 58, 48, 75, 63, 67 | 975 | 431, 624 |
+| | | 15,575 | **61%** | 68, 43, 54, 57, 72, 77, 54 | 6,523 | 355, 573 |
+| `--direct`, 5 nodes | 6, 5 | 8,923 | 93% | 80, 95, 100, 79, 105, 88, 108 | 234 | 621, 616 |
+| | | 9,912 | 99% | 103, 75, 94, 124, 100, 105, 89 | 593 | 566, 542 |
+| Direct through an agent, 3 nodes | 4, 4 | 10,115 | **69%** | 76, 62, 40, 73, 71, 83, 80 | 925 | 333, 472 |
+| | | 10,543 | **83%** | 103, 86, 89, 100, 75, 74, 53 | 1,682 | 265, 349 |
+
+The old permits had kept 100% on the coordinated path, so **that is probably a step back**. Our one run of them beside this did not end in time. These floods ended without their audit.
+The simulator keeps 95% on both paths, and the run on two cores had misled us. We have not found the cause. What we saw:
+
+- 11 to 23 reruns for a hundred commits, against 2 at the peak. So far more seem to be under way than intended. Lower `queue-millis` and `least-share` are the next thing to try.
+- In a flood on three cores whose generator was the bottleneck, one node gave 30,000 permits a second for 4,000 commits, and another stopped leading.
+- [One window for all of a store's permits](shares-window.patch), narrowed by late answers, was built against that. It failed two simulated floods, and was no better in two noisy pairs of real ones.
+
+### Beside other work
+
+[shares.sh](shares.sh): three nodes on six cores of that machine, and a crawl of 3,000 a second from 200 clients. One run of 10 s each. The job writes other keys than the crawl's.
+
+| beside the crawl | its p50 and p99, ms | the job's keys a second |
+|---|--:|--:|
+| Nothing, before and after, on two clusters | 10 to 12, 20 to 24 | |
+| The job, as batch | 18, 37 | 24,600 |
+| An export; an import; a backup | 14, 27; 13, 23; 15, 28 | |
+| The job, not as batch | 218, 475 | 188,600 |
+| The same without shares (its p99 was cut from the output) | 309 | 140,700 |
+
+On an idle cluster the batch job wrote 190,500 keys a second, and 196,200 without shares: 97%. The crawl keeps its rate beside a job that is not batch, but is twenty times slower, since rations aim at a full node.
+Sending such a name's requests through the batch line was not tried.
+
+A tag's writing, parsing and counting took 85 ns in a loop. At twenty hops a commit, that computes to 0.6% of the crawl's cost. It was not measured on a cluster.
+
 ## Below the peak
 
 A ration needs about 0.2 s of lasting queue, and a name with over 128 requests in a tick. It ends 0.5 s after its line was last in use. The start delay fell by only half a second in a second at first, so it was a suspect for
