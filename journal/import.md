@@ -35,6 +35,8 @@ Five million keys of 114 bytes in scattered order, into a new cluster of three n
 
 0.4.0 left a quarter of the cores idle, and the new code fills them. Alone on that machine, an earlier build took 12.7, 7.7 and 7.6 s for three million keys, and 5.8 to 6.1 s the third time on the same nodes: 510,000 a second.
 
+Six million keys of 18 bytes took 19 s against 58, on four busy cores, once.
+
 **Beside 3,000 crawls a second,** whose p99 was 11 to 20 ms, it became 34 to 102 with 0.4.0's import. With the new one it was 112 and 116 for two seconds, and then 24 to 42. They imported 124,000 and 184,000 keys a second. That is one run.
 Nodes tell the importer that transactions are running, and it then keeps to batches of 1,000. Before that rule, one run on a very busy machine had nearly twice 0.4.0's p99.
 

@@ -31,6 +31,9 @@ So what makes the third minute dear is the value cleaner. Its survey passes ever
 The third is for the user's shape, and for none of our benchmarks. A server with 750 commits a second is flushed by its checkpoints, in tables of about 16 MB, and 24 of those then rewrite a gigabyte or more.
 It was timed to scale: 128 MiB of memory, 1.8 million pages of 12 bytes that stand for pointers, and a flush every 2,500 commits.
 
+The first table's crawl was then run twice more, with all of this. In the third stretch clean-up took 11 and 10 µs, the writer 23, and drains and flushes 23 and 20. The bytes did not change, and no answer was wrong.
+The first of those runs ended in 14 s during which all three loops stalled, with a longest commit of 5.5 s. No disk stall was counted, and the machine's load was near 90. It was not traced. The second run's longest commit took 248 ms.
+
 ## What lost
 
 | design | result |
