@@ -66,6 +66,28 @@ class BenchFaultsTest extends Script {
     }
 
     @Test
+    void aMoveLeavesTheBenchAloneWhileOneOfThePairIsStopping() {
+        controlNodes = 3;
+        start(5, 1);
+        Host stopping = followers(0).getLast();
+        Host dead = bench(followers(0).getFirst());
+        seconds(1);
+        Configuration benched = configuration(0);
+        Wires.Tap tap = (from, to, frame) -> from.equals(stopping.port())
+                ? frame.toBuilder().setLeaving(true).build()
+                : frame;
+        cluster.wires.tap(tap);
+
+        drain(stopping);
+        seconds(4);
+
+        Configuration later = configuration(0);
+        cluster.wires.untap(tap);
+        dead.start();
+        assertThat(later).isEqualTo(benched);
+    }
+
+    @Test
     void aCleanStopBenchesNobodyForAShortSilence() {
         start(3, 8);
         Runnable resume = cluster.host(3).pause();

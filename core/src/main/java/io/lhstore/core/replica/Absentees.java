@@ -80,6 +80,18 @@ final class Absentees {
         return raft.appliedPoint().getConfiguration().getBench().getPhase() != wanted;
     }
 
+    /** A move's next step would end the bench that such a voter needs for its return. */
+    boolean isVoterStopping(Configuration group) {
+        for (int i = 0; i < group.getVotersCount(); i++) {
+            int voter = group.getVoters(i);
+            boolean isOfPair = group.getBench().getPairList().contains(voter);
+            if (context.peers.isLeaving(voter) || (isOfPair && hasEnded(voter) && !isGivenUp(voter))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean mayCommit(Raft raft) {
         Bench bench = raft.configuration().getBench();
         return bench.getPhase() == Phase.OPEN

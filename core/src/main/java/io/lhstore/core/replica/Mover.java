@@ -88,6 +88,7 @@ final class Mover {
         } else if (leader != null
                 && replica.service() != null
                 && leader.mayReconfigure()
+                && !replicas.absentees.isVoterStopping(raft.configuration())
                 && !Generations.isReplaced(placement.getConfigIndex(), raft.configurationIndex())
                 && placement.getVersion() >= raft.configuration().getEpoch()) {
             step(replica, leader, placement);
