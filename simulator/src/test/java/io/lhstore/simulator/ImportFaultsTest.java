@@ -4,7 +4,10 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
@@ -45,6 +48,14 @@ class ImportFaultsTest extends Script {
         return send(getAt(key, timestamp())).getValue().toStringUtf8();
     }
 
+    /** So that the leader could answer by itself. */
+    private void takeLease() {
+        for (int i = 0; i < 5; i++) {
+            valueOf(A);
+            world.run(100 * MILLI);
+        }
+    }
+
     @Test
     void aPageLeavesOutLockedKeysAndThoseOfOtherBuckets() {
         String elsewhere = keyIn(1, 2, "row");
@@ -81,11 +92,7 @@ class ImportFaultsTest extends Script {
     @Test
     void readersAndEarlierWritersWaitForAPageThatIsNotCommittedYet() {
         long earlier = timestamp();
-        // So that the leader has a lease, and could answer by itself.
-        for (int i = 0; i < 5; i++) {
-            valueOf(A);
-            world.run(100 * MILLI);
-        }
+        takeLease();
         Request.Builder page = page("imported", A, B);
         Hold<RaftMessage> entries = hold(RaftMessage.class, message -> message.getGroup() == 0);
         CompletableFuture<Response> put = ask(leader(0), page);
@@ -119,5 +126,35 @@ class ImportFaultsTest extends Script {
         timestamps.release();
 
         assertThat(await(put).getLeftOutList()).containsExactly(1);
+    }
+
+    @Test
+    void aRowWhoseTurnASerializableReaderHasIsLeftOut() {
+        String other = keyIn(0, 2, "other");
+        send(Calls.request(RowSpan.rowTurn(Recorded.encode(A)), timestamp())
+                .setTurn(Request.Turn.getDefaultInstance()));
+
+        send(page("imported", A, other));
+
+        assertThat(Stream.of(A, other).map(this::valueOf)).containsExactly("", "imported");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRecheckFindsAPageThatIsNotCommittedYet(boolean listed) {
+        long start = timestamp();
+        takeLease();
+        Request.Builder page = page("imported", A);
+        Hold<RaftMessage> entries = hold(RaftMessage.class, message -> message.getGroup() == 0);
+        CompletableFuture<Response> put = ask(leader(0), page);
+        world.run(10 * MILLI);
+        long commit = timestamp();
+        RowSpan read = new RowSpan(Recorded.encode(listed ? ROW : A), listed ? ByteString.EMPTY : null);
+        CompletableFuture<Response> recheck = ask(leader(0), Spans.recheck(read, start, commit));
+        world.run(10 * MILLI);
+        entries.release();
+
+        assertThat(await(put).getTimestamp()).isBetween(start, commit);
+        assertThat(await(recheck).getCode()).isEqualTo(Code.CONFLICT);
     }
 }

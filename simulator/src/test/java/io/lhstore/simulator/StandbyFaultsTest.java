@@ -9,7 +9,10 @@ import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -123,6 +126,33 @@ class StandbyFaultsTest extends Script {
         sites.start();
         eventually("it is refused", () -> sites.job().getState() == ClusterJob.State.FAILED);
         assertThat(await(read(reader, LOW))).isEqualTo("mine");
+    }
+
+    @Test
+    void importsAndSerializableListingsGoOnWhileItTakesBack() {
+        follow();
+        copyOnlyTheLowerHalfOf("new");
+        sites.cut = _ -> true;
+        standby.hosts().forEach(host -> host.hang(List.of(Lane.BULK)));
+        sites.beginPromotion();
+        eventually("it is promoted", () -> status().state().equals("promoted"));
+        seconds(1);
+
+        Recorded txn = begin(reader).serializable();
+        Request page = LoadPage.put(List.of(Recorded.encode(LOW), ByteString.copyFromUtf8("imported")))
+                .setTimestamp(await(on(reader, reader.engine::timestamp)))
+                .build();
+        assertThat(await(on(reader, () -> reader.engine.call(null, page, 3000))).getCode())
+                .as("which leaves its keys to a transaction")
+                .isEqualTo(Response.Code.CONFLICT);
+        RowSpan row = new RowSpan(Recorded.encode(LOW), ByteString.EMPTY);
+        assertThat(await(on(reader, () -> txn.page(row, true, 10))))
+                .singleElement()
+                .matches(entry -> entry.getValue().equals("old"));
+        await(on(reader, txn.write(HIGH, "mine")::commit));
+        assertThat(status().trouble()).contains("still taking back");
+
+        standby.hosts().forEach(host -> host.hang(List.of()));
     }
 
     @Test

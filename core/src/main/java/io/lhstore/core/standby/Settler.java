@@ -88,7 +88,9 @@ public final class Settler {
             wishes.add(new Wish(call, again));
             proceed();
         } else {
-            call.reply(Response.Code.RETRY, "the promotion is still taking back a part of a later snapshot");
+            // An importer leaves a refused page to a transaction, which need not wait.
+            Response.Code code = request.hasPutPage() ? Response.Code.CONFLICT : Response.Code.RETRY;
+            call.reply(code, "the promotion is still taking back a part of a later snapshot");
         }
         return true;
     }

@@ -105,6 +105,7 @@ final class PagePuts {
             ByteString key = entry.key();
             if (range.contains(Keys.position(key))
                     && cells.find(key) == null
+                    && !cells.turns.rowExcludes(key, 0)
                     && !cells.mayHaveChangedSince(key, start)
                     && marks.highest(key) < commit) {
                 taken.add(key.hashCode());
