@@ -7,6 +7,7 @@ import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -170,6 +171,27 @@ class SplitFaultsTest extends Script {
 
         assertValueOrRetry(await(answer), "new");
         reconnect.run();
+    }
+
+    @Test
+    void theTableLearnsOfAChildThatCannotCommitUntilItDoes() {
+        controlNodes = 3;
+        start(3, 1);
+        Hold<RaftMessage> acks = hold(
+                RaftMessage.class,
+                message -> message.getGroup() == 1 && message.getKind() == Kind.APPENDED && cluster.layout.buckets() < 2);
+        // As after a repair of the parent, whose word then no longer tells where the child is.
+        Hold<PeerMessage> parentAlone = hold(PeerMessage.class, message -> message.getReport().getGroupsList().stream()
+                .filter(fact -> fact.getLevel() == 1)
+                .map(GroupFact::getGroup)
+                .toList()
+                .equals(List.of(0)));
+
+        growTo(2);
+
+        assertThat(acks.hasCaught()).isTrue();
+        parentAlone.release();
+        acks.release();
     }
 
     @Test

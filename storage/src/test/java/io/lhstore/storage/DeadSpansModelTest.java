@@ -51,11 +51,11 @@ class DeadSpansModelTest {
         long sequence = 1;
         rows.write(sequence, commit(0, COLUMNS, false));
         for (int step = 0; step < 50; step++) {
-            boolean isCopied = step % 20 == 19;
-            boolean puts = isCopied || random.nextBoolean();
+            boolean puts = random.nextBoolean();
             List<RowChange> changes = commit(random.nextInt(COLUMNS), puts ? 1 << random.nextInt(7) : 900, puts);
-            if (isCopied) {
-                // The replica has missed that commit, and gets all versions from another.
+            if (step % 20 == 19) {
+                // The replica misses some commits, and gets all versions from another.
+                random.ints(8, 0, COLUMNS).forEach(column -> commit(column, 1, true));
                 rows.write(++sequence, List.of(new RowChange.Clear(Range.ALL)));
                 rows.expectCopy(Range.ALL);
                 changes = model.stream()
