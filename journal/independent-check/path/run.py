@@ -115,7 +115,9 @@ def run() -> None:
     healthy()
     record("a")
     record("b")
-    time.sleep(20)
+    while not all("\ncommit " in (folder / f"{name}.rec").read_text() for name in "ab"):
+        assert processes["a"].poll() is None and processes["b"].poll() is None, "a recorder has ended"
+        time.sleep(5)
     end, faults = time.monotonic() + seconds, []
     while time.monotonic() < end:
         faults = faults or rng.sample([crash, crash, pause, pause, pause, pause, pause_worker, crash_all, wipe, drain], 10)
