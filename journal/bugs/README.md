@@ -73,6 +73,8 @@ It held where it was written, and not where a second mechanism met it.
 - [An observer ran for the reserved primary of a large transaction](stand-in-notifies.md)
 - [A repeated deletion that was stopped left its keys on the disks](stopped-repeat-keeps-keys.md)
 - [A sweep that waited for a refill did not act on its keys](sweep-skips-refilled-keys.md)
+- [An import wrote to a row whose turn a serializable reader had](page-ignores-row-turn.md)
+- [An import timed out on a cluster that had just been promoted](import-waits-for-promotion.md)
 - [`import --resume` skipped lines that a recovery may have lost](resumed-import-skips-lost-keys.md)
 - [A clean restart just after a death stopped every commit](clean-stop-before-the-bench.md)
 

@@ -179,13 +179,16 @@ class SplitFaultsTest extends Script {
         start(3, 1);
         Hold<RaftMessage> acks = hold(
                 RaftMessage.class,
-                message -> message.getGroup() == 1 && message.getKind() == Kind.APPENDED && cluster.layout.buckets() < 2);
+                message ->
+                        message.getGroup() == 1 && message.getKind() == Kind.APPENDED && cluster.layout.buckets() < 2);
         // As after a repair of the parent, whose word then no longer tells where the child is.
-        Hold<PeerMessage> parentAlone = hold(PeerMessage.class, message -> message.getReport().getGroupsList().stream()
-                .filter(fact -> fact.getLevel() == 1)
-                .map(GroupFact::getGroup)
-                .toList()
-                .equals(List.of(0)));
+        Hold<PeerMessage> parentAlone = hold(
+                PeerMessage.class,
+                message -> message.getReport().getGroupsList().stream()
+                        .filter(fact -> fact.getLevel() == 1)
+                        .map(GroupFact::getGroup)
+                        .toList()
+                        .equals(List.of(0)));
 
         growTo(2);
 

@@ -3,13 +3,13 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.checker.History;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
-import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.RowSpan;

@@ -94,8 +94,8 @@ class DeadSpansModelTest {
         for (ByteString resume = KEYS.get(backwards ? high : low); resume != null; ) {
             ByteString from = backwards ? KEYS.get(low) : resume;
             ByteString end = backwards ? resume : KEYS.get(high);
-            Rows.Page page = rows.changes(
-                    new Rows.Query(0, 0, snapshot, from, ROW, -1, 30, 1 << 20, false, _ -> ++passed > 0, end, backwards));
+            Rows.Page page = rows.changes(new Rows.Query(
+                    0, 0, snapshot, from, ROW, -1, 30, 1 << 20, false, _ -> ++passed > 0, end, backwards));
             listed.addAll(page.versions());
             resume = page.resume();
         }
