@@ -138,6 +138,7 @@ the [manual](../README.md#manual) describes the product.
 - [A flatter transaction engine](flat-engine.md)
 - [What the first cuts in the commit path add up to](flat-path-so-far.md)
 - [What passes between the parts of a commit](flat-path.md)
+- [A third try at half the CPU for a commit](fewer-steps.md)
 - [Entries and syncs in step](cadence.md)
 - [The Python client](python-client.md)
 - [The launcher and the commands](command-line.md)
@@ -172,6 +173,7 @@ the [manual](../README.md#manual) describes the product.
 | [bucket-path-ring.patch](bucket-path-ring.patch) | `c396c31` |
 | [coordinator-variants.patch](coordinator-variants.patch) | `6fb4e82` |
 | [cadence-entries.patch](cadence-entries.patch) | `e0a01c0` |
+| [fewer-steps.patch](fewer-steps.patch) | `b4d0836` |
 | [flat-path-held.patch](flat-path-held.patch) | `8e5d0cd` |
 | [scale-pace.patch](scale-pace.patch) | `d1c0f9a` |
 | [scale-stalls.patch](scale-stalls.patch) | `bda95fc` |

@@ -239,3 +239,6 @@ serve that commit first. It now waits until the node has stopped. That this was 
 [Shares](shares.md) replaced the start delay and the coordinators' permits. `SharesTest` has the cases of `StartDelayTest` and `PermitLineTest` that still apply, and `AskingForPermitsTest` those of `BusyNodesTest`.
 `SlowNodesTest` withholds permits where it faked a delay. `HoldingBackTest` reads the wait for a permit where it read the delay, with the same limits. `PermitsTest` floods the direct path too. It checks few locks in place of no start delay, and no further permits in place of a limit at rest.
 `CoordinatorFaultsTest` lost its case of a leader's delay that reaches a thin client, since that behaviour is gone: such a client waits at its coordinator, which `PermitsTest` checks.
+
+Two waits [were replaced](fewer-steps.md). `OutboxTest` takes the place of `FlushPolicyTest.answersWaitForTheLastOneButNotForLong`, and `enoughBytesWaitForNothing` now holds its frames by sharing the link.
+`CadenceTest` takes the place of `ThriftTest`'s checks of syncs, which are now 4 and 8 ms apart and not 2.5 and 6.
