@@ -6,11 +6,13 @@ import io.lhstore.raft.Raft;
 import io.lhstore.storage.DataFolder;
 import io.lhstore.storage.os.ThreadPriority;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -33,8 +35,11 @@ final class EarlyClasses {
     /** Returns how many classes the module has. */
     static int loadModuleOf(Class<?> member) {
         try {
+            // A class from an ahead-of-time cache has no code source.
+            String file = "/" + member.getName().replace('.', '/') + SUFFIX;
+            String url = Objects.requireNonNull(member.getResource(file)).toString();
             Path module = Path.of(
-                    member.getProtectionDomain().getCodeSource().getLocation().toURI());
+                    new URI(url.substring(0, url.length() - file.length()).replaceAll("^jar:|!$", "")));
             if (Files.isDirectory(module)) {
                 return loadAll(module);
             }
