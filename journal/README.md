@@ -141,6 +141,8 @@ the [manual](../README.md#manual) describes the product.
 - [A third try at half the CPU for a commit](fewer-steps.md)
 - [Entries and syncs in step](cadence.md)
 - [The Python client](python-client.md)
+- [Observers, ranges and recipes in Python](python-whole-job.md)
+- [A cluster for users' own tests](test-cluster.md)
 - [The launcher and the commands](command-line.md)
 - [What surrounds a node: its log's reader, its memory and its launcher](surroundings.md)
 - [What an operator meets](operator-surprises.md)

@@ -11,6 +11,8 @@ import picocli.CommandLine.TypeConversionException;
 
 /** The JVM options of a node. A heap is sized before the JVM starts, so the launcher script asks this program first. */
 public final class NodeJvm {
+    static final String NEW_ADDRESS = "lhstore.newAddress";
+
     private NodeJvm() {}
 
     /** Takes the arguments of {@code lhstore node}, and prints one variable or option a line. */
@@ -88,6 +90,15 @@ public final class NodeJvm {
         if (!budget.isSmall()) {
             aheadOfTimeCache().ifPresent(cache -> options.add("-XX:AOTCache=" + cache));
         }
+        return options;
+    }
+
+    /** Overrides for a small node on {@link FreePorts} that lives for one test, and so is mostly its start. */
+    public static List<String> quickStart() {
+        List<String> options = new ArrayList<>(List.of(
+                "-XX:TieredStopAtLevel=1", "-XX:+UnlockDiagnosticVMOptions", "-XX:-BytecodeVerificationRemote"));
+        options.add("-D" + NEW_ADDRESS + "=true");
+        aheadOfTimeCache().ifPresent(cache -> options.add("-XX:AOTCache=" + cache));
         return options;
     }
 

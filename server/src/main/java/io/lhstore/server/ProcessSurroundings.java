@@ -114,4 +114,9 @@ record ProcessSurroundings(
         }
         return metrics;
     }
+
+    @Override
+    public boolean hasNewAddress() {
+        return Boolean.getBoolean(NodeJvm.NEW_ADDRESS);
+    }
 }

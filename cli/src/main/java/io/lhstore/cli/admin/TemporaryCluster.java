@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.client.Store;
 import io.lhstore.server.LocalCluster;
+import io.lhstore.server.NodeJvm;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -45,12 +47,14 @@ final class TemporaryCluster implements Callable<Integer> {
         Path folder = Files.createTempDirectory("lhstore-test");
         LocalCluster cluster = LocalCluster.at(folder);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(cluster)));
+        List<String> jvmOptions = new ArrayList<>(NodeJvm.quickStart());
+        // A node that is killed as it starts leaves its unpacked libraries behind.
+        jvmOptions.add("-Djava.io.tmpdir=" + folder);
         LocalCluster.Options options = LocalCluster.Options.forTests()
                 .nodes(nodes)
                 .replicas(Math.min(nodes, REPLICAS))
                 .buckets(BUCKETS_PER_NODE * nodes)
-                // A node that is killed as it starts leaves its unpacked libraries behind.
-                .jvmOptions(_ -> List.of("-XX:TieredStopAtLevel=1", "-Djava.io.tmpdir=" + folder));
+                .jvmOptions(_ -> jvmOptions);
         answer(() -> "ok " + cluster.up(options).addresses());
         new BufferedReader(new InputStreamReader(System.in, UTF_8))
                 .lines()

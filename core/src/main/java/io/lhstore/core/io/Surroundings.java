@@ -75,4 +75,9 @@ public interface Surroundings {
     default String caller(long connection) {
         return "connection " + connection;
     }
+
+    /** Whether its address has just been reserved for a new cluster, so that no other can expect a member there. */
+    default boolean hasNewAddress() {
+        return false;
+    }
 }

@@ -118,7 +118,7 @@ final class Pledging {
     }
 
     private void pledge(Pledge request) {
-        if (context.clock.monotonic() < listensUntil) {
+        if (context.clock.monotonic() < listensUntil && !context.surroundings.hasNewAddress()) {
             return;
         }
         lapsesAt = context.now() + LAPSE_MILLIS;
