@@ -228,13 +228,17 @@ public class Mixed {
     public static void main(String[] args) throws Exception {
         name = args[2];
         for (int i = 0; i < 4; i++) {
-            STORES.add(Store.builder().addresses(args[0]).coordinated(i % 2 == 0).frozenImage(i == 1)
-                    .timeout(Duration.ofSeconds(i < 2 ? 60 : 3)).connect());
+            Store.Builder builder = Store.builder().addresses(args[0]).coordinated(i % 2 == 0).frozenImage(i == 1);
+            Optional.ofNullable(System.getenv("LHSTORE_TLS")).map(Path::of).ifPresent(builder::tls);
+            STORES.add(builder.timeout(Duration.ofSeconds(i < 2 ? 60 : 3)).connect());
         }
         Store patient = STORES.get(0);
         index = new Index(patient, "index", 3);
         queue = new DueQueue(patient, "queue", 2);
-        patient.observers().define("receipts", column(PAGE - 1));
+        if (name.equals("define")) {
+            patient.observers().define("receipts", column(PAGE - 1));
+            System.exit(0);
+        }
         since = patient.timestamp();
         Runnable hot = () -> read(view -> get(view, "hot" + random(3), "v"));
         Runnable peek = () -> read(view -> get(view, front(), column(0)));

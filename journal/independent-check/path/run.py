@@ -39,12 +39,12 @@ def start(node: str) -> None:
         stdout=open(folder / f"{node[-5:]}.log", "a"), stderr=subprocess.STDOUT)
 
 
-def record(name: str) -> None:
+def record(name: str, role: str = "client") -> None:
     processes[name] = subprocess.Popen(
         [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-cp", f"{jars}/*",
          Path(__file__).parent / "Mixed.java", CLUSTER, folder / "stop", name],
         stdout=open(folder / f"{name}.rec", "w"), stderr=open(folder / f"{name}.log", "w"),
-        env=os.environ | ({"LHSTORE_TLS": tls("client")[1]} if TLS else {}))
+        env=os.environ | ({"LHSTORE_TLS": tls(role)[1]} if TLS else {}))
 
 
 def healthy() -> dict:
@@ -113,6 +113,8 @@ def run() -> None:
         start(node)
     cli("init", "--buckets", "2", "--bucket-size", "1MiB", "--retention", "10s")
     healthy()
+    record("define", "admin")
+    assert processes["define"].wait(100) == 0
     record("a")
     record("b")
     while not all("\ncommit " in (folder / f"{name}.rec").read_text() for name in "ab"):
