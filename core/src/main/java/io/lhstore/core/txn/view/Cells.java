@@ -9,7 +9,6 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
@@ -101,10 +100,7 @@ public final class Cells {
             Cell cell = find(span.from());
             return cell == null ? List.of() : List.of(cell);
         }
-        long position = Keys.position(span.from());
-        return all().stream()
-                .filter(cell -> Keys.position(cell.key) == position && span.contains(cell.key))
-                .toList();
+        return byKey.within(span);
     }
 
     /** Whether no key is in use, so that the rows show all. */

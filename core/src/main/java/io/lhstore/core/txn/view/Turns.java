@@ -210,7 +210,9 @@ public final class Turns {
 
     /** The row's writers are shut out by now. Those that got in before must end before the holder starts. */
     private void grantRow(Call call, long lastLock) {
-        for (Cell cell : cells.within(new RowSpan(RowSpan.rowOf(call.request().getKey()), ByteString.EMPTY))) {
+        RowSpan row = new RowSpan(RowSpan.rowOf(call.request().getKey()), ByteString.EMPTY);
+        // Many come in key order, and the last of those tends to be unlocked last.
+        for (Cell cell : cells.within(row).reversed()) {
             if (cell.lock != null && cell.lockNumber() <= lastLock) {
                 cells.afterUnlock(cell, call, () -> grantRow(call, lastLock));
                 return;

@@ -1,0 +1,59 @@
+package io.lhstore.core.txn.view;
+
+import static io.lhstore.core.io.RowsContract.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.RowSpan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+@NullMarked
+class CellTableTest {
+    private final CellTable table = new CellTable();
+    private final Set<Cell> model = new HashSet<>();
+    private final Random random = new Random(1);
+
+    @Test
+    void aSpanHasItsCellsWhileTheTableGrowsAndShrinks() {
+        // It keeps those of the first round, whose keys have other cells in the second.
+        List<Cell> made = new ArrayList<>();
+        for (int round = 0; round < 2; round++) {
+            for (int i = 0; i < 2000; i++) {
+                made.add(table.obtain(anyKey(random.nextInt(10))));
+                model.add(made.getLast());
+                check();
+            }
+            Collections.shuffle(made, random);
+            for (Cell cell : made) {
+                table.remove(cell);
+                model.remove(cell);
+                check();
+            }
+            assertThat(table.isEmpty()).isTrue();
+        }
+    }
+
+    /** The two endings have one hash code. */
+    private ByteString anyKey(int row) {
+        return key("row" + row, random.nextInt(200) + (random.nextBoolean() ? "Aa" : "BB"));
+    }
+
+    private void check() {
+        if (random.nextInt(10) == 0) {
+            int row = random.nextInt(10);
+            RowSpan span = new RowSpan(anyKey(row), random.nextBoolean() ? anyKey(row) : ByteString.EMPTY);
+            assertThat(new HashSet<>(table.within(span)))
+                    .isEqualTo(model.stream()
+                            .filter(cell -> span.contains(cell.key))
+                            .collect(Collectors.toSet()));
+        }
+    }
+}
