@@ -19,6 +19,7 @@ import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
+import io.lhstore.protocol.wire.JobOrder;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
@@ -148,6 +149,10 @@ final class PointTaker {
 
     /** Returns whether it begins at that point, as it may if an earlier job has only just been stopped. */
     private boolean createFeed(Catalog.@Nullable Link last) throws IOException {
+        // A job's end drops its feed, a moment before its carrier hears of that.
+        if (store.admin().restores().order(job, JobOrder.newBuilder()).getState() != ClusterJob.State.RUNNING) {
+            throw new CancellationException();
+        }
         if (own().filter(one -> !one.ended().isEmpty()).isPresent()) {
             feeds.drop(feed);
         }

@@ -37,7 +37,7 @@ final class SavedChain {
     }
 
     /** Each key gets its value in one of the links. Before that, it has a wrong one or is deleted. */
-    private static void write(Store store, int link) {
+    static void write(Store store, int link) {
         if (link == LINKS.size() - 1) {
             store.observers().define("links");
             store.observers().define("score");

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * A backup with all that it follows. A full backup is a chain of one link.
@@ -125,13 +126,21 @@ public record Chain(List<Link> links) {
     /** The files of each link that have keys for those ranges, which lie within that part of the {@link #largest}. */
     public List<Errand.Read.Link> filesFor(Contents.Part part, List<Range> ranges) {
         Link largest = largest();
+        return files(link -> link.url.equals(largest.url) ? List.of(part) : link.contents.partsIn(ranges));
+    }
+
+    /** The same for any ranges. */
+    public List<Errand.Read.Link> filesFor(List<Range> ranges) {
+        return files(link -> link.contents.partsIn(ranges));
+    }
+
+    private List<Errand.Read.Link> files(Function<Link, List<Contents.Part>> wanted) {
         return links.stream()
                 .map(link -> Errand.Read.Link.newBuilder()
                         .setUrl(link.url)
-                        .addAllFiles((link.url.equals(largest.url) ? List.of(part) : link.contents.partsIn(ranges))
-                                .stream()
-                                        .map(file -> link.contents.reading(file).build())
-                                        .toList())
+                        .addAllFiles(wanted.apply(link).stream()
+                                .map(file -> link.contents.reading(file).build())
+                                .toList())
                         .build())
                 .toList();
     }

@@ -3,7 +3,6 @@ package io.lhstore.backup.points;
 import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
-import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.MergedLinks;
 import io.lhstore.backup.format.Tally;
 import io.lhstore.client.Gap;
@@ -11,6 +10,7 @@ import io.lhstore.client.Gaps;
 import io.lhstore.client.Scan;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.KeyGap;
@@ -49,17 +49,16 @@ public final class BackupKeys {
         });
     }
 
-    /** Gives each key of those ranges once. */
+    /** Gives each key of those ranges once, in one pass over each link. */
     public static void read(Chain chain, List<Range> ranges, Function<String, Archive> places, Tally tally, Taker taker)
             throws IOException {
-        for (Contents.Part part : chain.largest().contents().partsIn(ranges)) {
-            List<Range> wanted = Chain.within(part, ranges);
-            try (MergedLinks entries = new MergedLinks(chain.filesFor(part, wanted), places, tally, (_, _) -> {})) {
-                for (Response.Entry entry; (entry = entries.next()) != null; ) {
-                    long position = Keys.position(entry.getKey());
-                    if (wanted.stream().anyMatch(range -> range.contains(position))) {
-                        taker.take(entry);
-                    }
+        RangeSet wanted = new RangeSet();
+        ranges.forEach(wanted::add);
+        try (MergedLinks entries = new MergedLinks(chain.filesFor(ranges), places, tally, (_, _) -> {})) {
+            for (Response.Entry entry; (entry = entries.next()) != null; ) {
+                long position = Keys.position(entry.getKey());
+                if (wanted.covers(new Range(position, position))) {
+                    taker.take(entry);
                 }
             }
         }
