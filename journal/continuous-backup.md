@@ -12,7 +12,7 @@ a command had to run them, a chain ended at 100 links, and no link could ever be
 | Fold the oldest links into the full copy whenever the chain is full | 40 TB written every 100 minutes, and no point older than that. |
 | Fold a hundredth of the hash ranges each minute | The same bytes, evenly. |
 | Merge neighbours and remove them, so that old points thin out | Least space. But yesterday's mistake could be undone only to within hours. |
-| Keep each point's link, and add links that span 16, 256, 4,096 points | Chosen. A week of minutes has chains of at most 49 links, and a change is written four times. With 8 it would be five times, and with 32 three times but over 70 links. |
+| Keep each point's link, and add links that span 16, 256, 4,096 points | Chosen. A week of minutes has chains of up to 48 links, or 60 until a month's fold, and a change is written four times. With 8 it would be five times, and with 32 three times but over 70 links. |
 
 The full copy is folded only with links of dropped points, once those are half of its size. So a fold writes at most three bytes for each that it takes in. It is also folded after 30 days, or a quiet cluster's deleted keys would never leave.
 
@@ -54,6 +54,37 @@ because a second command without it would have cut 30 days to the default 7.
 
 The seeds have no archive. `PointFaultsTest` runs the real catalog, merges, pruning and readers on files in memory. Before each change of a file it copies them all, compares every point with a model, lets a new director finish, and
 looks for litter. It also pauses a director, or a reader, at any step while another director works. `ContinuousBackupFaultsTest` has the control group's side in the simulator.
+
+Eight bugs were made by hand, and the tests caught each. Five are kept as plants.
+
+Drills on real processes, each once, compared the SHA-256 of exports:
+
+| drill | result |
+|---|---|
+| TLS and SeaweedFS, a point a second, `--keep 20s`, six minutes | Two levels of merges and a fold. The folders were as many as the catalog's. No log had a key. A reader with read-only keys got its warning and the same bytes. |
+| The carrier is killed after 3 of 32 files of the first copy | Another finished that same copy. |
+| A restore's only node is killed for 45 s, with `--keep 30s` | Its point stayed. A command without `--to` joined, and the keys were the same. |
+| A lost bucket is refilled from the place | A full copy followed by itself. |
+| A file is damaged | `status` named it at the next merge, and an export left no file. After `feed drop` the newest point was whole. |
+| Nodes of 0.4.0 | `--continuous` and `--to` are refused. |
+
+The first drill left a draft of a full copy behind. `--stop` drops the feed, and a carrier that had yet to hear of the stop took that for a lost feed. It now asks first. No test has that race.
+
+## Measured
+
+Nodes, server and command shared two cores of a machine at a load of about 80, so these are upper bounds, from single runs. The data is `crawl`'s. Times leave out the command's start.
+
+| | 3,001 keys | 1.5 million keys, 877 MiB |
+|---|--:|--:|
+| `export --from-backup`, from a folder | 0.2 s | 10.0 and 9.3 s, into `sha256sum` |
+| The same for a prefix that no row has | | 1.4 s |
+| The same for one part of eight | | 0.8 s |
+| The first copy, from its carrier's death on | | 36 s |
+| `restore --to` into one node, from its restart on | | 22 s |
+| Points, at `--every 1s` with no writes | one a second | one a second |
+
+An export first went part by part as a restore does, and so fetched each file of a coarse link once for each part that it covers: 13 s for 7 MiB on S3, and 12.0 and 11.5 s for the large folder. It now passes over each link once.
+That was not timed on S3 again. A restore still reads so, which is why files are kept near 16 MiB. No merge or fold of over 10 MiB was timed, nor what the job costs a cluster at its peak.
 
 ## Open
 
