@@ -51,6 +51,17 @@ class HotRowsTest extends Script {
     }
 
     @Test
+    void oneSlowFollowerDoesNotSlowARowThatOthersQueueFor() {
+        start(3, 1);
+        long usual = contend(Options.DEFAULT, A).getCount();
+        for (var follower : followers(0)) {
+            Runnable mend = follower.slowLog(6 * MILLI);
+            assertThat(contend(Options.DEFAULT, A).getCount()).isGreaterThan(usual * 8 / 10);
+            mend.run();
+        }
+    }
+
+    @Test
     void aSpareTimestampGoesOnlyToAWaiterThatCameBeforeTheGrantAndOnlyOnce() {
         start(3, 1);
         assertThat(handOver(A, true, 0)).isEqualTo(List.of(true, false));

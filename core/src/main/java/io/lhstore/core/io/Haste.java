@@ -56,9 +56,13 @@ public final class Haste {
         }
     }
 
-    /** If so, that holds until the end of this turn. */
+    public boolean awaitsRound(int group) {
+        return !groups.isEmpty() && groups.containsKey(group);
+    }
+
+    /** The same as the round is sent, after which it holds only until the end of this turn. */
     public boolean coversRound(int group) {
-        if (groups.isEmpty() || !groups.containsKey(group)) {
+        if (!awaitsRound(group)) {
             return false;
         }
         groups.put(group, Long.MIN_VALUE);
