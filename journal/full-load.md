@@ -141,6 +141,21 @@ Over the whole run p99 was 250 ms, against a limit of 131. It was about 120 unti
 
 *With those fixes, does the whole scenario pass?* Ten minutes at 150,000 a second with both faults, and two at 195,000.
 
+**No.** That was at 9f8f2fcd's code less two changes that landed meanwhile (the final [bars](cadence.md), and faster copies). Nothing was wrong in 362 million checks, though one machine's closing audit did not finish, since outcomes from a stall were too old to settle.
+It held the rate for 459 s, through 5,000 splits and the oracle's death, which can't be seen in the figures. Then:
+
+- **The disks were "full" with 15 GiB free.** The machines have 32 GiB, on a file system that claims 252. So each of the 15 loops kept a reserve of 1 GiB, and not of 136 MiB. Three stalls of 20 to 40 s followed, with 9.9 million
+  transactions dropped or failed, and no node had room to repair the lost machine.
+- **The hottest score fell behind,** long before that. It needs 11.4 commits a second, and a round took about 90 ms. Its queue grew to 30 s in four minutes, and then a transaction failed about every second.
+  We first meant to grant the next turn before the commit is replicated, and found that it is so already. A holder waits for the slowest of five prewrites, so its entries now go to both followers at once.
+- **p99 was 261 ms in a usual second, against a limit of 188.** Four to ten storage machines were set aside at any time. One workers' machine lost half of its time to its host throughout, and its own *median* was 390 ms. That is 2.5% of all transactions.
+
+A commit cost the nodes 835 µs, the agents 138 and the workers 428.
+
+## The whole again
+
+*With the reserve that a disk of 32 GiB would get, and the shorter round, does anything still fail?* It is also the first run at size with the new rations and the faster copies.
+
 ## What is left
 
 - **The tail comes in spells of 10 to 15 s,** at another place in each run. Between them p99 is about 100 to 150 ms. We have not traced one. Hosts that take a machine's cores away (16% in one sample), compactions and moving leaders are the suspects.
