@@ -242,3 +242,8 @@ serve that commit first. It now waits until the node has stopped. That this was 
 
 Two waits [were replaced](fewer-steps.md). `OutboxTest` takes the place of `FlushPolicyTest.answersWaitForTheLastOneButNotForLong`, and `enoughBytesWaitForNothing` now holds its frames by sharing the link.
 `CadenceTest` takes the place of `ThriftTest`'s checks of syncs, which are now 4 and 8 ms apart and not 2.5 and 6.
+Three set-ups rested on luck, and changed with no change of what they demand:
+
+- `StalledBucketTest` needs the child's leader among the lost nodes, and got it from a choice of the balancer. It now loses the parent's leader, and keeps a follower.
+- `LoopsTest` once counted nine replicas of eight buckets on two nodes of three, which we put down to moves between a process's loops. It now waits for the same figures.
+- `bin/upgrade-test`'s loads last twice as long. On a crowded machine one had ended early, and its closing `verify` rightly refused to compare a node that the test had stopped.

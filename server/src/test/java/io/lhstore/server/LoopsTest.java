@@ -57,12 +57,15 @@ class LoopsTest {
                         .tls(cluster.tlsFolder("client").orElseThrow())
                         .connect()) {
             fill(client);
-            assertThat(store.admin().awaitHealthy().nodes())
-                    .extracting(Status.Node::id, Status.Node::address, Status.Node::loops, Status.Node::replicas)
-                    .containsExactly(
-                            tuple(1, cluster.address(1), 2, 8),
-                            tuple(2, cluster.address(2), 2, 8),
-                            tuple(3, cluster.address(3), 2, 8));
+            // A replica counts twice while it moves between the loops of a process.
+            await().atMost(PATIENCE)
+                    .untilAsserted(() -> assertThat(store.admin().awaitHealthy().nodes())
+                            .extracting(
+                                    Status.Node::id, Status.Node::address, Status.Node::loops, Status.Node::replicas)
+                            .containsExactly(
+                                    tuple(1, cluster.address(1), 2, 8),
+                                    tuple(2, cluster.address(2), 2, 8),
+                                    tuple(3, cluster.address(3), 2, 8)));
             assertThat(store.admin().reasonsNotToStop(List.of(1), PATIENCE)).isEmpty();
 
             cluster.stop(1);

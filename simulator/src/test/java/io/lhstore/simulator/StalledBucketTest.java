@@ -34,9 +34,11 @@ class StalledBucketTest extends Script {
         controlNodes = 3;
         replicas = 5;
         start(5, 1);
-        Host kept = leader(0);
         doomed = followers(0);
+        Host kept = doomed.removeLast();
         keepParentFrom(doomed.removeFirst());
+        // It will lead the child too. The first and the last are drained.
+        doomed.add(1, leader(0));
         growTo(2);
         Host added = addNode();
         drain(doomed.getFirst());
