@@ -141,9 +141,15 @@ final class ClientLoop extends PacedLoop {
         for (int due = steps.size(); due > 0; due--) {
             safeExecute(steps.remove());
         }
+    }
+
+    /** This comes after the turn's last writes, one of which may have failed and so asked for a step. */
+    @Override
+    protected long turnTook(long nanos) {
         if (!steps.isEmpty() || starts.areWanted()) {
             execute(this::beginTurn);
         }
+        return 0;
     }
 
     /** Netty asks this before it sleeps. */
