@@ -224,6 +224,38 @@ No second reader has judged these.
 | `LoopsTest` | A new folder's default is one loop for each eight cores. |
 | `FeedTest` | Its readers give `--ack` and `--part 1/1`, since nothing is acknowledged unasked any more. |
 
+## The failed seeds have another workload
+
+All seeds now also draw serializable transactions, ranges, a queue and pages. Those that are 3 mod 5, which 22 of the 85 in `failed-seeds.txt` are, also change the number of replicas. A model that wrote none of that judged it.
+
+**They don't keep their old workload, since those that it tried had lost their bugs already.** It took three fixes back, one at a time, on 8db31372 and on d449778c. Seeds 5979, 9612, 7848, 1159 and 33248 passed on both,
+although the first three had failed only hours before 8db31372. Any change in timing gives a seed another course. Four more fixes could not be taken back by their patches, and the older seeds were not tried.
+So the file is 85 more seeds, and only a scripted test guards a bug.
+
+| seeds | what guards their bug |
+|---|---|
+| 5979, 9612, 168268, 20520, 1499, 10488 | The tests that came with the fixes, in `PaceTest`, `DiagnosisTest`, `TableCrowdTest`, `LossesTest` and `RestoreFaultsTest` |
+| 1159, 33248 | New: `SplitFaultsTest.theTableLearnsOfAChildThatCannotCommitUntilItDoes`, which fails without the fix |
+| 1973, 2367 | New: core's `PeersTest`, which fails without the fix |
+| 3023 | The rule that made it wait is gone, since siblings share a vote. |
+| 7848 | Nothing. It was a false alarm of the simulator's own check. |
+| 6185, 42333 | No test came with the fix, and none was written now. |
+
+## A second reader of the next two sections
+
+The same model compared each test with its form at 8db31372.
+
+| test | verdict |
+|---|---|
+| `RocksRowsTest` | As strict. Keys that a listing does not want make no span, so only the tombstones' removal can take it from over 10 times a clean listing's time to under 3. |
+| `LoopsTest`, `LostEngineTest`, the sweeps' writer, `HoldingBackTest`, `AskingForPermitsTest` | As strict, or stricter. |
+| `PermitsTest`, `CoordinatorFaultsTest` | The limits on rates are the same. The least share in `PermitsTest` is 32 where the least permits were 64, which its entry leaves out. |
+| `SharesTest` | **Covers less.** `PermitLineTest` also showed that a burst at a node at rest is bounded, and that a peer's queue lowers the limit. Neither case has a successor here. |
+| `FlushPolicyTest`, not listed before | Its gathered answers have moved to `OutboxTest`. Their longest wait is now a third of a heartbeat, where it was 1.5 ms. |
+| `ThriftTest`, not listed before | Its spaced syncs have moved to `CadenceTest`, **but for one case:** neither shows that urgent work syncs at once. `NodeLoop.maySync` still does that. |
+
+It did not compare `SlowNodesTest` or `bin/power-loss`.
+
 ## A folder's loops start with less memory
 
 `LoopsTest.aFolderGetsMoreLoopsAndNeverFewer` expected the refusal that [was the bug](bugs/loops-refuse-less-memory.md). It now expects it for a further loop, and reads all keys from two loops in 512 MiB.
@@ -234,7 +266,8 @@ The simulator now waits for the sweeps' own writer before it checks observers. A
 
 `LostEngineTest` hung once, and left no trace. One of its cases pauses a node and then waits for good until a commit blocks. But `LocalCluster.pause` returned once the signal was sent, and on a busy machine the node can
 serve that commit first. It now waits until the node has stopped. That this was the hang is a guess: 17 runs of the whole class before the change all passed.
-| `RocksRowsTest.theTombstonesOfAQueueRowGoSoonAfterTheSafePoint` | Listings now jump over recent deletions, so its listing no longer wants the deleted keys. It passes their tombstones as before, with the same limits. |
+
+Listings now jump over recent deletions, so that of `RocksRowsTest.theTombstonesOfAQueueRowGoSoonAfterTheSafePoint` no longer wants the deleted keys. It passes their tombstones as before, with the same limits.
 
 [Shares](shares.md) replaced the start delay and the coordinators' permits. `SharesTest` has the cases of `StartDelayTest` and `PermitLineTest` that still apply, and `AskingForPermitsTest` those of `BusyNodesTest`.
 `SlowNodesTest` withholds permits where it faked a delay. `HoldingBackTest` reads the wait for a permit where it read the delay, with the same limits. `PermitsTest` floods the direct path too. It checks few locks in place of no start delay, and no further permits in place of a limit at rest.
