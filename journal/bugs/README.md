@@ -82,6 +82,8 @@ It held where it was written, and not where a second mechanism met it.
 
 A shared queue, lock or limit let some work hold up the rest.
 
+- [A Java store hung for good after its nodes were killed](failed-write-strands-a-store.md)
+- [Each listing and each recheck passed all locks of a large commit](listings-pass-all-locks.md)
 - [A node that was behind spent its time looking at what waited](waiting-calls-fill-the-loop.md)
 - [After a backup, reads of a `Counter` grew slower for 8 days](backup-slows-counter.md)
 - [Large transactions starved small ones](bulk-writers-starve-small-ones.md)

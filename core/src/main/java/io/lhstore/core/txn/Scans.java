@@ -115,7 +115,8 @@ public final class Scans {
         Cell locked = null;
         Set<ByteString> undecided = new TreeSet<>(Keys.ORDER);
         Batch newest = Batch.PAST;
-        for (Cell cell : cells.all()) {
+        ByteString prefix = request.getScan().getPrefix();
+        for (Cell cell : RowSpan.isBound(prefix) ? cells.within(new RowSpan(prefix, ByteString.EMPTY)) : cells.all()) {
             boolean blocks = cell.blocks(request.getTimestamp()) && cell.lockNumber() <= lastLock;
             if ((blocks || cell.outcomes != null)
                     && (isWithin(request, cell.key) || Sweeping.concerns(request, cell.key))) {
