@@ -248,13 +248,11 @@ The same model compared each test with its form at 8db31372.
 | test | verdict |
 |---|---|
 | `RocksRowsTest` | As strict. Keys that a listing does not want make no span, so only the tombstones' removal can take it from over 10 times a clean listing's time to under 3. |
-| `LoopsTest`, `LostEngineTest`, the sweeps' writer, `HoldingBackTest`, `AskingForPermitsTest` | As strict, or stricter. |
+| `LoopsTest`, `LostEngineTest`, the sweeps' writer, `bin/power-loss`, `SlowNodesTest`, `HoldingBackTest`, `AskingForPermitsTest` | As strict, or stricter. |
 | `PermitsTest`, `CoordinatorFaultsTest` | The limits on rates are the same. The least share in `PermitsTest` is 32 where the least permits were 64, which its entry leaves out. |
 | `SharesTest` | **Covers less.** `PermitLineTest` also showed that a burst at a node at rest is bounded, and that a peer's queue lowers the limit. Neither case has a successor here. |
 | `FlushPolicyTest`, not listed before | Its gathered answers have moved to `OutboxTest`. Their longest wait is now a third of a heartbeat, where it was 1.5 ms. |
 | `ThriftTest`, not listed before | Its spaced syncs have moved to `CadenceTest`, **but for one case:** neither shows that urgent work syncs at once. `NodeLoop.maySync` still does that. |
-
-It did not compare `SlowNodesTest` or `bin/power-loss`.
 
 ## A folder's loops start with less memory
 

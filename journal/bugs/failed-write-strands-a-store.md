@@ -10,4 +10,4 @@ Writes are gathered on every connection that serves several loops, and under loa
 
 **Fix.** The thread looks for wanted steps after the writes.
 
-**Test.** `ClientLoopTest`, which failed before. The hung process was gone before anybody took its stacks, and one more such run did not hang. So that this was its cause is inferred.
+**Test.** `ClientLoopTest`, which failed before. The hung process was gone before anybody took its stacks, and a second try, which was cut short, showed no hang. So that this was its cause is inferred.
