@@ -51,6 +51,13 @@ public final class CombinerQueues {
                 && ownerOf(Keys.row(key)) != null;
     }
 
+    /** Reads the row or the column of a record's addition, which has those two and then its amount. */
+    public static byte[] field(ByteBuffer record) {
+        byte[] field = new byte[record.getShort()];
+        record.get(field);
+        return field;
+    }
+
     /** Whether the record waits for the end of an import, which may yet write the numbers that it adds to. */
     public static boolean isParked(byte[] record) {
         return record.length >= Short.BYTES && ByteBuffer.wrap(record).getShort() == PARKED;

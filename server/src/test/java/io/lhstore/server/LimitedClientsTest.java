@@ -15,6 +15,7 @@ import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.recipes.Combiner;
 import io.lhstore.client.testing.Crashes;
 import io.lhstore.protocol.rights.Rights;
 import io.lhstore.server.link.LinkAgent;
@@ -29,7 +30,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -132,6 +135,39 @@ class LimitedClientsTest {
                         "forbidden", () -> snapshot.list("secret:" + own, "").toList());
             }
             assertRefused("admin certificate", () -> store.admin().maintenance(PATIENCE));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCombinerAddsOnlyToRowsThatTheAdderMayWrite(boolean coordinated) {
+        String own = "adder-" + coordinated;
+        Rights rights = new Rights(own, List.of(), List.of(copyFromUtf8(own), copyFromUtf8("combiner:" + own + ":")));
+        Combiner folder = new Combiner(admin, own, 1);
+        folder.define();
+        // So many are compressed.
+        Map<Key, Long> amounts = new LinkedHashMap<>();
+        IntStream.range(0, 100).forEach(i -> amounts.put(Key.of(own + i), 1L));
+        try (Store store = builder(issue(rights)).coordinated(coordinated).connect()) {
+            Runnable add = () -> store.transact(tx -> {
+                new Combiner(store, own, 1).add(tx, amounts);
+                return true;
+            });
+            add.run();
+            amounts.put(Key.of("balance"), 1000L);
+            assertRefused("forbidden", add::run);
+            assertRefused("forbidden", () -> put(store, "combiner:" + own + ":0"));
+        }
+        try (var _ = folder.run(1)) {
+            await().atMost(PATIENCE).until(() -> has(admin, own + 99));
+        }
+        assertThat(has(admin, "balance")).isFalse();
+    }
+
+    @Test
+    void aVerificationIsRefusedAndFindsNoDamage() {
+        try (Store store = builder(team("verifier")).connect()) {
+            assertRefused("forbidden", () -> store.admin().verify());
         }
     }
 

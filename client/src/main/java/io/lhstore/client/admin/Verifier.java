@@ -2,7 +2,6 @@ package io.lhstore.client.admin;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
-import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Patience;
@@ -96,7 +95,7 @@ final class Verifier {
                 from = comparePage(used, range, from, patience.millis());
                 looks = 0;
                 patience = newPatience();
-            } catch (Difference | UnavailableException | RefusedException e) {
+            } catch (Difference | UnavailableException e) {
                 boolean again = e instanceof UnavailableException ? patience.tryAgain() : ++looks < LOOKS;
                 if (!again) {
                     problems.put(bucket.getGroup(), Groups.name(bucket.getGroup()) + ": " + e.getMessage());

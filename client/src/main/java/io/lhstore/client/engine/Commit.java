@@ -407,7 +407,10 @@ public final class Commit {
                     switch (response.getCode()) {
                         case OK -> succeed(shared ? response.getTimestamp() : timestamp);
                         case ROLLED_BACK ->
-                            rollBack(writes.size(), new ConflictException("rolled back: its locks had expired"));
+                            rollBack(
+                                    writes.size(),
+                                    new ConflictException(
+                                            "rolled back: its locks had expired, or somebody has aborted it"));
                         default -> unknown(Engine.failure(response));
                     }
                 },

@@ -1,5 +1,6 @@
 package io.lhstore.client.recipes;
 
+import static io.lhstore.protocol.CombinerQueues.field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Entry;
@@ -249,12 +250,6 @@ public final class Combiner {
                 .put(column)
                 .putLong(amount)
                 .array();
-    }
-
-    private static byte[] field(ByteBuffer bytes) {
-        byte[] field = new byte[bytes.getShort()];
-        bytes.get(field);
-        return field;
     }
 
     private static BigInteger number(byte @Nullable [] text) {

@@ -1,7 +1,9 @@
 package io.lhstore.protocol.rights;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.request.ClientTag;
@@ -13,15 +15,20 @@ import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a named client's requests, which may be malformed. An operation that is not listed here is closed to it. */
 public final class RequestGuard {
     private final Rights rights;
     private final ByteString tag;
+    private final Function<ByteString, byte[]> unpack;
 
-    public RequestGuard(Rights rights) {
+    /** @param unpack gives a value from its stored form */
+    public RequestGuard(Rights rights, Function<ByteString, byte[]> unpack) {
+        this.unpack = unpack;
         this.rights = rights;
         tag = new ClientTag(rights.name(), "", false).pack();
     }
@@ -52,7 +59,8 @@ public final class RequestGuard {
             case GET, RECHECK -> rights.mayRead(key);
             case SCAN, LIST_SPAN, CHANGES -> mayScan(ScanFilters.scanOf(request));
             case PREWRITE ->
-                rights.mayWrite(key) && rights.mayWrite(request.getPrewrite().getPrimary());
+                mayPut(key, request.getPrewrite().getValue())
+                        && rights.mayWrite(request.getPrewrite().getPrimary());
             // A check may roll back. Nodes ask about the locks that a client meets, so it needs no right to their
             // primaries.
             case TURN, RENEW_TURN, ASK_ROOM, COMMIT, ROLLBACK, CHECK, RENEW -> rights.mayWrite(key);
@@ -86,7 +94,8 @@ public final class RequestGuard {
                         && mayRead(order.getRead().getTurnsList());
             case PAGE -> mayRead(order.getPage());
             case COMMIT ->
-                order.getCommit().getWritesList().stream().allMatch(write -> mayWrite(write.getKey()))
+                order.getCommit().getWritesList().stream()
+                                .allMatch(write -> mayPut(Coordinator.keyOf(write.getKey()), write.getValue()))
                         && order.getCommit().getReadsList().stream()
                                 .allMatch(seen -> rights.mayRead(Coordinator.keyOf(seen.getKey())))
                         && mayRead(order.getCommit().getReadTurnsList());
@@ -116,8 +125,34 @@ public final class RequestGuard {
 
     private boolean mayWriteAll(ByteString page) {
         try {
-            return new LoadPage(page).skipWhile(rights::mayWrite) == page.size();
+            LoadPage entries = new LoadPage(page);
+            return entries.skipWhile(key -> mayPut(key, entries.value())) == page.size();
         } catch (UncheckedIOException garbled) {
+            return false;
+        }
+    }
+
+    /** Whoever folds a combiner's queue may have more rights, and writes the keys that its records name. */
+    private boolean mayPut(ByteString key, ByteString stored) {
+        ByteString row = Rights.rowOf(key);
+        boolean adds = CombinerQueues.includes(row)
+                && !stored.isEmpty()
+                && !rights.write().contains(ByteString.EMPTY)
+                && CombinerQueues.ownerOf(row.toByteArray()) != null;
+        return rights.mayWrite(key) && (!adds || mayAdd(stored));
+    }
+
+    private boolean mayAdd(ByteString stored) {
+        try {
+            ByteBuffer record = ByteBuffer.wrap(CombinerQueues.unparked(unpack.apply(stored)));
+            while (record.hasRemaining()) {
+                if (!rights.mayWrite(Keys.encode(CombinerQueues.field(record), CombinerQueues.field(record)))) {
+                    return false;
+                }
+                record.position(record.position() + Long.BYTES);
+            }
+            return true;
+        } catch (RuntimeException garbled) {
             return false;
         }
     }

@@ -39,7 +39,7 @@ class RightsTest {
     private static final List<String> WRITE = ALL.subList(0, 1);
     private static final List<String> NONE = List.of();
 
-    private final RequestGuard requests = new RequestGuard(RIGHTS);
+    private final RequestGuard requests = new RequestGuard(RIGHTS, ByteString::toByteArray);
     private final AnswerGuard answers = new AnswerGuard(RIGHTS);
 
     private record Case(List<String> passes, String request) {}
