@@ -262,6 +262,9 @@ The evidence that the code went by fitted both.
 - [`status` advised `init` over the members of a living cluster](advice-init-over-cluster.md)
 - [Through a link agent, a healthy node seems down](agent-calls-a-rebooted-node-down.md)
 - [One transaction's outcome settled another's lock](borrowed-start.md)
+- [A limited client changed another team's key through a combiner](combiner-adds-beyond-rights.md)
+- [A limited `verify` reported every bucket as a problem](limited-verify-finds-problems.md)
+- [`onSlow` blamed the function for a second behind a lock](slow-first-read-is-no-step.md)
 - [A conflict with a transaction that had long committed](conflict-with-a-finished-transaction.md)
 - [A dead, drained node is given a restore](dead-drained-node-carries-restore.md)
 - [A sound node took its own dead start for a twin](dead-start-taken-for-twin.md)

@@ -97,6 +97,27 @@ class CulpritTest {
     }
 
     @Test
+    void aFirstReadThatItsCoordinatorGaveUpIsAStepToo() {
+        Key key = Key.of("awaited");
+        CompletableFuture<SlowTransaction> told = new CompletableFuture<>();
+        try (Store holder = cluster.builder().connect();
+                Store reader = cluster.builder()
+                        .coordinated(true)
+                        .onSlow(Duration.ZERO, told::complete)
+                        .connect()) {
+            Transaction held = holder.begin();
+            held.put(key, new byte[1]);
+            Crashes.stallAtLocks(held, () -> {
+                Thread.startVirtualThread(() -> reader.transact(tx -> tx.get(key)));
+                cli.run("get", "awaited", "--timeout", "3s").fails(3, "locked");
+                return true;
+            });
+
+            assertThat(told.join().steps()).map(SlowTransaction.Step::name).contains("coordinate");
+        }
+    }
+
+    @Test
     void aSlowTransactionIsToldByStepNodeAndAttempt() {
         CompletableFuture<SlowTransaction> told = new CompletableFuture<>();
         AtomicInteger runs = new AtomicInteger();

@@ -75,7 +75,7 @@ public final class Txn {
         timeline = line;
         if (line != null) {
             start.read(timestamp -> Gates.OPEN.thenRun(() -> line.startsAt(timestamp)));
-            start.then(timestamp -> Gates.OPEN.thenRun(line::issued));
+            start.then(timestamp -> Gates.OPEN.thenRun(line::askedForStart));
         }
     }
 
@@ -190,6 +190,9 @@ public final class Txn {
             if (response.getCode() == Response.Code.OK) {
                 start.issued(response.getTimestamp());
             } else {
+                if (timeline != null) {
+                    timeline.askedForStart();
+                }
                 start.ask(deadline, false);
             }
         }

@@ -78,7 +78,8 @@ public final class Timelines implements Calls.Watcher {
             }
         }
 
-        public void issued() {
+        /** The request that has just ended was its own. */
+        public void askedForStart() {
             if (opening != null && opening.to == timers.now()) {
                 add(opening.kind.name, opening.kind.node, opening.from);
             }
