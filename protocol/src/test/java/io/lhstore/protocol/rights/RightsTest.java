@@ -10,6 +10,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
@@ -135,6 +136,19 @@ class RightsTest {
                     .filteredOn(row -> requests.answer(request(each.request, row)) == null)
                     .isEqualTo(each.passes);
         });
+    }
+
+    @Test
+    void anImportedAdditionNeedsTheRightToWhatItAddsTo() {
+        Rights adder = new Rights("adder", List.of(), List.of(copyFromUtf8("a"), copyFromUtf8("combiner:c:")));
+        RequestGuard guard = new RequestGuard(adder, ByteString::toByteArray);
+        ByteString queue = Keys.encode(CombinerQueues.row("c", 0), new byte[CombinerQueues.COLUMN_BYTES]);
+        for (byte row : new byte[] {'a', 'b'}) {
+            byte[] record = CombinerQueues.parked(new byte[] {0, 1, row, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1});
+            Request.Builder page = LoadPage.put(List.of(queue, ByteString.copyFrom(record)));
+
+            assertThat(guard.answer(page.build()) == null).isEqualTo(row == 'a');
+        }
     }
 
     @Test
