@@ -156,10 +156,34 @@ A commit cost the nodes 835 µs, the agents 138 and the workers 428.
 
 *With the reserve that a disk of 32 GiB would get, and the shorter round, does anything still fail?* It is also the first run at size with the new rations and the faster copies.
 
+**Nothing failed. It carried the load, and missed the limit on p99 by far.** That was at 313027b6 with the shorter round, on other machines, with `--set disk-reserve-bytes=136MiB`.
+
+| | measured | asked |
+|---|--:|--:|
+| Commits a second for ten minutes; then for two | 149,993; 194,657 | 150,000; 195,000 |
+| Failed, dropped or wrong, in 416 million checks and a closing audit | 0 | 0 |
+| Splits slept through; under the load; under 300 locks | 302; 8,185; 34 | |
+| Third forwards refused before any fault | **15** | 0 |
+| p50, ms | 119 | |
+| p99 from 5 s after the wake, the oracle's death and the lost machine, ms | **301, 293, 705** | 115 |
+| The longest transaction after each, and in the surge, s | 1.3, 2.1, 12.5, 25.2 | |
+| µs a commit in nodes, agents, workers; on all hosts | 740, 137, 401; 1,783 | |
+
+- All 15 refusals had come by 10 s after the wake. The ten whose time we caught were in the first seconds of loading the pages.
+- A usual second had a p50 of 110 ms and a p99 of 184. The round trip was 2.3 ms, so **the median alone is 48 round trips**.
+- These hosts were quieter than the last, so the run does not say how much the shorter round gained. The hottest score's queue stayed under 1.2 s before the lost machine. **In the surge it grew steadily, to 25 s.** Some 40 s more would have failed transactions.
+- The lost machine's 1,200 replicas were rebuilt within about 45 s of its loss. Meanwhile p99 was about 1.2 s. One machine that had just been set aside answered in 400 to 600 ms, and the buckets that it shared with the lost one needed it.
+  The copies also took p50 to 335 ms, at only 20 to 25 MB/s a machine, since [their least pace](copy-pace.md) was counted for each loop.
+
+## Fewer machines
+
+*How few machines carry the load with only as many loops as threads, and does the peak grow in step with them?* The sizing guide needs the first, and a run at a million a second the second. It takes two sizes: 8 and 20 storage machines.
+
 ## What is left
 
-- **The tail comes in spells of 10 to 15 s,** at another place in each run. Between them p99 is about 100 to 150 ms. We have not traced one. Hosts that take a machine's cores away (16% in one sample), compactions and moving leaders are the suspects.
-  The next run should record each machine's stolen time and each loop's queue, second by second.
-- **The gap should be as short as the cores allow.** The short one took 20 ms off p50 with cores to spare, and added 19 without them. Today's is at its longest in both cases. One run each is too little to change the default by.
-- Even with the short gap, p50 is 33 round trips, and the limit for p99 is 50.
-- The scenario has no machines for dedicated relays, which a cluster of over 32 processes should have. 600 loops on one machine were not run.
+- **A pass needs a median of about 30 round trips.** A commit has seven on the network. Our estimate of the rest is 45 ms of gaps and bars, and as much of waking threads and of waiting for the slowest of five.
+  Shorter gaps lost on busy hosts and won on quiet ones, so the gap would have to follow the measured round trip.
+- **One starved workers' machine in forty decides p99,** and the cluster can do nothing for it. Each whole run had one, whose own p99 was over 400 ms.
+- **The hottest score bounds the crawl at about 170,000 a second there.** A million needs about a hundred times the scores, which `--scores` can't hold.
+- A cold machine can still lose elections in a bulk load, which costs third forwards.
+- 600 loops on one machine were not run.
