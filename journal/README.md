@@ -178,6 +178,7 @@ the [manual](../README.md#manual) describes the product.
 | [cadence-entries.patch](cadence-entries.patch) | `e0a01c0` |
 | [fewer-steps.patch](fewer-steps.patch) | `b4d0836` |
 | [flat-path-held.patch](flat-path-held.patch) | `8e5d0cd` |
+| [full-load-probes.patch](full-load-probes.patch) | `06a1bf8` |
 | [scale-pace.patch](scale-pace.patch) | `d1c0f9a` |
 | [scale-stalls.patch](scale-stalls.patch) | `bda95fc` |
 | [speed-low-priority.patch](speed-low-priority.patch) | `ccb1a46` |

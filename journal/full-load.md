@@ -179,11 +179,21 @@ A commit cost the nodes 835 µs, the agents 138 and the workers 428.
 
 *How few machines carry the load with only as many loops as threads, and does the peak grow in step with them?* The sizing guide needs the first, and a run at a million a second the second. It takes two sizes: 8 and 20 storage machines.
 
+It grows in step, and half of the machines carry the load at under half of the cost. The same build, three loops on 8 cores, no fault but dying workers, one run each:
+
+| storage and workers' machines; clients | closed loop for 20 s, a second | steady rate for 40 s: p50, p99, ms | µs a commit in nodes, agents, workers; on all hosts | third forwards refused |
+|---|--:|--:|--:|--:|
+| 8, 12; 800 | 102,077 | 60,000: 82, 291 | 346, 137, 342; 1,074 | 93 |
+| 20, 30; 2,000 | **249,395** | 150,000: 131, 414 | 334, 143, 366; 1,112 | 209 |
+
+The closed loops had 2,000 at once for each storage machine, which kept those 57% busy. Nothing failed or was wrong, both kept up with 1.3 times the rate for 15 s, and neither kept the limit on p99.
+The larger closed loop is no lasting rate: its longest transaction took 28 s, which we put down to the hottest score. The refusals came in a few bursts. In the smaller run, machines were being set aside every 5 s then.
+
 ## What is left
 
 - **A pass needs a median of about 30 round trips.** A commit has seven on the network. Our estimate of the rest is 45 ms of gaps and bars, and as much of waking threads and of waiting for the slowest of five.
   Shorter gaps lost on busy hosts and won on quiet ones, so the gap would have to follow the measured round trip.
 - **One starved workers' machine in forty decides p99,** and the cluster can do nothing for it. Each whole run had one, whose own p99 was over 400 ms.
-- **The hottest score bounds the crawl at about 170,000 a second there.** A million needs about a hundred times the scores, which `--scores` can't hold.
-- A cold machine can still lose elections in a bulk load, which costs third forwards.
+- **The hottest score bounds the crawl at about 170,000 a second there.** A million needs about a hundred times the scores, which `--scores` can't hold. In step with the last two runs, it would take 80 storage machines and 120 for workers.
+- Third forwards are still refused when leaders change without the fence: after a cold machine's elections, and probably when machines are set aside.
 - 600 loops on one machine were not run.

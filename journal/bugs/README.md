@@ -446,6 +446,7 @@ An older node, client or folder did not know what the newer one assumed.
 
 `status`, health or a command left out a state when it said what had happened, or what to do.
 
+- [Giving up on a throttled S3 server could say "503 null"](s3-timeout-loses-its-code.md)
 - [`status` and `recover` named only each other, with five replicas](advice-dead-end-five.md)
 - [`status` and `recover` named only each other, beside a snapshot](advice-dead-end-snapshot.md)
 - [`changes --skip-unavailable` called a list with gaps complete](changes-with-gaps-says-complete.md)

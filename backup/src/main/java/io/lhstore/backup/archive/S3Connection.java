@@ -128,11 +128,22 @@ final class S3Connection {
         }
     }
 
+    /** The end of the time can cut an answer off before its code, which then says less than the one before. */
+    private static void remember(Throwable failure) {
+        boolean cutOff = failure instanceof S3Exception answer
+                && answer.awsErrorDetails().errorCode() == null
+                && LAST_FAILURE.get() instanceof S3Exception earlier
+                && earlier.statusCode() == answer.statusCode();
+        if (!cutOff) {
+            LAST_FAILURE.set(failure);
+        }
+    }
+
     /** Only the time ends a call, not a count. 409 means that two claims met. */
     private static RetryStrategy retries() {
         return AwsRetryStrategy.configure(DefaultRetryStrategy.standardStrategyBuilder()
                         .retryOnException(failure -> {
-                            LAST_FAILURE.set(failure);
+                            remember(failure);
                             requireTrust(failure);
                             return (failure instanceof S3Exception answer && answer.statusCode() == 409)
                                     || brokeOff(failure);
