@@ -156,6 +156,7 @@ the [manual](../README.md#manual) describes the product.
 - [The independent check of the transaction path](independent-check-path.md)
 - [The independent check of links, relays and benches](independent-check-0.5.0.md)
 - [The independent check of feeds, the standby and resumed imports](independent-check-standby.md)
+- [The independent check of sharing, live changes and copies](independent-check-sharing.md)
 - [The independent check](independent-check.md), and [the five before it](earlier-checks.md)
 - [Fault tests that were changed for 0.3.0](changed-tests.md)
 - [What the seeds check across a recovery](checks-across-recovery.md)

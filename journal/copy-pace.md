@@ -49,6 +49,7 @@ The two runs before shared the disk with each other. Eight moves halve the pause
 With all four nodes on four overloaded cores, pages went from 18 MB/s to 44 and 67. A new node of 512 MiB also joined three of 0.4.0 and was drained again, and `verify` found nothing.
 
 Under load it has run only on four cores that other work overloaded too. The seconds' p99 was about 350 ms before and 440 during a copy at 18 MB/s, with the limit at its least. That says little of the regulator.
+[Later runs](bugs/new-node-triples-p99.md) show that it misses its aim on small or busy nodes.
 
 ## Open
 

@@ -265,6 +265,7 @@ The evidence that the code went by fitted both.
 - [A limited client changed another team's key through a combiner](combiner-adds-beyond-rights.md)
 - [A limited `verify` reported every bucket as a problem](limited-verify-finds-problems.md)
 - [`onSlow` blamed the function for a second behind a lock](slow-first-read-is-no-step.md)
+- [Copies triple p99 on small or busy nodes](new-node-triples-p99.md)
 - [A conflict with a transaction that had long committed](conflict-with-a-finished-transaction.md)
 - [A dead, drained node is given a restore](dead-drained-node-carries-restore.md)
 - [A sound node took its own dead start for a twin](dead-start-taken-for-twin.md)
