@@ -38,9 +38,21 @@ What is left:
 - **A starved node reports late.** Its clock counts 100 ms for a turn at most, so two reports came 530 ms apart. It then took 270 ms to act on the verdict.
 - **The experiment starves it less than it says.** Its signals are slow on a busy machine, so the node ran for 15 to 33% of the time, and the older rule was sometimes first.
 - **The longest time goes on growing after p99 has recovered,** which is the mark of the hottest row's queue.
-- The restart of 4.6 s was not traced.
+- The restart of 4.6 s was not traced, but [later ones were](#where-a-rolling-restart-is-slow).
 
 A starved node could hand over by its own judgement, about half a second sooner. That passes no view barrier, and a merely crowded machine would then refuse third forwards. It was not built.
+
+## Where a rolling restart is slow
+
+We suspected the clean stop's new wait for benches. It is not that. In one run with two rounds of restarts, no cache, and seven shared cores, the ten stops took 140 to 218 ms, and no transaction that ended then took over 500 ms.
+Starts took 6 to 8 s, and each slower second came at a return or in the 8 s after it.
+
+| round's longest | what the logs show |
+|---|---|
+| 2,900 ms | The oracle and then buckets went back to the cold node 2.5 s after it listened. Commits fell to 1,200 to 1,600 a second of 1,960 for 3 s, and the node shed leaders again. The oracle's return in the other round cost 889 ms. |
+| 2,458 ms | The rate fell a second before the node listened, so perhaps for other work on those cores. It recovered 3 s after. |
+
+Keeping the oracle from a new process for longer is the next thing to try, on a quiet machine.
 
 ## Whole processes
 
@@ -68,4 +80,16 @@ Seven nodes, 300 transactions a second, on those five cores. Workers waited 0.6 
 | 8 clients with TLS | 1,155 |
 | 100 clients with TLS | 5,669, and 8,159 in a run that was behind before the hang |
 
-**With TLS the way round is the cost.** We infer that it is the 700 handshakes in cold code, since the time follows the number of clients, and a later hang with the connections still open took 881 ms. That is not fixed.
+**With TLS the handshakes are the cost.** One run counted sockets and CPU, with 100 clients, 100 transactions a second and seven shared cores:
+
+| | new connections | longest, ms | extra CPU |
+|---|--:|--:|---|
+| The first hang | 620, over 3 to 4 s | 3,899 | 8 s in the nodes and 4 s in the clients, compilers included |
+| A second, while those were open | 0 | 541 | |
+
+In memory, on one thread, a JVM's first handshake took 35 ms of CPU at the client and 50 at the node. Up to the hundredth they took 5.8 and 6.7, and after 1,500 still 2.1 and 2.6. Offering only a P-256 key share changed nothing clearly.
+So the bound is half a second, and 5 to 20 ms of CPU for each pair of a worker and a process, over the cores that are free. Each process has two threads for that, which the generator's 100 clients share.
+
+Standing connections would hide it, but they are what the agent is there to remove. Native TLS, or a way round through one node at first, might cut it. Neither was tried.
+
+In another run the clients had over 500 direct connections before any hang, 15 s after they began. Probably their handshakes with the cold agent had taken over half a second.

@@ -10,6 +10,6 @@
 **Test.** `BenchFaultsTest.aNodeStopsCleanlyRightAfterAnotherIsLost` failed without the fix, after a reset and after silence. Half of the restarts beside a dead node in `chaos` now come at once.
 
 **A sibling.** The fourth such restart in `chaos` left one bucket without a leader. Its learner had caught up 60 ms before the node stopped. The log had left out the steps, and we infer that the promotion ended the bench just then.
-Moves now wait while a voter is stopping. `aMoveLeavesTheBenchAloneWhileOneOfThePairIsStopping` checks that, and not the race itself.
+Moves now wait while a voter is stopping. `aMoveLeavesTheBenchAloneWhileOneOfThePairIsStopping` checks that, and not the race itself. That [was not enough](move-meets-restart-beside-dead.md).
 
 **Not covered.** A crash in those 3 s.

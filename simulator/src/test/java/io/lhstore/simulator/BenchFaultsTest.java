@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.admin.Status;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Response;
@@ -85,6 +87,55 @@ class BenchFaultsTest extends Script {
         cluster.wires.untap(tap);
         dead.start();
         assertThat(later).isEqualTo(benched);
+    }
+
+    @Test
+    void aMoveLeavesTheBenchAloneUntilTheRestartedOneIsProven() {
+        controlNodes = 3;
+        start(4, 1);
+        Host dead = followers(0).getFirst();
+        Host restarting = followers(0).getLast();
+        drain(restarting);
+        eventually("it has a learner", () -> configuration(0).getLearnersCount() > 0);
+        dead.kill();
+        stop(restarting);
+        Hold<RaftMessage> appends =
+                hold(RaftMessage.class, sent -> sent.getGroup() == 0 && sent.getKind() == RaftMessage.Kind.APPEND);
+
+        restarting.start();
+        world.run(300 * MILLI);
+        appends.release();
+
+        put("k/", "served");
+        dead.start();
+    }
+
+    @Test
+    void aCleanStopWaitsForAMoveBetweenLoopsAndThenForTheBench() {
+        loopsEach = 3;
+        start(3, 1);
+        Hold<RaftMessage> sharing = hold(
+                RaftMessage.class,
+                sent -> sent.getEntriesList().stream()
+                        .anyMatch(entry -> entry.getConfiguration().getSharedVotesCount() > 0));
+        for (int i = 0; i < 30; i++) {
+            var _ = write(someone, ".".repeat(10_000), "filler" + i + "/");
+        }
+        until("two loops share a vote", sharing::hasCaught);
+        int bucket = sharing.caught.getFirst().message().getGroup();
+        sharing.release();
+        List<Host> others = Votes.of(configuration(bucket)).stream()
+                .filter(siblings -> siblings.size() == 1)
+                .map(alone -> cluster.host(Loops.nodeOf(alone.getFirst(), cluster.layout)))
+                .toList();
+        others.getFirst().kill();
+
+        stop(others.getLast());
+        others.getLast().start();
+
+        seconds(3);
+        eventually("every group serves", () -> status().leaderless() == 0);
+        others.getFirst().start();
     }
 
     @Test

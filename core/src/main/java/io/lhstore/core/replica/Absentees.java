@@ -2,14 +2,17 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Bench.Phase;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.NullMarked;
 
 /** Which nodes this one's groups should bench, and which they should wait for no longer. */
@@ -61,27 +64,34 @@ final class Absentees {
         if (!benchesAnybody()
                 || context.now() - leavingSince > patience
                 || replica.machine() == null
-                || group.getSharedVotesCount() > 0
                 || !group.getVotersList().contains(context.self())) {
             return false;
         }
         int running = 0;
         int heard = 0;
-        for (int voter : group.getVotersList()) {
-            boolean self = voter == context.self();
+        List<List<Integer>> votes = Votes.of(group);
+        for (List<Integer> siblings : votes) {
+            int voter = siblings.getFirst();
+            boolean self = siblings.contains(context.self());
             running += self || (beats.isBeating(voter) && !hasEnded(voter)) ? 1 : 0;
             heard += self || beats.heardAt(voter) > leavingSince ? 1 : 0;
         }
-        int majority = group.getVotersCount() / 2 + 1;
-        if (running < majority || majority == group.getVotersCount() || !mayCommit(raft)) {
+        int majority = votes.size() / 2 + 1;
+        if (running < majority || majority == votes.size() || !mayCommit(raft)) {
             return false;
         }
         Phase wanted = heard > majority ? Phase.OPEN : Phase.BENCHED;
         return raft.appliedPoint().getConfiguration().getBench().getPhase() != wanted;
     }
 
-    /** A move's next step would end the bench that such a voter needs for its return. */
-    boolean isVoterStopping(Configuration group) {
+    /**
+     * A move's next step would end the bench that a stopping voter needs for its return. But a move between siblings must
+     * end before a bench can begin.
+     */
+    boolean holdsMoves(Configuration group) {
+        if (group.getSharedVotesCount() > 0) {
+            return false;
+        }
         for (int i = 0; i < group.getVotersCount(); i++) {
             int voter = group.getVoters(i);
             boolean isOfPair = group.getBench().getPairList().contains(voter);
@@ -90,6 +100,20 @@ final class Absentees {
             }
         }
         return false;
+    }
+
+    /**
+     * Whether one of the pair may be unproven. Only the bench lets the pair prove it, and other voters would end that. The
+     * leader learns of a restart later than this node does.
+     */
+    boolean needsBench(Configuration group, Leader leader) {
+        return group.getBench().getPairList().stream()
+                .filter(node -> !isGivenUp(node))
+                .anyMatch(node -> !leader.isHealthy(node) || (node != context.self() && mayBeNew(node)));
+    }
+
+    private boolean mayBeNew(int node) {
+        return !beats.isBeating(node) || beats.hasJustRestarted(node) || context.peers.isSuspect(node, context.now());
     }
 
     private boolean mayCommit(Raft raft) {

@@ -88,7 +88,7 @@ final class Mover {
         } else if (leader != null
                 && replica.service() != null
                 && leader.mayReconfigure()
-                && !replicas.absentees.isVoterStopping(raft.configuration())
+                && !replicas.absentees.holdsMoves(raft.configuration())
                 && !Generations.isReplaced(placement.getConfigIndex(), raft.configurationIndex())
                 && placement.getVersion() >= raft.configuration().getEpoch()) {
             step(replica, leader, placement);
@@ -234,6 +234,9 @@ final class Mover {
         List<Integer> missing = without(wanted, voters);
         if (!missing.equals(learners)) {
             reconfigure(replica, leader, placement, voters, missing);
+        } else if ((!missing.isEmpty() || voters.size() > wanted.size())
+                && replicas.absentees.needsBench(replica.raft().configuration(), leader)) {
+            return;
         } else if (!missing.isEmpty()) {
             missing.stream().filter(leader::isHealthy).findFirst().ifPresent(caughtUp -> {
                 List<Integer> promoted = new ArrayList<>(voters);
@@ -302,10 +305,24 @@ final class Mover {
             if (hasHealthyMajority(leader, rest) && !mayNeedItsRows(replica, leader, rest)) {
                 reconfigure(replica, leader, placement, rest, List.of());
             }
-        } else if (leader.isHealthy(wanted.getFirst())) {
-            // To no other: a request that followed two hand-overs would need a third forward.
-            handOver(replica, leader, placement, wanted.getFirst());
+        } else {
+            int successor = successor(voters, wanted);
+            if (leader.isHealthy(successor)) {
+                handOver(replica, leader, placement, successor);
+            }
         }
+    }
+
+    /**
+     * The table's choice, since a request that followed two hand-overs would need a third forward. But a voter that is
+     * stopping can't wait for one that is gone.
+     */
+    private int successor(List<Integer> voters, List<Integer> wanted) {
+        boolean hurried = voters.stream().anyMatch(context.peers::isLeaving);
+        return wanted.stream()
+                .filter(node -> !hurried || !context.peers.isGone(node))
+                .findFirst()
+                .orElse(wanted.getFirst());
     }
 
     /** The voter that leaves may have the last sound copy. That is worth a reading only if one that stays is no help. */
