@@ -26,13 +26,28 @@ public final class Pruner {
 
     /** The time counts back from the newest point at the latest, so a backup that stands still loses none. */
     public Catalog prune(long keepMillis, long nowMillis) throws IOException {
-        Catalog catalog = archive.change(now -> {
+        Catalog catalog;
+        try {
+            catalog = drop(keepMillis, nowMillis);
+        } catch (IOException | IllegalArgumentException e) {
+            // A full place takes no new catalog until something is erased.
+            var _ = erase(archive.read(), nowMillis);
+            throw e;
+        }
+        return erase(catalog, nowMillis);
+    }
+
+    private Catalog drop(long keepMillis, long nowMillis) throws IOException {
+        return archive.change(now -> {
             long read = marks().stream().mapToLong(Mark::point).min().orElse(Long.MAX_VALUE);
             long newest =
                     Timestamps.millis(now.newest().map(Catalog.Link::timestamp).orElse(0L));
             return now.dropBefore(
                     Math.min(read, Timestamps.ofMillis(Math.min(nowMillis, newest) - keepMillis)), nowMillis);
         });
+    }
+
+    private Catalog erase(Catalog catalog, long nowMillis) throws IOException {
         // A reader whose mark comes after this look reads that catalog or a later one.
         long version = marks().stream().mapToLong(Mark::version).min().orElse(Long.MAX_VALUE);
         Set<Catalog.Retired> erased = new HashSet<>();

@@ -12,13 +12,24 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Files by their URLs. Anything may happen before each step, which is one file's change or one look. */
-record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before) implements Archive {
+record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before, int mostFiles) implements Archive {
     interface Step {
         void comes(boolean changes) throws IOException;
     }
 
+    MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before) {
+        this(files, url, before, Integer.MAX_VALUE);
+    }
+
     Archive at(String other) {
-        return new MemoryArchive(files, other, before);
+        return new MemoryArchive(files, other, before, mostFiles);
+    }
+
+    private void beforeAdding() throws IOException {
+        before.comes(true);
+        if (files.size() >= mostFiles) {
+            throw new IOException("No space left on device");
+        }
     }
 
     @Override
@@ -48,13 +59,13 @@ record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before
     public void write(String name, Durable.Content content) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         content.writeTo(bytes);
-        before.comes(true);
+        beforeAdding();
         files.put(url + "/" + name, bytes.toByteArray());
     }
 
     @Override
     public boolean claim(String name, byte[] content) throws IOException {
-        before.comes(true);
+        beforeAdding();
         return files.putIfAbsent(url + "/" + name, content) == null;
     }
 

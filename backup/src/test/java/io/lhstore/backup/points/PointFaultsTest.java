@@ -180,6 +180,24 @@ class PointFaultsTest {
     }
 
     @Test
+    void aFullPlaceGetsBackTheRoomOfItsRetiredFolders() throws IOException {
+        Director director = new Director(calm);
+        while (director.points.read().retired().isEmpty()) {
+            director.rounds(1);
+        }
+        director.addPoint();
+        millis += keep;
+        int room = files.size();
+        MemoryArchive full = new MemoryArchive(files, URL, _ -> {}, room);
+        Pruner pruner = new Pruner(new PointArchive(full), () -> 0);
+
+        assertThatThrownBy(() -> pruner.prune(keep, millis)).hasMessageContaining("No space");
+        assertThat(files.size()).isLessThan(room);
+        assertThat(pruner.prune(keep, millis).points()).hasSize(3);
+        assertWhole(calm);
+    }
+
+    @Test
     void aDamagedCatalogAndAnotherClustersAreRefused() throws IOException {
         PointArchive points = new Director(calm).points;
         assertThatThrownBy(() -> points.claim(CLUSTER + 1, keep)).hasMessageContaining("another cluster");

@@ -182,7 +182,10 @@ public enum Operation {
                 admin.getJob().getSubmit().getRestore().hasStandby()
                         ? STANDBY
                         : admin.getJob().getSubmit().hasContinuous() ? CONTINUOUS_BACKUP : JOB;
-            case FEED -> FeedStates.defines(admin.getFeed()) ? DEFINE_FEED : USE_FEED;
+            case FEED ->
+                FeedStates.defines(admin.getFeed()) || ContinuousPlans.movesFeed(admin.getFeed())
+                        ? DEFINE_FEED
+                        : USE_FEED;
             case ACTION_NOT_SET -> UNKNOWN;
         };
     }

@@ -5,6 +5,7 @@ import io.lhstore.protocol.wire.BackupLag;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
 import io.lhstore.protocol.wire.ContinuousPlan;
+import io.lhstore.protocol.wire.FeedOrder;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ public final class ContinuousPlans {
     private static final int MOST_POINTS = 1_000_000;
 
     private static final int LONGEST_URL = 900;
+    private static final String FEED_PREFIX = "backup:";
 
     private ContinuousPlans() {}
 
@@ -32,7 +34,12 @@ public final class ContinuousPlans {
 
     /** The name of the feed that keeps the changes since its newest point. */
     public static String feed(ClusterJobOrBuilder job) {
-        return "backup:" + job.getId();
+        return FEED_PREFIX + job.getId();
+    }
+
+    /** Whether it acknowledges such a feed. From anybody but the job, that costs a full copy. */
+    public static boolean movesFeed(FeedOrder order) {
+        return order.hasAcknowledge() && order.getName().matches(FEED_PREFIX + "\\d+");
     }
 
     /** Its last error, or nothing if that is over. */

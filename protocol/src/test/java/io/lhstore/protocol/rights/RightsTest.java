@@ -160,6 +160,14 @@ class RightsTest {
     }
 
     @Test
+    void onlyAnAdministratorAcknowledgesTheFeedOfAContinuousBackup() {
+        assertThat(Stream.of("'backup:34' acknowledge", "'backup:34' read", "'backup:mine' acknowledge"))
+                .map(order -> Operation.of(request("admin { feed { name: " + order + " {} } }", ""))
+                        .access())
+                .containsExactly(Operation.Access.ADMIN, Operation.Access.CLIENT, Operation.Access.CLIENT);
+    }
+
+    @Test
     void anOperationWithoutARuleIsClosed() {
         assertThat(requests.answer(request("key: OWN load {}", "")).getCode()).isEqualTo(Response.Code.FORBIDDEN);
     }
