@@ -49,7 +49,7 @@ final class Carrier {
         }
         // A node's table has no checkpoint, and may be old.
         ClusterJob job = cluster.order(assigned, JobOrder.newBuilder());
-        if (!isWanted(job)) {
+        if (!isWanted(assigned, job)) {
             return;
         }
         try {
@@ -63,7 +63,7 @@ final class Carrier {
         } catch (CancellationException e) {
             // Whoever has the job now goes on.
         } catch (IOException | RuntimeException e) {
-            if (isWanted(cluster.order(job, JobOrder.newBuilder()))) {
+            if (isWanted(assigned, cluster.order(job, JobOrder.newBuilder()))) {
                 String reason = Errands.explainToAll(e);
                 JobOrder.Builder order = JobOrder.newBuilder();
                 cluster.order(
@@ -77,7 +77,8 @@ final class Carrier {
         try {
             JobProgress progress = work.progress(tally.state()).build();
             listener.accept(progress);
-            if (!isWanted(cluster.order(assigned, JobOrder.newBuilder().setProgress(progress)))) {
+            if (!isWanted(
+                    assigned, cluster.order(assigned, JobOrder.newBuilder().setProgress(progress)))) {
                 tally.abandon();
             }
         } catch (CancellationException e) {
@@ -87,9 +88,11 @@ final class Carrier {
         }
     }
 
-    private boolean isWanted(ClusterJob job) {
+    /** A node may begin a try again from an old table, and then be given the next one too. */
+    static boolean isWanted(ClusterJob assigned, ClusterJob job) {
         return job.getState() == ClusterJob.State.RUNNING
                 && job.getRound() == assigned.getRound()
+                && job.getTries() == assigned.getTries()
                 && job.getCarrier() == assigned.getCarrier()
                 && job.getAttended() == assigned.getAttended()
                 && job.getContinuous().equals(assigned.getContinuous())
