@@ -72,6 +72,7 @@ the [manual](../README.md#manual) describes the product.
 - [What bounds a restore's speed](restore-speed.md)
 - [Incremental backups](incremental-backup.md)
 - [Continuous backup](continuous-backup.md)
+- [A check of continuous backup](continuous-backup-check.md)
 - [A backup that is called whole is whole](backup-wholeness.md)
 - [Scans in parts, holds, backup and restore](backup.md). Its restore is superseded by restore-job.md.
 - [A backup is export's format, in checksummed parts](backup-format.md). Superseded by backup.md and backup-wholeness.md.

@@ -36,6 +36,7 @@ It held where it was written, and not where a second mechanism met it.
 - [A backfill of a combiner deletes users' keys](backfill-of-combiner-deletes-keys.md)
 - [`changes` went on from a timestamp of nodes that were given up](changes-from-given-up-side.md)
 - [`changes` gives a reserved row](changes-shows-reserved-row.md)
+- [A client could force a continuous backup to take a full copy](client-moves-backup-feed.md)
 - [Refused third forwards of coordinated requests were not counted](coordinated-third-forwards-not-counted.md)
 - [A counter never folded again once its executor had been full](counter-never-folds-again.md)
 - [After a recovery, a joining node that died stopped all splits](dead-joiner-stops-splits.md)
@@ -188,6 +189,7 @@ A delayed message, a paused process or a rival acted between two steps.
 - [Two backups can claim one place on a server that ignores `If-None-Match`](s3-ignored-condition.md)
 - [One backup ends another's hold](second-backup-ends-first-hold.md)
 - [An order that timed out took effect after a later one about another thing](timed-out-order-follows-later-one.md)
+- [One node ran several tries of a job at once](tries-run-side-by-side.md)
 - [Two releases of one hold both said that they ended it](two-releases-claim-hold.md)
 
 ## A library or the system did something unexpected
@@ -365,6 +367,7 @@ Most often, freeing space needed space.
 - [One far commit timestamp stops clean-up](far-commit-stops-clean-up.md)
 - [A full follower is sent all that it missed (partly open)](full-follower-overrun.md)
 - [A full follower never gets the deletions](full-follower-stays-full.md)
+- [A backup's full place kept the folders that it no longer needed](full-place-keeps-retired-folders.md)
 - [On a full disk, the history of one very busy key keeps its space](hot-key-keeps-its-space.md)
 - [A node with no byte left may not delete `damaged/`](last-byte-keeps-damaged.md)
 - [Tiny tables stop all writes while no compaction fits](level-0-stops-writes-without-room.md)
