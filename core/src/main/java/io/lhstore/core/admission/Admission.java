@@ -118,6 +118,7 @@ public final class Admission {
                 .setDiskAtFloor(reserve.isAtFloor())
                 .setLockFavoured(rule.favoured())
                 .setLockCutoff(rule.cutoff())
+                .setStartDelayMillis(shares.startDelay.millis())
                 .setRationed(shares.rationed())
                 .setPressure(shares.pressure());
     }

@@ -12,7 +12,7 @@ final class NodeQueue {
     private static final int MOST_QUEUES = 3;
 
     /** Rations aim at this part of a long queue. */
-    private static final double AIM = 1.0 / 3;
+    private static final double AIM = 0.2;
 
     /** From this part of a long queue on, the node has no time to spare. */
     private static final double STIRRED = 0.15;
@@ -41,14 +41,19 @@ final class NodeQueue {
         return (int) meanMillis;
     }
 
-    boolean isLong() {
-        return meanMillis > longMillis();
+    /** In long queues. */
+    double length() {
+        return meanMillis / longMillis();
     }
 
-    /** How many times its last tick's work the node could do. */
-    double room() {
+    boolean isLong() {
+        return length() > 1;
+    }
+
+    /** How many times its last tick's work the node could do, if it put up with so many times the usual queue. */
+    double room(double tolerance) {
         long tick = settings.get(Setting.TICK_MILLIS);
-        return (tick + AIM * longMillis()) / (tick + lastMillis);
+        return (tick + tolerance * AIM * longMillis()) / (tick + lastMillis);
     }
 
     /** 1 with no queue, and 0 or less with no time to spare. */

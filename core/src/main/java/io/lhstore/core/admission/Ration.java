@@ -23,6 +23,23 @@ final class Ration {
     /** An allowance is at most twice what is used, and this much more. */
     private static final double SPARE_PER_TICK = 0.05;
 
+    /** A full cluster takes about a tenth of a second over a transaction, so a permit serves three or four. */
+    private static final double USUAL_PER_START = 0.3;
+
+    private static final double LEAST_TOLERANCE = 1.0 / 3;
+    private static final double MOST_TOLERANCE = 6;
+
+    /** The least with no backlog. A permit then serves about one transaction, so many permits don't mean many under way. */
+    private static final double EASY_TOLERANCE = 2;
+
+    private static final double BACKLOG_MILLIS = 1000;
+
+    /** Permits come once in a tick, so a shorter wait is no sign that they are scarce. */
+    private static final int SHORT_WAIT_MILLIS = 20;
+
+    /** A long turn counts for as many ticks as it took, up to this. */
+    private static final int LONGEST_TICKS = 5;
+
     private static final int SAVED_TICKS = 4;
     private static final int CALM_MILLIS = 500;
 
@@ -37,13 +54,15 @@ final class Ration {
     private double perTick;
     private double credit;
     private double usedPerTick;
+    private double startsPerTick;
     private int used;
     private long neededAt;
     private long lastWaitMillis;
 
-    Ration(long now, double perTick) {
-        this.perTick = Math.max(perTick, SPARE_PER_TICK);
-        usedPerTick = perTick;
+    Ration(long now, double startsPerTick) {
+        this.startsPerTick = startsPerTick;
+        usedPerTick = USUAL_PER_START * startsPerTick;
+        perTick = Math.max(usedPerTick, SPARE_PER_TICK);
         credit = 1;
         neededAt = now;
     }
@@ -68,19 +87,37 @@ final class Ration {
         return Math.clamp((int) perTick, 1, BUNDLE);
     }
 
-    /** @param room how many times its present work the name may do */
-    void tick(long now, double room) {
-        if (room < 1 || !line.isEmpty()) {
-            neededAt = now;
+    /**
+     * How many times the usual queue the node should put up with. Any node's permits fill all queues, so with one aim for all,
+     * the calmest node would come to give permits without bound, and the busiest none. So who gives more aims lower.
+     */
+    double tolerance() {
+        double least = Math.max(LEAST_TOLERANCE, EASY_TOLERANCE * (1 - lastWaitMillis / BACKLOG_MILLIS));
+        return Math.clamp(USUAL_PER_START * startsPerTick / perTick, least, MOST_TOLERANCE);
+    }
+
+    /**
+     * @param ticks that were due since the last
+     * @param room how many times its present work the name may do
+     * @param starts of its transactions, in a tick
+     */
+    void tick(long now, double ticks, double room, double starts) {
+        startsPerTick += (starts - startsPerTick) / SETTLING_TICKS;
+        if (!line.isEmpty() && now - line.element().since > SHORT_WAIT_MILLIS) {
+            keep(now);
         }
         usedPerTick += (used - usedPerTick) / SETTLING_TICKS;
         used = 0;
-        perTick *= StrictMath.pow(Math.clamp(room, 0.5, 2), 1.0 / SETTLING_TICKS);
+        perTick *= StrictMath.pow(Math.clamp(room, 0.5, 2), Math.min(ticks, LONGEST_TICKS) / SETTLING_TICKS);
         perTick = Math.clamp(perTick, LEAST_PER_TICK, 2 * usedPerTick + SPARE_PER_TICK);
         credit = Math.min(credit + perTick, Math.max(1, SAVED_TICKS * perTick));
         List<Wish> overdue = new ArrayList<>(0);
         line.removeIf(wish -> wish.until <= now && overdue.add(wish));
         overdue.forEach(wish -> wish.granted.accept(0));
+    }
+
+    void keep(long now) {
+        neededAt = now;
     }
 
     boolean isNeeded(long now) {

@@ -36,6 +36,8 @@ public final class Shares {
 
     private static final int LONGEST_BELIEVED_MILLIS = 60_000;
 
+    final StartDelay startDelay = new StartDelay();
+
     private final Settings settings;
     private final Counters counters;
     private final LongSupplier clock;
@@ -166,6 +168,7 @@ public final class Shares {
         }
 
         double most = 0;
+        double tolerance = 1;
         double mostOfBatch = 1;
         double allOfBatch = 1;
         for (Account account : accounts.all()) {
@@ -173,11 +176,12 @@ public final class Shares {
             if (yields(account)) {
                 allOfBatch += account.workPerTick;
                 mostOfBatch = Math.max(mostOfBatch, account.workPerTick);
-            } else {
-                most = Math.max(most, account.workPerTick);
+            } else if (account.workPerTick > most) {
+                most = account.workPerTick;
+                tolerance = account.ration == null ? 1 : account.ration.tolerance();
             }
         }
-        double share = Math.max((double) settings.get(Setting.LEAST_SHARE), most * queue.room());
+        double share = Math.max((double) settings.get(Setting.LEAST_SHARE), most * queue.room(tolerance));
         double forBatch = WORK_PER_MILLI
                 / 100.0
                 * settings.get(Setting.TICK_MILLIS)
@@ -188,8 +192,9 @@ public final class Shares {
         rationed = yielding ? ClientTag.BATCH_MARK : 0;
         for (int i = 0; i < accounts.all().size(); i++) {
             Account account = accounts.all().get(i);
-            holdTo(account, yields(account) ? forBatch * mostOfBatch / allOfBatch : share, now);
+            holdTo(account, yields(account) ? forBatch * mostOfBatch / allOfBatch : share, now, millis);
         }
+        startDelay.tick(millis, queue.length(), (rationed & ~ClientTag.BATCH_MARK) != 0);
     }
 
     private boolean yields(Account account) {
@@ -197,13 +202,17 @@ public final class Shares {
     }
 
     /** @param share the work that it may do in a tick */
-    private void holdTo(Account account, double share, long now) {
+    private void holdTo(Account account, double share, long now, long millis) {
         double room = share / account.workPerTick;
         if (account.ration == null && room < 1 && queue.isLong()) {
-            account.ration = new Ration(now, account.startsPerTick() * Math.max(room, 0.5));
+            account.ration = new Ration(now, account.startsPerTick());
         }
         if (account.ration != null) {
-            account.ration.tick(now, room);
+            double ticks = (double) millis / settings.get(Setting.TICK_MILLIS);
+            account.ration.tick(now, ticks, room, account.startsPerTick());
+            if (room < 1 && queue.calm() < 0) {
+                account.ration.keep(now);
+            }
             rationed |= account.mark;
             if (!yields(account) && !account.ration.isNeeded(now)) {
                 account.ration = null;

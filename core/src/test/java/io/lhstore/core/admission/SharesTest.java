@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -90,6 +91,45 @@ class SharesTest {
         assertThat(shares.rations(LIGHT)).isFalse();
         turns(100, 0, 500);
         assertThat(shares.rations(CRAWL)).isFalse();
+    }
+
+    /** A full cluster: more under way add nothing to its work, and lengthen every queue. */
+    @Test
+    void unequalNodesThatFillEachOthersQueuesGiveAboutAsManyPermits() {
+        List<Shares> nodes = List.of(shares, new Shares(Settings.DEFAULTS, new Counters(), () -> now));
+        Request wish = Request.newBuilder()
+                .setClient(CRAWL)
+                .setAskPermits(Request.AskPermits.newBuilder().setBacklogMillis(3000))
+                .build();
+        int[][] lately = new int[nodes.size()][40];
+        for (int tick = 0; tick < 2000; tick++) {
+            now += 10;
+            int underWay = Arrays.stream(lately).flatMapToInt(Arrays::stream).sum();
+            for (int i = 0; i < nodes.size(); i++) {
+                Shares node = nodes.get(i);
+                int[] given = lately[i];
+                int slot = tick % given.length;
+                given[slot] = 0;
+                for (int read = 0; read < 240; read++) {
+                    node.letsIn(new Get(CRAWL, 1));
+                    node.ask(wish, 1, 0, 10, count -> given[slot] += count);
+                }
+                node.tick(10, tick < 20 ? 40 : underWay / (i == 0 ? 250 : 125));
+                node.flush();
+            }
+        }
+        int ofBusier = Arrays.stream(lately[1]).sum();
+        assertThat(Arrays.stream(lately[0]).sum()).isBetween(ofBusier + 1, 3 * ofBusier + 1);
+    }
+
+    @Test
+    void clientsThatKnowNoPermitsAreDelayedOnlyWhileAFloodLasts() {
+        turns(200, 60, 100);
+        assertThat(shares.startDelay.millis()).isZero();
+        turns(500, 30, 2000);
+        assertThat(shares.startDelay.millis()).isBetween(9000, 11_000);
+        turns(300, 0, 500);
+        assertThat(shares.startDelay.millis()).isZero();
     }
 
     @Test

@@ -29,6 +29,8 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     private static final int FIRST_SWEEP_MILLIS = 100;
     /** A sweep that comes this long after the last shows that this process was paused. */
     private static final int PAUSE_MILLIS = 150;
+    /** Between sweeps while it only waits for permits. In a flood thousands of stores do, and their threads have no time to spare. */
+    private static final int DOZE_MILLIS = 1000;
 
     /** Hears of the end of each call, before its caller does. */
     public interface Watcher {
@@ -46,6 +48,8 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
     private final Tally tally;
     private final Timers.Chore sweeper;
     private long sweptAt;
+    private long dozesUntil = Long.MIN_VALUE;
+    private boolean dozing;
     private long nextId = Peers.FIRST_CALL_ID;
     private @Nullable CompletableFuture<Void> closed;
 
@@ -95,6 +99,10 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         }
         long now = timers.now();
         if (pending.isEmpty()) {
+            dozesUntil = now + DOZE_MILLIS;
+        }
+        if (pending.isEmpty() || dozing) {
+            dozing = false;
             // The longer wait for the first sweep is no pause.
             sweptAt = now + FIRST_SWEEP_MILLIS - SWEEP_MILLIS;
         }
@@ -249,6 +257,8 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
         long now = timers.now();
         long pause = now - sweptAt >= PAUSE_MILLIS ? now - sweptAt : 0;
         sweptAt = now;
+        dozesUntil = now + DOZE_MILLIS;
+        dozing = false;
         List<Call> all = pending.toList();
         for (Call call : all) {
             call.sentAt = Math.min(now, call.sentAt + pause);
@@ -268,6 +278,11 @@ public abstract sealed class Calls permits RemoteCalls, HostedCalls {
                 hangUp();
                 closed.complete(null);
             }
+        } else if (!dozing && !pending.hasWork()) {
+            dozing = true;
+            sweptAt = Math.max(timers.now(), dozesUntil - SWEEP_MILLIS);
+            sweeper.rest();
+            sweeper.wakeBy(sweptAt + SWEEP_MILLIS);
         }
     }
 

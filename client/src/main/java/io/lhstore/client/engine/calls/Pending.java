@@ -1,5 +1,6 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.protocol.request.Operation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,12 @@ import org.jspecify.annotations.Nullable;
 final class Pending {
     private final Chain<Call> inOrder = new Chain<>();
     private @Nullable Call[] slots = new Call[8];
+    private int asking;
+
+    /** Whether there is any but requests for permits. */
+    boolean hasWork() {
+        return inOrder.size() > asking;
+    }
 
     boolean isEmpty() {
         return inOrder.isEmpty();
@@ -18,6 +25,7 @@ final class Pending {
             inOrder.toList().forEach(this::index);
         }
         inOrder.add(call);
+        asking += call.operation == Operation.ASK_PERMITS ? 1 : 0;
         index(call);
     }
 
@@ -40,6 +48,7 @@ final class Pending {
         if (!inOrder.remove(call)) {
             return false;
         }
+        asking -= call.operation == Operation.ASK_PERMITS ? 1 : 0;
         Call before = null;
         for (Call other = slots[slot(call.id)]; other != null && other.id != call.id; other = other.nextInSlot) {
             before = other;

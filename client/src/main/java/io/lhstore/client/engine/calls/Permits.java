@@ -42,7 +42,7 @@ public final class Permits {
     private static final int CALM = 1;
 
     private static final long NOT_ASKING = Long.MAX_VALUE;
-    private static final int CHECK_MILLIS = 100;
+    private static final int CHECK_MILLIS = 10;
     private static final int PATIENCE_MILLIS = Limits.PERMIT_WAIT_MILLIS + 3000;
 
     /** So a node's line is no longer in a large cluster than in a small one. */
@@ -92,7 +92,7 @@ public final class Permits {
             backlogs.computeIfAbsent(node, Backlog::new).waiters.add(waiter);
             waiting++;
             firstGivesUpAt = Math.min(firstGivesUpAt, waiter.givesUpAt);
-            checker.wakeBy(Math.min(now + CHECK_MILLIS, firstGivesUpAt));
+            checker.wakeBy(firstGivesUpAt);
             return waiter.passed;
         }
 
@@ -136,6 +136,10 @@ public final class Permits {
 
         /** A permit serves the oldest transaction that needs no busier node. */
         void lend() {
+            giveUpOnSilence();
+            if (free.isEmpty()) {
+                return;
+            }
             int rank = Math.max(CALM, rank(node));
             free.removeIf(permit -> permit.until <= timers.now());
             for (Backlog oldest; !free.isEmpty() && (oldest = oldestUpTo(rank)) != null; ) {
@@ -169,6 +173,9 @@ public final class Permits {
             backlogs.remove(node);
             backlogs.put(node, this);
             calls.start(asking);
+            if (isOutOfService(node)) {
+                checker.wake();
+            }
         }
 
         @Override
@@ -287,8 +294,9 @@ public final class Permits {
     /** Lets those go on that have a permit, and asks for more. */
     public void admit() {
         if (!backlogs.isEmpty()) {
-            List.copyOf(backlogs.values()).forEach(Backlog::lend);
-            List.copyOf(backlogs.values()).forEach(Backlog::ask);
+            List<Backlog> all = new ArrayList<>(backlogs.values());
+            all.forEach(Backlog::lend);
+            all.forEach(Backlog::ask);
             backlogs.values().removeIf(Backlog::isUnused);
         }
     }
@@ -322,15 +330,13 @@ public final class Permits {
     }
 
     private boolean check() {
-        List<Backlog> all = List.copyOf(backlogs.values());
-        all.forEach(Backlog::giveUpOnSilence);
         if (firstGivesUpAt <= timers.now()) {
             firstGivesUpAt = Long.MAX_VALUE;
-            all.forEach(Backlog::expire);
+            List.copyOf(backlogs.values()).forEach(Backlog::expire);
         }
         if (waiting > 0) {
-            checker.wakeBy(Math.max(firstGivesUpAt, timers.now() + CHECK_MILLIS / 10));
+            checker.wakeBy(Math.max(firstGivesUpAt, timers.now() + CHECK_MILLIS));
         }
-        return waiting > 0;
+        return false;
     }
 }

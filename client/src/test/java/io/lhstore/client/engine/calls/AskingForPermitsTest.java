@@ -10,7 +10,9 @@ import io.lhstore.client.engine.Script;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -131,6 +133,21 @@ class AskingForPermitsTest {
         script.paused.add(1);
         script.engine.disconnected("1", "reset");
         script.pass(100);
+        assertThat(script.sent()).map(Script.Sent::toString).contains("2 timestamps 1");
+    }
+
+    @Test
+    void aStoreThatOnlyWaitsSeldomWakesButOutlastsASilentNode() {
+        leaderRations();
+        var unused = script.engine.beginRerunnable().get(List.of(key("a")));
+        script.expectOne("1 ask_permits");
+        Set<Long> alarms = new HashSet<>();
+        for (int millis = 0; millis < 2000; millis++) {
+            script.pass(1);
+            alarms.add(script.engine.nextTick());
+        }
+        assertThat(alarms).hasSizeLessThan(8);
+        script.pass(4000);
         assertThat(script.sent()).map(Script.Sent::toString).contains("2 timestamps 1");
     }
 
