@@ -10,6 +10,7 @@ final class NodeQueue {
 
     private static final int LONGEST_STEP_MILLIS = 50;
     private static final int MOST_QUEUES = 3;
+    private static final int LONGEST_SHOWN_MILLIS = 1000;
 
     /** Rations aim at this part of a long queue. */
     private static final double AIM = 0.2;
@@ -20,6 +21,7 @@ final class NodeQueue {
     private final Settings settings;
     private long lastMillis;
     private double meanMillis;
+    private double shownMillis;
     private double recentQueues;
 
     NodeQueue(Settings settings) {
@@ -30,6 +32,7 @@ final class NodeQueue {
         lastMillis = waitMillis;
         double weight = Math.min(sinceLastMillis, LONGEST_STEP_MILLIS) / MEMORY_MILLIS;
         meanMillis += weight * (Math.min((double) waitMillis, MOST_QUEUES * longMillis()) - meanMillis);
+        shownMillis += weight * (Math.min(waitMillis, LONGEST_SHOWN_MILLIS) - shownMillis);
         recentQueues += Shares.SMOOTHING * (Math.min(waitMillis / longMillis(), MOST_QUEUES + 1) - recentQueues);
     }
 
@@ -38,7 +41,7 @@ final class NodeQueue {
     }
 
     int millis() {
-        return (int) meanMillis;
+        return (int) shownMillis;
     }
 
     /** In long queues. */

@@ -61,7 +61,7 @@ final class Ration {
 
     Ration(long now, double startsPerTick) {
         this.startsPerTick = startsPerTick;
-        usedPerTick = USUAL_PER_START * startsPerTick;
+        usedPerTick = startsPerTick / 2;
         perTick = Math.max(usedPerTick, SPARE_PER_TICK);
         credit = 1;
         neededAt = now;

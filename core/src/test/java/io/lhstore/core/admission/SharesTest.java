@@ -85,6 +85,12 @@ class SharesTest {
     }
 
     @Test
+    void aVeryLongQueueIsShownAsItIs() {
+        turns(50, 200, 5000);
+        assertThat(shares.queueMillis()).isBetween(190, 200);
+    }
+
+    @Test
     void onlyTheHeavyNameIsRationedAndThatEndsWithinASecond() {
         turns(250, 30, 2000);
         assertThat(shares.rations(CRAWL)).isTrue();
