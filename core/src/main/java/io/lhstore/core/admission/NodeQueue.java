@@ -59,6 +59,11 @@ final class NodeQueue {
         return (tick + tolerance * AIM * longMillis()) / (tick + lastMillis);
     }
 
+    /** What a name may do in a tick however long work waits. It shrinks on a node so slow that even this is a flood. */
+    double leastShare() {
+        return settings.get(Setting.LEAST_SHARE) * Math.min(1, (MOST_QUEUES + 1) * longMillis() / shownMillis);
+    }
+
     /** 1 with no queue, and 0 or less with no time to spare. */
     double calm() {
         return 1 - meanMillis / (STIRRED * longMillis());

@@ -181,7 +181,7 @@ public final class Shares {
                 tolerance = account.ration == null ? 1 : account.ration.tolerance();
             }
         }
-        double share = Math.max((double) settings.get(Setting.LEAST_SHARE), most * queue.room(tolerance));
+        double share = Math.max(queue.leastShare(), most * queue.room(tolerance));
         double forBatch = WORK_PER_MILLI
                 / 100.0
                 * settings.get(Setting.TICK_MILLIS)
