@@ -278,3 +278,13 @@ Three set-ups rested on luck, and changed with no change of what they demand:
 - `StalledBucketTest` needs the child's leader among the lost nodes, and got it from a choice of the balancer. It now loses the parent's leader, and keeps a follower.
 - `LoopsTest` once counted nine replicas of eight buckets on two nodes of three, which we put down to moves between a process's loops. It now waits for the same figures.
 - `bin/upgrade-test`'s loads last twice as long. On a crowded machine one had ended early, and its closing `verify` rightly refused to compare a node that the test had stopped.
+
+A second model, which had not written those changes, compared them with the older tests. `SlowNodesTest`, `PermitsTest` and `AskingForPermitsTest` are as strict. Three were not:
+
+| test | what was lost | now |
+|---|---|---|
+| `HoldingBackTest` | Its limit of 100 ms on the queue [could no longer fail](bugs/queue-shown-as-45-ms.md), and hid a queue of 110. | The node is fixed, and that limit is unchanged. |
+| `SharesTest` | It had no case of a peer's queue, nor of a moderate queue that no delay shortens. | It has the first. The second [does not hold](shares.md#limits). |
+| `CoordinatorFaultsTest` | A busy leader no longer holds back a thin client of another coordinator. | A known issue. |
+
+After that fix, the last comparison of that `HoldingBackTest` case failed with 680 against 760, though no permit was given meanwhile: its commits come in rounds of 40. It now sums three seconds of each store, with the same 90%. Nobody else has checked that change.

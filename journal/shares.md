@@ -5,7 +5,7 @@ A model made the design and the runs. This replaces [the start delay](admission.
 ## The problem
 
 A job that wrote scores back, with 64 threads and 1,000 keys a transaction, took the crawl's p99 to over a second, and nothing named it. Overload had four regulators: `StartDelay` and `Permits` in the node,
-`BusyNodes` and `Windows` in the client. None knew who asked, and the permits acted only among six processes or fewer. All four are deleted.
+`BusyNodes` and `Windows` in the client. None knew who asked, and the permits acted only among six processes or fewer. All four are deleted, but for [a delay for clients of 0.4.0](#clients-of-040).
 
 ## Who asks
 
@@ -19,7 +19,7 @@ A lock's owner is kept in its leader's memory, and not logged. After a change of
 
 ## The mechanism
 
-A leader counts each name's work: one for a read or prewrite, and one for each 2 KiB. The *share* is the heaviest name's work, scaled by how far the queue is from 5 ms, and 128 a tick at least. Once the queue has
+A leader counts each name's work: one for a read or prewrite, and one for each 2 KiB. The *share* is the heaviest name's work, scaled by how far the queue is from about 3 ms, and 128 a tick at least. Once the queue has
 stayed above 15 ms, a name above the share gets a ration, which moves towards it. So fairness is no rule of its own, and a light name is never asked for a permit.
 
 Batch names always have a ration while others work. That alone would still let a thousand keys in at once, so their requests also wait in a line, and enter 32 to a turn. The oldest
@@ -52,7 +52,7 @@ a node that is not the bottleneck raises its rate until its whole backlog is let
 
 Three nodes on two cores of a busy machine, with 2,000 stores, one run: 107% of a peak of 1,493, and 93 to 120% in each 5 s. The allowance still swung between 2 and 160 a tick, so it now changes over 40 ticks and not 16.
 
-**The target of 95% is missed.** The same command, on the machine of 32 cores with a quiet host, three clusters at once, two runs:
+That still missed the target of 95%. The same command, on the machine of 32 cores with a quiet host, three clusters at once, two runs:
 
 | | cores of nodes, generator | peak | of the peak | every 5 s | failed | µs a commit, at the peak and flooded |
 |---|--:|--:|--:|---|--:|--:|
@@ -63,12 +63,49 @@ Three nodes on two cores of a busy machine, with 2,000 stores, one run: 107% of 
 | Direct through an agent, 3 nodes | 4, 4 | 10,115 | **69%** | 76, 62, 40, 73, 71, 83, 80 | 925 | 333, 472 |
 | | | 10,543 | **83%** | 103, 86, 89, 100, 75, 74, 53 | 1,682 | 265, 349 |
 
-The old permits had kept 100% on the coordinated path, so **that is probably a step back**. Our one run of them beside this did not end in time. These floods ended without their audit.
-The simulator keeps 95% on both paths, and the run on two cores had misled us. We have not found the cause. What we saw:
+The old permits had kept 100% on the coordinated path. The simulator kept 95% on both paths, and the run on two cores had misled us. There were 11 to 23 reruns for a hundred commits, against 2 at the peak.
+[One window for all of a store's permits](shares-window.patch), narrowed by late answers, failed two simulated floods, and was no better in two noisy pairs of real ones.
 
-- 11 to 23 reruns for a hundred commits, against 2 at the peak. So far more seem to be under way than intended. Lower `queue-millis` and `least-share` are the next thing to try.
-- In a flood on three cores whose generator was the bottleneck, one node gave 30,000 permits a second for 4,000 commits, and another stopped leading.
-- [One window for all of a store's permits](shares-window.patch), narrowed by late answers, was built against that. It failed two simulated floods, and was no better in two noisy pairs of real ones.
+### Why floods lost a third
+
+A second model traced each node's allowance and the stores' attempts twice a second, and changed constants during a flood. The host was busy, and one cluster's peak moved between 6,200 and 12,200, so it went by the traces more than by rates.
+
+**The nodes' allowances ran apart.** Each integrated its own queue towards one aim, but any node's permits fill all queues. The calmest node rose to over 100 a tick and the busiest fell below 1. Stores then swung between the two, as they
+heard the busiest one's pressure: from 125 under way to over 10,000, where 1,000 fill the cluster. Now a node's aim falls as its permits for each of its own transactions rise, as generators on one grid share a load. A long turn also counts for up to five ticks.
+
+**Waiting stores woke fifty times a second,** to sweep their calls and their backlog. For 2,000 of them, that about doubled the generator's CPU for a commit. It fell behind, the nodes saw no queue, and they gave up to 100,000 permits a second, which were used
+all at once when it caught up. A store that only waits now sweeps once a second.
+
+| tried, for 10 s each | under way | verdict |
+|---|--:|---|
+| Only the stores' sleep | 4,000, up to 9,200 | 103% and about 80% of the peak, with up to 10% reruns |
+| An aim of 2 ms and a least share of 48, without that | 500 to 3,700 | 107%, but the allowances still ran apart |
+| Nodes go by the longest queue, or by their peers' mean | 50 to 2,900 | 72 to 87% by the longest. By the mean they still ran apart. |
+| A store asks one node at a time, or for a quarter of its backlog | | No gain that showed |
+| A transaction that began before any ration needs no permit later | up to 6,000 without one | Stores that wait for their thread forget the ration. |
+| A fixed allowance of 6 a tick | 600 | Steady. Regulation that began from there had the best rate of its run, which pointed to the cause. |
+| **An aim that falls with the allowance** | 1,450, up to 1,600 | 10,860 a second, with 3% reruns |
+| The next 10 s, with the old rule | 3,800, up to 7,200 | 9,740, with 7% reruns, and down to 4,000 |
+
+No node was set aside in the floods that were audited, and hot rows held only a few hundred reruns.
+
+Floods of 35 s from 2,000 stores, one run each on that busy host, before [the least share shrank](bugs/queue-shown-as-45-ms.md) and with a first allowance of 0.3 for each start, not 0.5:
+
+| | cores of nodes, generator | peak | of the peak | every 5 s | failed | µs a commit, at the peak and flooded |
+|---|--:|--:|--:|---|--:|--:|
+| Coordinated, 5 nodes | 5, 6 | 11,315 | 97% | 113, 96, 99, 83, 98, 90, 99 | 2 | 411, 411 |
+| Direct through an agent, 3 nodes | 4, 7 | 9,971 | 96% | 73, 96, 95, 102, 107, 96, 106 | 77 | 303, 312 |
+
+The first was audited, with no wrong answer in 4.7 million checks. Its p99 at half the peak, 5 s after the backlog, was 934 ms. That is not explained.
+Beside the batch job the crawl's p99 was 32 ms, against 19 to 30 alone, and the job wrote 24,500 keys a second. Beside the same job not as batch, p50 and p99 were 100 and 438 ms, and it wrote 116,700.
+
+With no backlog a permit serves only one transaction, so many permits then don't lower the aim. A ration also no longer lasts for a single late tick. Before those two changes, a coordinated run kept 101%
+and one through an agent 116%, but the first one's stores afterwards had only 80% of new ones' rate.
+
+### Clients of 0.4.0
+
+They ask for no permits, and at first nothing held them back. 1,000 of them offered 18,000 a second to five nodes whose peak was about 12,000. Queues reached 470 ms, and they committed 5,516 a second, with 991 failures. So a node that rations
+again names a start delay, which grows while its queue is long: 8,953 a second, with 2 failures. One run of 10 s each, with no wrong answer. `StartDelay` can go when those clients do.
 
 ### Beside other work
 
@@ -89,12 +126,12 @@ A tag's writing, parsing and counting took 85 ns in a loop. At twenty hops a com
 
 ## Below the peak
 
-A ration needs about 0.2 s of lasting queue, and a name with over 128 requests in a tick. It ends 0.5 s after its line was last in use. The start delay fell by only half a second in a second at first, so it was a suspect for
+A ration needs about 0.2 s of lasting queue, and a name with over 128 requests in a tick. It ends 0.5 s after the last long wait in its line or its node. The start delay fell by only half a second in a second at first, so it was a suspect for
 the [spells of the large runs](full-load.md). A trace of such a spell on 24 machines showed no start delay.
 
 ## Limits
 
-- Java clients of 0.4.0 ask for no permits, and no longer get a start delay. Only `RequestRoom` bounds a flood of theirs.
+- A node that rations alone gives permits for the others' transactions too, and so aims lower than it should. With a simulated standing queue of 8 ms that no permit caused, ten clients' threads fell to 40% of their rate, and to 30% with the old rule.
 - A queue that no node sees, as in a link agent or at the log's disk, starts no ration.
 - The batch share is a fixed amount of work that shrinks as a queue forms. A light crawl leaves more over than batch work gets.
 - Reruns need no permit. The hottest score can't take its part of twice the peak, so some of its transactions fail at their deadline.

@@ -18,7 +18,7 @@ Many bugs would fit two, and nobody has checked the labels.
 | [A deadline was missing or wrong](#a-deadline-was-missing-or-wrong) | 19 |
 | [No way round a silent node or a cut link](#no-way-round-a-silent-node-or-a-cut-link) | 18 |
 | [Two releases met](#two-releases-met) | 15 |
-| [A report or advice was wrong](#a-report-or-advice-was-wrong) | 15 |
+| [A report or advice was wrong](#a-report-or-advice-was-wrong) | 16 |
 | [Retries added to the load](#retries-added-to-the-load) | 8 |
 | [Nothing that is left can know](#nothing-that-is-left-can-know) | 8 |
 | [Damage cost more than it had to](#damage-cost-more-than-it-had-to) | 7 |
@@ -467,6 +467,7 @@ An older node, client or folder did not know what the newer one assumed.
 - [`status` blamed a snapshot at timestamp 0](snapshot-at-timestamp-0.md)
 - [`status` advised orders that are refused](status-advises-refused-orders.md)
 - [`status` said "electing a leader" of a bucket that waited for an operator](status-misses-wait-during-move.md)
+- [No queue was shown as longer than 45 ms](queue-shown-as-45-ms.md)
 
 ## Retries added to the load
 

@@ -183,7 +183,13 @@ class HoldingBackTest extends Script {
 
         seconds(5);
         assertThat(flooded.inspect().getPermitWaitMillis()).isZero();
-        assertThat(rate(clients.getFirst(), 0)).isGreaterThan(rate(client(), 0) * 9 / 10);
+        int ofOld = 0;
+        int ofNew = 0;
+        for (int i = 0; i < 3; i++) {
+            ofOld += rate(clients.getFirst(), 0);
+            ofNew += rate(client(), 0);
+        }
+        assertThat(ofOld).isGreaterThan(ofNew * 9 / 10);
     }
 
     private int commitsOf(List<Client> clients, int atOnce, Runnable meanwhile) {
