@@ -99,6 +99,9 @@ Floods of 35 s from 2,000 stores, one run each on that busy host, before [the le
 The first was audited, with no wrong answer in 4.7 million checks. Its p99 at half the peak, 5 s after the backlog, was 934 ms. That is not explained.
 Beside the batch job the crawl's p99 was 32 ms, against 19 to 30 alone, and the job wrote 24,500 keys a second. Beside the same job not as batch, p50 and p99 were 100 and 438 ms, and it wrote 116,700.
 
+**On the final code, 95% is not steady.** A coordinated run kept 87% of 11,037 (81, 85, 84, 86, 89, 101, 86), with 150 failures, 4% reruns and no wrong answer. Its p99 afterwards was 155 ms. We can't tell whether the host
+or those last two changes cost the difference. A direct run kept 124% of a low peak of 6,916, with no failure.
+
 With no backlog a permit serves only one transaction, so many permits then don't lower the aim. A ration also no longer lasts for a single late tick. Before those two changes, a coordinated run kept 101%
 and one through an agent 116%, but the first one's stores afterwards had only 80% of new ones' rate.
 
