@@ -288,3 +288,5 @@ A second model, which had not written those changes, compared them with the olde
 | `CoordinatorFaultsTest` | A busy leader no longer holds back a thin client of another coordinator. | A known issue. |
 
 After that fix, the last comparison of that `HoldingBackTest` case failed with 680 against 760, though no permit was given meanwhile: its commits come in rounds of 40. It now sums three seconds of each store, with the same 90%. Nobody else has checked that change.
+
+`CulpritTest` took a lock's age to have one digit. On a crowded machine it was 11 s.

@@ -54,7 +54,7 @@ class CulpritTest {
                                         "<b>scores",
                                         "/" + ProcessHandle.current().pid());
                         assertThat(cli.run("get", "other", "--timeout", "7s").err())
-                                .containsPattern("row \"other\".* locked for . s by <b>scores on ");
+                                .containsPattern("row \"other\".* locked for [0-9]+ s by <b>scores on ");
                         assertThat(cli.run("status").ok()).contains("locks --abort " + start);
                         cli.run("locks", "--abort", start).ok();
                         assertThat(cli.run("locks").ok()).doesNotContain(start);
