@@ -140,6 +140,8 @@ the [manual](../README.md#manual) describes the product.
 - [What the first cuts in the commit path add up to](flat-path-so-far.md)
 - [What passes between the parts of a commit](flat-path.md)
 - [A third try at half the CPU for a commit](fewer-steps.md)
+- [Rates held for three minutes, beside 0.4.0 and PostgreSQL](held-rates.md)
+- [Figures of earlier releases](earlier-figures.md)
 - [Entries and syncs in step](cadence.md)
 - [The Python client](python-client.md)
 - [Observers, ranges and recipes in Python](python-whole-job.md)

@@ -1,0 +1,150 @@
+# Figures of earlier releases
+
+These were in the manual. Those beside PostgreSQL, for a commit's cost and for failures are of 0.3.0. The others are of 0.2.0 unless they say otherwise; "this release" is one before 0.5.0.
+*One machine* has 32 AMD EPYC cores, of which the servers had 12. [Performance](../docs/performance.md) has today's figures.
+
+## Beside PostgreSQL
+
+With 0.3.0 on one machine, five nodes commit **26,500 `crawl` transactions a second or more from 2,000 clients, with p99 within 50 ms.** That is 2.2 to 2.6 times
+PostgreSQL behind PgBouncer. The systems took turns for three rounds, and each cell gives the rounds in order.
+
+| | lhstore | PostgreSQL 18 | ratio |
+|---|---|---|---|
+| `crawl` a second, 2,000 clients | 27,011, 26,532, 29,311 | 11,361, 11,804, 11,443 | 2.38, 2.25, 2.56 |
+| Its server CPU for a commit, µs | 349, 362, 334 | 560, 529, 554 | |
+| The same on three nodes | 23,750, 25,954, 26,460 | | 2.09, 2.20, 2.31 |
+| Its server CPU for a commit, µs | 278, 269, 259 | | |
+| `crawl` a second, two clients against one pool | 47,797, 53,089, 43,569 | 13,859, 14,132, 14,185 | 3.45, 3.76, 3.07 |
+| `hot` a second, closed loop | 13,159, 13,974, 13,337 | 12,952, 12,889, 12,264 | 1.02, 1.08, 1.09 |
+| `read` a second, closed loop | 93,793, 106,617, 101,851 | 58,452, 48,772, 43,998 | 1.60, 2.19, 2.31 |
+| One `crawl` on an idle cluster, ms | 2.90, 2.50, 3.06 | 1.41, 1.30, 1.37 | 2.06, 1.92, 2.23 times as long |
+
+- The `crawl` rates were searched in trials of 5 s, on 200,000 pages that fit in memory. Such short trials favour both systems, since neither has begun to clean up.
+  Those rates have not been held for minutes.
+- So few nodes [coordinate](../docs/client.md#direct-or-coordinated) the commits of so many clients. A large cluster does not, and pays more for each.
+- Offered its peak or more, a cluster falls behind. In two of the five-node searches, such a trial committed only half of its load for a second or two, and we have not found why.
+- In `hot`, lhstore's p99 was 74 to 80 ms, against PostgreSQL's 10.
+
+```sh
+taskset -c 0-11 bin/lhstore cluster up --dir /tmp/lh --nodes 5     # a new one for 2,000 clients, and one for the rest
+export LHSTORE_JAVA_OPTS="-XX:+UseZGC -Xms8g -Xmx8g -XX:+AlwaysPreTouch"
+bench() { taskset -c 12-31 bin/lhstore bench "$@" --pages 200000; }
+bench crawl --clients 2000 --warm-up 14 --seconds 5
+bench crawl --warm-up 12 --seconds 5
+bench hot --concurrency 128 --warm-up 6 --seconds 4
+bench read --clients 4 --concurrency 1024 --warm-up 7 --seconds 3
+bench crawl --concurrency 1 --warm-up 7 --seconds 2
+
+compare="bin/compare --rounds 1 --pages 200000 --systems"
+$compare pgbouncer --clients 2000 --warm-up 4 --seconds 5
+$compare postgres --warm-up 3 --seconds 5
+$compare postgres --workloads hot --concurrency 48 --warm-up 1 --seconds 4
+$compare postgres --workloads read --concurrency 512 --warm-up 1 --seconds 3
+```
+
+## What a commit costs
+
+| | measured | how |
+|---|---|---|
+| The client's CPU, in a process with 2,000 `Store`s | 353 µs coordinated, and 428 µs direct | One trial each at 20,000 a second on three nodes, with the load generator's own work |
+| TLS | 435 and 322 µs of server CPU, against 290 and 343 without | Two pairs of closed loops with 2,000 clients, on a busy, shared machine. The first was on new nodes. |
+
+## When a node fails
+
+Five nodes and 300 clients shared five cores of a crowded machine, at 71 to 82% of their peak. No transaction failed in [three runs](longest-transactions.md).
+
+| event | longest transaction, ms: best run | worst run |
+|---|--:|--:|
+| None | 151 | 274 |
+| The oracle's machine goes silent | 791 | 1,294 |
+| It gets a fifth of the CPU | 2,359 | 3,162 |
+| Every node is restarted in turn | 1,270 | 4,555 |
+
+The next figures are for 2,000 clients, on an earlier build that noticed silent and starved nodes later, with one more node dead throughout. No transaction failed. On one machine, five nodes ran at 9,000 a second, which was 70% of the peak that a search found there. The worst of three runs is shown.
+On separate machines, seven nodes with 4 cores ran at 8,400 a second, once. That kept them 88% busy, with a p99 of 130 to 175 ms before any fault, so each stall left a long queue at the hottest row.
+
+| event | one machine: longest transaction, ms | p99 is back after | separate machines: longest, ms | p99 is back after |
+|---|--:|--:|--:|--:|
+| The process that leads the oracle and some buckets is killed | 260 | 2 s | 1,172 | 4 s |
+| It is paused, as when its machine goes silent | 1,057 | 2 s, but 5 s in one run | 1,212 | 2 s |
+| Every node is restarted in turn | 274 | | 5,079 | |
+| A node gets a fifth of the CPU | 4,620 | 8 s | 4,129 | 6 s |
+| It gets 100 ms of delay | | | 2,261 | 4 s |
+| It loses 5% of its packets | | | 762 | 4 s |
+| Its disk does 100 operations a second | | | 1,212 | At once |
+
+On one machine, p99 during the restarts was 44 to 63 ms, against 16 to 19 before them. The starved node there led the oracle, and `status` named it after 2.8 to 5.9 s.
+On separate machines, each slow node was named within 3 s.
+
+```sh
+bin/lab failover --server-cores 0-11 --memory 4GiB --stores 2000 --pages 200000 --settle 8 \
+  --faults kill_oracle,pause_oracle,restart_all,starve_oracle
+```
+
+With 22,000 buckets on each of three nodes, a restart at 1,000 a second held transactions for up to 6.5 s, in one run. Keep a node's buckets in the hundreds or low thousands.
+
+## Observers
+
+The [example](../examples/README.md) indexed Debian's manuals of the JDK, Python and PostgreSQL: 11,834 pages with 353,156 links. Three nodes ran on one machine, three times.
+
+| | pages a second |
+|---|---|
+| One worker process with 64 threads, on a new cluster | 1,059 to 1,136 |
+| The same on a warm cluster | 1,463 to 1,645, or 420 to 490 for each second of server CPU |
+| The example of 0.1.0, which counted links in the page's own transaction | 193 to 219 |
+| `lhstore bench index --concurrency 256`, which parses no HTML | 3,100 to 4,000 |
+
+At half of that last rate, a page's observer had committed within 28 to 38 ms of the page's arrival, at p99.
+
+## Backup, restore and scans
+
+Each node had 2 cores of its own and 356 MiB of data, which fitted in memory. These are one or two short runs each, on a cluster with no other load unless stated.
+
+| | 5 nodes | 20 nodes |
+|---|---|---|
+| Backup, to each node's own disk | 38 MB/s a node | 48 MB/s a node |
+| The same beside `crawl` at 10,500 a second | | 7 MB/s a node |
+| Backup to S3 on one machine | 17 s | 47 s |
+| Restore of 32 million keys (560 MiB a node) from a copy on each node's disk, with the check | | 12.5 MB/s a node |
+| `verify` | 13 s | 20 s |
+| `export` of 21 million keys in 20 parts at once | | 14 to 27 s a part |
+
+On one quiet machine of 32 cores, in three runs each:
+
+| | |
+|---|---|
+| Restore of 560 MiB a node, on three nodes of 2 cores each | 30 to 35 MB/s a node |
+| Full backup of 10 GB, from four nodes with one replica | 26 s at first, and then 10.5 s |
+| Incremental backup, with 1.1% of that changed | 1.5 to 1.9 s, of which 1.2 s is the command's start |
+
+Beside the backup on 20 nodes, `crawl` kept its rate. Its p99 was 107 to 194 ms in each second, against 102 to 174 before.
+
+*Extrapolated* to 40 TB on 600 such nodes, with a target that keeps up, a backup takes 25 minutes on an idle cluster and 3 hours under load. A restore takes under 2 hours.
+
+## Single calls
+
+`bin/lab sizes --memory 2GiB`, once, with the nodes and the client sharing one machine of 8 cores.
+
+| | at a tenth of the size | at full size |
+|---|--:|--:|
+| 1,000 commits of one small value, one after another | 0.64 s | 3.2 s |
+| 1,000 gets of one | 0.24 s | 0.88 s |
+| Ten puts of 8 MiB | 0.19 s | 0.77 s |
+| Ten gets of 8 MiB | 0.07 s | 0.32 s |
+| A commit of 100,000 keys | 0.27 s | 1.8 s |
+| Getting them in one call | 0.30 s | 1.8 s |
+| Writing a row of 1,000,000 columns | 1.2 s | 6.8 s |
+| Listing it | 0.39 s | 2.4 s |
+| Scanning all of the above | 0.75 s | 2.8 s |
+| Verifying it | 0.52 s | 3.2 s |
+| Killing all nodes after 400 MB of writes, and restarting until healthy | 4.3 s | 8.9 s |
+
+## Splits and dead workers
+
+These [experiments](../docs/benchmarks.md#experiments) ran on such a machine too, which their nodes and load kept short of CPU.
+
+| | measured |
+|---|---|
+| 2,000 clients wake 305 splits stale (once) | Their first second had 99.6% of the commits of current clients. No request needed a third forward. This release has been run only beside other load, where that share was 18 to 117%. |
+| Buckets split and move under 20,000 locks (this release, three runs at once on 10 cores each) | The longest `crawl` transaction took 0.7, 0.8 and 0.9 s. None failed. |
+| Workers die on the hottest row, one every 3.6 s (0.2.0, once) | The row's next commit came within 2.5 s. The longest transaction in its queue took 11 s. |
