@@ -46,6 +46,7 @@ $compare postgres --workloads read --concurrency 512 --warm-up 1 --seconds 3
 
 | | measured | how |
 |---|---|---|
+| Frames, with 600 nodes and 2,000 clients | 35.5: 23.3 with clients and 12.2 between nodes | `bin/simulate scale --nodes 600 --speed 100 --spread 1 --round-trip 1 --seconds 1 --rounds 2`, second round |
 | The client's CPU, in a process with 2,000 `Store`s | 353 µs coordinated, and 428 µs direct | One trial each at 20,000 a second on three nodes, with the load generator's own work |
 | TLS | 435 and 322 µs of server CPU, against 290 and 343 without | Two pairs of closed loops with 2,000 clients, on a busy, shared machine. The first was on new nodes. |
 
