@@ -74,11 +74,13 @@ def test_a_run_that_fails_or_hangs_writes_nothing_and_comes_again(store, observe
                 tx.put(observer, "late", b"")
             late_errors.append(refusal)
 
+    def messages():
+        return {failure.row: failure.message for failure in status(store, observer).failures}
+
     store.transact(lambda tx: [tx.trigger(observer, row) for row in ("exits", "hangs", "works")])
     with store.observers.run(observer, function, concurrency=1, deadline=1):
         eventually(lambda: (now := status(store, observer)).failing == 2 and now.runs == 1)
-        messages = {failure.row: failure.message for failure in status(store, observer).failures}
-        assert "SystemExit" in messages["exits"] and "deadline" in messages["hangs"]
+        eventually(lambda: "SystemExit" in (told := messages())["exits"] and "deadline" in told["hangs"])
         assert store.transact(lambda tx: list(tx.list(observer))) == [("works", b"early")]
         mended.set()
         store.observers.await_idle(120)

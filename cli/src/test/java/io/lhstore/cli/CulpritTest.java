@@ -2,6 +2,7 @@ package io.lhstore.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
@@ -74,16 +75,19 @@ class CulpritTest {
                 .priority(Priority.BATCH)
                 .coordinated(true)
                 .connect()) {
-            store.transact(tx -> {
-                tx.get(Key.of("indexed"));
-                for (int i = 0; i < 50; i++) {
-                    tx.put(Key.of("indexed", "x".repeat(i)), new byte[1]);
-                }
-                return true;
+            // A rate takes a tick to show, and fades within seconds.
+            await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+                store.transact(tx -> {
+                    tx.get(Key.of("indexed"));
+                    for (int i = 0; i < 50; i++) {
+                        tx.put(Key.of("indexed", "x".repeat(i)), new byte[1]);
+                    }
+                    return true;
+                });
+                assertThat(cli.run("top", "--clients", "--limit", "20").ok())
+                        .containsPattern("reindex +batch")
+                        .doesNotContain("unnamed");
             });
-            assertThat(cli.run("top", "--clients", "--limit", "20").ok())
-                    .containsPattern("reindex +batch")
-                    .doesNotContain("unnamed");
         }
     }
 
