@@ -290,3 +290,9 @@ A second model, which had not written those changes, compared them with the olde
 After that fix, the last comparison of that `HoldingBackTest` case failed with 680 against 760, though no permit was given meanwhile: its commits come in rounds of 40. It now sums three seconds of each store, with the same 90%. Nobody else has checked that change.
 
 `CulpritTest` took a lock's age to have one digit. On a crowded machine it was 11 s.
+
+A model that had written none of them read the latest changes. It found `StalledBucketTest`, `CulpritTest`, `bin/upgrade-test` and `Sweeping` as strict as before, and three weaker:
+
+- `HoldingBackTest`'s sum over three seconds let the first be slow. It is back to the one second and the same 90%, by the mean time of a commit, since counts move in steps of a twentieth. That last change had no second reader.
+- `LoopsTest` now tolerates a passing count of nine, whose cause is only supposed.
+- `Durability` expects the smallest majority ever ordered. So after growth from three replicas to five, it is content with two syncs. That is open.

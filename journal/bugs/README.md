@@ -5,23 +5,23 @@ Many bugs would fit two, and nobody has checked the labels.
 
 | cause | files |
 |---|--:|
-| [A rule missed a path or another feature](#a-rule-missed-a-path-or-another-feature) | 42 |
-| [Work starved, or waited in a circle](#work-starved-or-waited-in-a-circle) | 34 |
-| [Memory or size had no bound](#memory-or-size-had-no-bound) | 29 |
-| [Late, repeated or concurrent work](#late-repeated-or-concurrent-work) | 28 |
+| [A rule missed a path or another feature](#a-rule-missed-a-path-or-another-feature) | 48 |
+| [Work starved, or waited in a circle](#work-starved-or-waited-in-a-circle) | 39 |
+| [Memory or size had no bound](#memory-or-size-had-no-bound) | 30 |
+| [Late, repeated or concurrent work](#late-repeated-or-concurrent-work) | 29 |
 | [A library or the system did something unexpected](#a-library-or-the-system-did-something-unexpected) | 28 |
 | [A stale or partial view was trusted](#a-stale-or-partial-view-was-trusted) | 27 |
-| [Two cases were taken for one](#two-cases-were-taken-for-one) | 26 |
+| [Two cases were taken for one](#two-cases-were-taken-for-one) | 32 |
 | [Input was misread or not checked](#input-was-misread-or-not-checked) | 25 |
 | [A record was missing or forgotten](#a-record-was-missing-or-forgotten) | 23 |
-| [Disk space was not counted or not freed](#disk-space-was-not-counted-or-not-freed) | 21 |
+| [Disk space was not counted or not freed](#disk-space-was-not-counted-or-not-freed) | 22 |
 | [A deadline was missing or wrong](#a-deadline-was-missing-or-wrong) | 19 |
-| [No way round a silent node or a cut link](#no-way-round-a-silent-node-or-a-cut-link) | 18 |
+| [No way round a silent node or a cut link](#no-way-round-a-silent-node-or-a-cut-link) | 19 |
 | [Two releases met](#two-releases-met) | 15 |
-| [A report or advice was wrong](#a-report-or-advice-was-wrong) | 16 |
+| [A report or advice was wrong](#a-report-or-advice-was-wrong) | 17 |
 | [Retries added to the load](#retries-added-to-the-load) | 8 |
 | [Nothing that is left can know](#nothing-that-is-left-can-know) | 8 |
-| [Damage cost more than it had to](#damage-cost-more-than-it-had-to) | 7 |
+| [Damage cost more than it had to](#damage-cost-more-than-it-had-to) | 12 |
 | [A clock was trusted](#a-clock-was-trusted) | 7 |
 | [A quorum was miscounted](#a-quorum-was-miscounted) | 5 |
 | [The test was wrong](#the-test-was-wrong) | 5 |
@@ -84,6 +84,7 @@ It held where it was written, and not where a second mechanism met it.
 
 A shared queue, lock or limit let some work hold up the rest.
 
+- [Work that needs no permit starves its name's transactions](unrationed-work-starves-transactions.md)
 - [A Java store hung for good after its nodes were killed](failed-write-strands-a-store.md)
 - [Each listing and each recheck passed all locks of a large commit](listings-pass-all-locks.md)
 - [A node that was behind spent its time looking at what waited](waiting-calls-fill-the-loop.md)

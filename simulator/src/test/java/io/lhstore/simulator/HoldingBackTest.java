@@ -33,6 +33,7 @@ class HoldingBackTest extends Script {
         private final String row;
         private boolean stopped;
         private int commits;
+        private long time;
 
         Loop(Client client, int bucket, int atOnce) {
             worker = new Worker(client, true);
@@ -41,12 +42,14 @@ class HoldingBackTest extends Script {
         }
 
         private void next(String key) {
+            long began = world.now();
             worker.launch(
                     () -> worker.transact(
                             (client, txn) -> txn.get(List.of(key)).thenRun(() -> txn.write(key, "v" + ++columns)),
                             true),
                     committed -> {
                         commits += committed ? 1 : 0;
+                        time += world.now() - began;
                         if (!stopped) {
                             next(key);
                         }
@@ -183,13 +186,18 @@ class HoldingBackTest extends Script {
 
         seconds(5);
         assertThat(flooded.inspect().getPermitWaitMillis()).isZero();
-        int ofOld = 0;
-        int ofNew = 0;
-        for (int i = 0; i < 3; i++) {
-            ofOld += rate(clients.getFirst(), 0);
-            ofNew += rate(client(), 0);
-        }
-        assertThat(ofOld).isGreaterThan(ofNew * 9 / 10);
+        assertThat(meanTime(clients.getFirst()) * 9 / 10).isLessThan(meanTime(client()));
+    }
+
+    /** Over the same second as {@link #rate}, which moves in steps of a twentieth since all forty commit together. */
+    private long meanTime(Client client) {
+        Loop loop = new Loop(client, 0, 40);
+        world.run(SECOND / 2);
+        loop.time = 0;
+        int commits = loop.commitsIn(SECOND);
+        long mean = loop.time / commits;
+        loop.stop();
+        return mean;
     }
 
     private int commitsOf(List<Client> clients, int atOnce, Runnable meanwhile) {
