@@ -8,7 +8,7 @@ their buckets until an operator came. With a zone down, one restart of an oracle
 ## The rule
 
 Once A is away, B and C, the *pair*, commit that every quorum needs both. Each then holds every commit, so either may come back from an old disk.
-A design study model-checked the phases in [the architecture](../docs/architecture.md#durability-and-restarts) (its figures: no violation in 909 million states), and found a
+A design study model-checked the phases in [the architecture](../docs/internals/architecture.md#durability-and-restarts) (its figures: no violation in 909 million states), and found a
 loss for each condition that it dropped. Those are the eleven plants `bench-*`, with `late-acks` and `late-votes`. `BenchingTest` plays the stories. The 5,000 random runs
 of `RaftSimulationTest` found a violation for only five of the eleven, so the scripts are needed.
 

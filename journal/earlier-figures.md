@@ -142,7 +142,7 @@ Beside the backup on 20 nodes, `crawl` kept its rate. Its p99 was 107 to 194 ms 
 
 ## Splits and dead workers
 
-These [experiments](../docs/benchmarks.md#experiments) ran on such a machine too, which their nodes and load kept short of CPU.
+These [experiments](../docs/internals/benchmarks.md#experiments) ran on such a machine too, which their nodes and load kept short of CPU.
 
 | | measured |
 |---|---|

@@ -15,7 +15,7 @@ A deleted value was still readable in a log segment 20 minutes later. Reading th
 | `damaged/` | Nobody deleted it. |
 | RocksDB's manifest | It has no values, but the first and last key of every table that there has been. Its `LOG` has only warnings, and no keys. |
 
-Snapshots for other replicas are streamed, and have no files. [The manual](../docs/disk-format.md#erasure) says how each place now lets go.
+Snapshots for other replicas are streamed, and have no files. [The manual](../docs/internals/disk-format.md#erasure) says how each place now lets go.
 
 ## Options
 

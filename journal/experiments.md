@@ -1,7 +1,7 @@
 # What the experiments found
 
 All ran on one 32-core machine that other work kept at a load average of 30 to 90. The current figures are in
-docs/growth.md and docs/benchmarks.md; these are the earlier runs, and what came of them. None had a wrong answer.
+docs/growth.md and docs/internals/benchmarks.md; these are the earlier runs, and what came of them. None had a wrong answer.
 
 | experiment | seen | cause | afterwards |
 |---|---|---|---|

@@ -10,7 +10,7 @@ a commit, two answers and two commands in the log. The aim was four times the ra
 ## The design
 
 An import's writes are blind, and need not commit together. So the importer sorts a batch, and sends each bucket a *page*. The leader asks the oracle for a timestamp of its own, and logs the page as one command.
-It is a transaction like any other to observers, feeds, backups and the history checker. [The manual](../docs/commit.md#in-one-phase) has the rules.
+It is a transaction like any other to observers, feeds, backups and the history checker. [The manual](../docs/internals/commit.md#in-one-phase) has the rules.
 
 | option | why it lost |
 |---|---|

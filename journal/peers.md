@@ -6,7 +6,7 @@ lhstore, be checked by the same code, and be tuned until more tuning stopped pay
 **How these were measured.** `bin/compare --systems S --rounds 1 --pages 100000 --concurrency 256 --warm-up 4
 --seconds 5`, servers on 12 cores of a 32-core AMD EPYC VM, one run a line. The machine was shared with builds (load
 average 5 to 20), and one unchanged setting gave 12,872, 17,553 and 19,289 a second. So a difference under about 20%
-decides nothing, and these figures chose settings only; the comparison itself is in docs/benchmarks.md.
+decides nothing, and these figures chose settings only; the comparison itself is in docs/internals/benchmarks.md.
 
 ## PostgreSQL 18.6
 

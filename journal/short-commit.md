@@ -6,7 +6,7 @@ On separate machines an update took 11 to 15 loaded round trips, and the network
 `RoundTripsTest` at feature level 1 shows the depth: ten round trips, of which three are confirmation rounds and two wait for a commit
 timestamp that nothing else overlaps. [Reads without leases](reads-without-leases.md) had ruled leases out because they need a clock.
 A design study found that they don't, if they are measured in timestamps, and model-checked that and an early commit timestamp.
-[The manual](../docs/commit.md) explains the protocol; this is why it has that shape.
+[The manual](../docs/internals/commit.md) explains the protocol; this is why it has that shape.
 
 ## What each change gains by itself
 

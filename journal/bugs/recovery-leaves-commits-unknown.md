@@ -6,7 +6,7 @@
 Their bucket had lost nothing, and `store.outcome` then answered. No answer was wrong. Java's direct commits do the same.
 
 **Cause.** A client sends nothing more for a transaction of an ended generation. Python's `Cluster.commit` asks for the outcome only in that generation,
-and Java's `Commit.decide` takes the `Voided` answer as unknown. The [wire format](../../docs/wire-format.md) says so too.
+and Java's `Commit.decide` takes the `Voided` answer as unknown. The [wire format](../../docs/internals/wire-format.md) says so too.
 
 **Considered, and not tried.** Asking the primary in the new generation, as `store.outcome` does. `transact` would then return or run again on that answer by itself.
 But the start may come from an oracle that was given up, and the primary knows a transaction only by its start. That this answer is always about

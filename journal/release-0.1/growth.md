@@ -4,7 +4,7 @@
 
 Five experiments show how a cluster behaves as it splits, moves buckets and cleans up. Each starts its own cluster, checks
 every answer, prints its figures against its targets, and exits with 1 if it misses one. `bin/experiments` runs them all.
-[placement.md](../../docs/placement.md) describes the mechanisms, and [benchmarks.md](../../docs/benchmarks.md) the workloads and their checks.
+[placement.md](../../docs/internals/placement.md) describes the mechanisms, and [benchmarks.md](../../docs/internals/benchmarks.md) the workloads and their checks.
 
 The figures are from one run each, with all nodes and the generator on one 32-core AMD EPYC VM with one virtual disk.
 **Other work kept that machine at a load average of 30 to 90.** Counts are sound; times and throughput ratios are noisy.

@@ -2,7 +2,7 @@
 
 *The runs and targets of the first release, as they were published. Current figures are in [the manual](../../docs/performance.md).*
 
-The target: with data five times the memory that the nodes may use, page cache included, [`crawl`](../../docs/benchmarks.md) holds
+The target: with data five times the memory that the nodes may use, page cache included, [`crawl`](../../docs/internals/benchmarks.md) holds
 1,000 commits a second per core for 15 minutes, with no stall over 1 s. **It was met, with the value cleaners at work: the longest
 transaction took 0.34 s.** No check was wrong. That is about all that the cores can do, so see [sizing](#sizing).
 

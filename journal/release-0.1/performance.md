@@ -5,7 +5,7 @@
 On 12 server cores, with three replicas and fsync on, lhstore holds **34,000 `crawl` transactions a second for two minutes with p99 within
 50 ms, which is 3.3 to 3.6 times PostgreSQL**, in the two quietest of seven rounds. It needs its cores: while the host took them away, the ratio fell
 as low as **1.5**. In trials of 10 s it does 36,000 to 44,000. PostgreSQL answers sooner at light load.
-No check in any run on this page was wrong. [benchmarks.md](../../docs/benchmarks.md) describes the workloads, the rate search
+No check in any run on this page was wrong. [benchmarks.md](../../docs/internals/benchmarks.md) describes the workloads, the rate search
 and the peers' settings.
 
 | target | result |

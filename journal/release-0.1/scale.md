@@ -60,7 +60,7 @@ Give the generators a fixed heap, touched at the start, as here. One that grows 
 | 60303 | 1 ms | 150,484 | 29 ms | **49 ms** | 481 ms | 1.4 s | 342 ms |
 | 60505 | delayed to 3 ms | 150,477 | 53 ms | **75 ms** | 412 ms | 1.1 s | 168 ms |
 
-No transaction failed or was dropped. Each run made 119.5 million checks, including the [audit](../../docs/benchmarks.md#workloads) of all
+No transaction failed or was dropped. Each run made 119.5 million checks, including the [audit](../../docs/internals/benchmarks.md#workloads) of all
 commits across the generators. The loops of the storage nodes were 28 to 57% busy.
 
 ### What makes the tail

@@ -42,12 +42,12 @@ class ManualTest {
     void theReadmeListsEveryPage() throws IOException {
         assertThat(Files.readString(ROOT.resolve("README.md")))
                 .contains(topics().stream()
-                        .map(page -> "(docs/" + page.getFileName() + ")")
+                        .map(page -> "(" + ROOT.relativize(page) + ")")
                         .toList());
     }
 
     private static List<Path> topics() throws IOException {
-        try (Stream<Path> files = Files.list(ROOT.resolve("docs"))) {
+        try (Stream<Path> files = Files.walk(ROOT.resolve("docs"))) {
             return files.filter(file -> file.toString().endsWith(".md")).toList();
         }
     }

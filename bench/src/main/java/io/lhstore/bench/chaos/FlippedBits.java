@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 
-/** Flips one bit in each of some files of a data folder, whose layout is in docs/disk-format.md. */
+/** Flips one bit in each of some files of a data folder, whose layout is in docs/internals/disk-format.md. */
 final class FlippedBits {
     private static final int BLOCK = 4096;
 

@@ -10,7 +10,7 @@ import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** Speaks the wire format over a plain socket as docs/wire-format.md gives it, without the product's codec. */
+/** Speaks the wire format over a plain socket as docs/internals/wire-format.md gives it, without the product's codec. */
 public final class Caller implements AutoCloseable {
     static final byte[] PREAMBLE = {'L', 'H', 'S', 'T', 0, 0, 0, 1};
 
