@@ -379,7 +379,7 @@
             <version>3.11.2</version>
             <configuration>
               <doclint>all,-missing</doclint>
-              <excludePackageNames>io.lhstore.client.driver,io.lhstore.client.link,io.lhstore.client.engine,io.lhstore.client.engine.*,io.lhstore.client.admin.survey,io.lhstore.transport,io.lhstore.transport.*,io.lhstore.protocol,io.lhstore.protocol.*</excludePackageNames>
+              <excludePackageNames>io.lhstore.client.driver,io.lhstore.client.process,io.lhstore.client.link,io.lhstore.client.engine,io.lhstore.client.engine.*,io.lhstore.client.admin.survey,io.lhstore.transport,io.lhstore.transport.*,io.lhstore.protocol,io.lhstore.protocol.*</excludePackageNames>
             </configuration>
             <executions>
               <execution>

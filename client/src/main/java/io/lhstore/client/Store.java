@@ -1,14 +1,15 @@
 package io.lhstore.client;
 
 import io.lhstore.client.admin.Admin;
-import io.lhstore.client.driver.AsyncCalls;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.ClusterObservers;
 import io.lhstore.client.driver.Lanes;
-import io.lhstore.client.driver.Threads;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.feed.Feed;
+import io.lhstore.client.process.AsyncCalls;
+import io.lhstore.client.process.ThisProgram;
+import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.rights.Rights;
 import io.lhstore.transport.Address;

@@ -8,6 +8,7 @@ import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.server.net.NetworkConfig;
 import io.lhstore.server.net.Role;
+import io.lhstore.server.os.ProcessEnd;
 import io.lhstore.server.output.NodeOutput;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;

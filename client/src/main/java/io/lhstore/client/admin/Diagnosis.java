@@ -1,5 +1,6 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.client.admin.survey.Losses;
 import io.lhstore.client.admin.survey.NodeTrouble;
 import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;

@@ -3,6 +3,8 @@ package io.lhstore.client.admin;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.FetchedListings;
+import io.lhstore.client.admin.survey.Losses;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Groups;

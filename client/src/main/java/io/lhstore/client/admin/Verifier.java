@@ -7,7 +7,7 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Patience;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.driver.Driver;
-import io.lhstore.client.driver.Threads;
+import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;

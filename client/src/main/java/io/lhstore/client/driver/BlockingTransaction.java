@@ -22,6 +22,7 @@ import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.reads.Reads;
+import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;

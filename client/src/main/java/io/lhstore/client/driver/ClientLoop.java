@@ -1,5 +1,6 @@
 package io.lhstore.client.driver;
 
+import io.lhstore.client.process.Threads;
 import io.lhstore.transport.PacedLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;

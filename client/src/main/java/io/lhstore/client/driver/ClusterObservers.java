@@ -15,6 +15,7 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.engine.observe.Headcount;
+import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;

@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.List;
@@ -54,15 +55,7 @@ public abstract sealed class Driver permits Lane, Session {
         try {
             return result.join();
         } catch (CompletionException e) {
-            throw forCaller(e);
+            throw Threads.forCaller(e);
         }
-    }
-
-    static RuntimeException forCaller(Throwable thrown) {
-        if (Engine.cause(thrown) instanceof RuntimeException failure) {
-            failure.fillInStackTrace();
-            return failure;
-        }
-        return new CompletionException(Engine.cause(thrown));
     }
 }

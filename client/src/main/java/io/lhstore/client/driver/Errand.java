@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.process.Threads;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
@@ -114,7 +115,7 @@ abstract sealed class Errand<T> implements Consumer<Engine>, BiConsumer<T, @Null
             if (isAbandoned()) {
                 throw session.whyOver();
             } else if (failure != null) {
-                throw Driver.forCaller(failure);
+                throw Threads.forCaller(failure);
             }
             return value;
         }

@@ -3,6 +3,7 @@ package io.lhstore.client.driver;
 import io.lhstore.client.Statistics;
 import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.client.process.Threads;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.util.List;

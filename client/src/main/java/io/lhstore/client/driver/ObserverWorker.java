@@ -8,6 +8,8 @@ import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.engine.observe.Feed;
+import io.lhstore.client.process.Strays;
+import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Notices;
 import java.time.Duration;

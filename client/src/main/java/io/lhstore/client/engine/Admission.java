@@ -2,9 +2,9 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.calls.Calls;
-import io.lhstore.client.engine.calls.Gates;
 import io.lhstore.client.engine.calls.Tally;
-import io.lhstore.client.engine.calls.Timers;
+import io.lhstore.client.engine.waiting.Gates;
+import io.lhstore.client.engine.waiting.Timers;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

@@ -2,8 +2,8 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.StoreException;
-import io.lhstore.client.engine.calls.Gates;
 import io.lhstore.client.engine.timing.Timelines;
+import io.lhstore.client.engine.waiting.Gates;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

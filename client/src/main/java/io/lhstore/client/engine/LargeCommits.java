@@ -2,7 +2,7 @@ package io.lhstore.client.engine;
 
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.calls.Calls;
-import io.lhstore.client.engine.calls.Timers;
+import io.lhstore.client.engine.waiting.Timers;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

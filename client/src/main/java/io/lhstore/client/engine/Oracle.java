@@ -6,7 +6,7 @@ import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Chain;
 import io.lhstore.client.engine.calls.KnownCluster;
-import io.lhstore.client.engine.calls.Timers;
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;

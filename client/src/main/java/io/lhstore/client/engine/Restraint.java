@@ -1,6 +1,6 @@
 package io.lhstore.client.engine;
 
-import io.lhstore.client.engine.calls.Timers;
+import io.lhstore.client.engine.waiting.Timers;
 
 /**
  * Keeps a client's workers from gathering in the queue of one hot row. Once that row limits the rate, the workers must

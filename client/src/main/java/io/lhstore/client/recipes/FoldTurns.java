@@ -3,7 +3,7 @@ package io.lhstore.client.recipes;
 import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.driver.Strays;
+import io.lhstore.client.process.Strays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;

@@ -3,7 +3,7 @@ package io.lhstore.client.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.engine.calls.Timers;
+import io.lhstore.client.engine.waiting.Timers;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;

@@ -3,7 +3,7 @@ package io.lhstore.client.recipes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.Key;
-import io.lhstore.client.driver.Threads;
+import io.lhstore.client.process.Threads;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.NullMarked;

@@ -1,7 +1,7 @@
 package io.lhstore.core.admission;
 
 import io.lhstore.core.io.Rows;
-import io.lhstore.core.replica.SnapshotRoom;
+import io.lhstore.core.replica.chunks.SnapshotRoom;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.DiskWatch;
 import io.lhstore.core.runtime.SharedLog;

@@ -1,8 +1,8 @@
 package io.lhstore.core.control;
 
-import io.lhstore.core.runtime.SteadyClock;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.core.time.SteadyClock;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;

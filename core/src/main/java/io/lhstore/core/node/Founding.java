@@ -1,8 +1,8 @@
 package io.lhstore.core.node;
 
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.time.Period;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Pledge;

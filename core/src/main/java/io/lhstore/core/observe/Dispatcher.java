@@ -2,9 +2,9 @@ package io.lhstore.core.observe;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.PeerContext;
-import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.time.Period;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.rights.Rights;

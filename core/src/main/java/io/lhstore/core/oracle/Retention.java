@@ -1,8 +1,8 @@
 package io.lhstore.core.oracle;
 
 import io.lhstore.core.runtime.Basics;
-import io.lhstore.core.runtime.SteadyClock;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.time.SteadyClock;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Ceiling.Offer;

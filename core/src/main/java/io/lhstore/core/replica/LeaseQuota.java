@@ -1,6 +1,6 @@
 package io.lhstore.core.replica;
 
-import io.lhstore.core.runtime.Period;
+import io.lhstore.core.time.Period;
 
 /**
  * Bounds the leases that a node keeps. Each costs a round at every heartbeat, so thousands of buckets that are seldom

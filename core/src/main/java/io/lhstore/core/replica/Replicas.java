@@ -2,10 +2,11 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.io.Encoding;
 import io.lhstore.core.pace.CopyPace;
+import io.lhstore.core.replica.chunks.SnapshotRoom;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog;
-import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.time.Period;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Mending.Keeping;
 import io.lhstore.core.pace.Allowance;
 import io.lhstore.core.replica.chunks.RowChunks;
+import io.lhstore.core.replica.chunks.SnapshotRoom;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.settings.Counter;

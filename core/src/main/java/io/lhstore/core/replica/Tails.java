@@ -1,8 +1,8 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.runtime.Period;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.time.Period;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Tail;
 import java.util.ArrayList;

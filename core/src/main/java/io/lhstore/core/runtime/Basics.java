@@ -6,6 +6,8 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.core.time.Clock;
+import io.lhstore.core.time.Period;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;

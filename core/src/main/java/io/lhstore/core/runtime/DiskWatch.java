@@ -7,6 +7,7 @@ import io.lhstore.core.io.Workers;
 import io.lhstore.core.pace.Pace;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.wire.ScrubProgress;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;

@@ -1,6 +1,7 @@
 package io.lhstore.core.runtime;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Keys;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;

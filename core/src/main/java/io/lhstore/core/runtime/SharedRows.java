@@ -12,6 +12,7 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
+import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Excused;

@@ -1,4 +1,4 @@
-/** What all parts of one node share: its time, its outgoing frames, and its batched use of the disk. */
+/** What all parts of one node share: its outgoing frames, what it knows of its peers, and its batched use of the disk. */
 @NullMarked
 package io.lhstore.core.runtime;
 

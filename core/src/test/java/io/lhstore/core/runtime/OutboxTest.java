@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;

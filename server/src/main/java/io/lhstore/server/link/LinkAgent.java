@@ -1,9 +1,9 @@
 package io.lhstore.server.link;
 
 import io.lhstore.client.UnavailableException;
-import io.lhstore.server.ServiceManager;
 import io.lhstore.server.monitor.AgentPages;
 import io.lhstore.server.net.Holder;
+import io.lhstore.server.os.ServiceManager;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Tls;

@@ -2,9 +2,9 @@ package io.lhstore.client.admin.survey;
 
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.driver.Driver;
-import io.lhstore.client.driver.Threads;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Orders;
+import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;

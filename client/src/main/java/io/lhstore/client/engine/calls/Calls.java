@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.waiting.Backoff;
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.HotKeys;
 import io.lhstore.protocol.request.Operation;

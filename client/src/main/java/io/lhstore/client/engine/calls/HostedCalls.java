@@ -1,5 +1,7 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.client.engine.waiting.Backoff;
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;

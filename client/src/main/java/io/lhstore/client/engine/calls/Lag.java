@@ -1,5 +1,7 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.client.engine.waiting.Timers;
+
 /**
  * How late all answers reach this store, because of its own threads or its network. A node is silent only if it is later
  * than that: pings and second copies would make a store that is behind fall further behind.

@@ -1,5 +1,6 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;

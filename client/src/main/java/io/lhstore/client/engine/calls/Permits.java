@@ -3,6 +3,8 @@ package io.lhstore.client.engine.calls;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.waiting.Gates;
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Refusal;

@@ -3,6 +3,8 @@ package io.lhstore.client.engine.calls;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.engine.waiting.Backoff;
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Frame;

@@ -1,5 +1,6 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Table;

@@ -1,5 +1,6 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import io.lhstore.protocol.wire.Response;
 import java.util.Collection;

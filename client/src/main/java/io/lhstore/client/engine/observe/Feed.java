@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.NotPendingException;
 import io.lhstore.client.engine.calls.Call;
-import io.lhstore.client.engine.calls.Timers;
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Crews;
 import io.lhstore.protocol.wire.Crew;

@@ -3,7 +3,7 @@ package io.lhstore.client.engine.timing;
 import io.lhstore.client.SlowTransaction;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Options;
-import io.lhstore.client.engine.calls.Timers;
+import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.request.Operation;
 import java.time.Duration;
 import java.time.Instant;

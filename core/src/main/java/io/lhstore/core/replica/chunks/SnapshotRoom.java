@@ -1,4 +1,4 @@
-package io.lhstore.core.replica;
+package io.lhstore.core.replica.chunks;
 
 /** What the disk can spare for snapshots. */
 public interface SnapshotRoom {

@@ -1,4 +1,4 @@
-package io.lhstore.client.engine.calls;
+package io.lhstore.client.engine.waiting;
 
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;

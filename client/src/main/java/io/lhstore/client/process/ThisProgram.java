@@ -1,4 +1,4 @@
-package io.lhstore.client;
+package io.lhstore.client.process;
 
 import io.lhstore.protocol.request.ClientTag;
 import java.io.IOException;
@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** What a store tells the nodes of itself, unless it is given a name. */
-final class ThisProgram {
-    static final ClientTag TAG =
+public final class ThisProgram {
+    public static final ClientTag TAG =
             new ClientTag(name(), host() + "/" + ProcessHandle.current().pid(), false);
 
     private ThisProgram() {}

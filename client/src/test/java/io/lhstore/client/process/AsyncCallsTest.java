@@ -1,4 +1,4 @@
-package io.lhstore.client.driver;
+package io.lhstore.client.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

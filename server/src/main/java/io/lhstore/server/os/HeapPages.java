@@ -1,4 +1,4 @@
-package io.lhstore.server;
+package io.lhstore.server.os;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -19,7 +19,7 @@ import javax.management.ObjectName;
  * Has Linux back the whole heap with memory before the loop gets there. The first touch of a huge page can take
  * milliseconds, and a busy loop fills one in less. The JVM's own option for this would hold up every start.
  */
-final class HeapPages {
+public final class HeapPages {
     private static final Duration POLL = Duration.ofMillis(200);
     private static final Pattern RANGE = Pattern.compile("\\[0x(\\p{XDigit}+), 0x(\\p{XDigit}+)\\)");
 
@@ -35,7 +35,7 @@ final class HeapPages {
     private HeapPages() {}
 
     /** In the background, and not before an eighth of the heap is in use, so that a short trial stays small. */
-    static void touchOnceInUse() {
+    public static void touchOnceInUse() {
         Runtime runtime = Runtime.getRuntime();
         ThreadPriority.BACKGROUND
                 .threads("heap-pages")

@@ -1,4 +1,4 @@
-package io.lhstore.core.runtime;
+package io.lhstore.core.time;
 
 import io.lhstore.protocol.Timestamps;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -16,7 +16,7 @@ public final class Clock {
     private long upperMiddle;
     private long resumedAt;
 
-    Clock(long longestStep) {
+    public Clock(long longestStep) {
         this.longestStep = longestStep;
     }
 

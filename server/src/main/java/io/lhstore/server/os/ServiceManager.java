@@ -1,4 +1,4 @@
-package io.lhstore.server;
+package io.lhstore.server.os;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -1,4 +1,4 @@
-package io.lhstore.client.driver;
+package io.lhstore.client.process;
 
 import io.lhstore.client.Key;
 import java.util.HashMap;

@@ -1,7 +1,7 @@
-package io.lhstore.client.admin;
+package io.lhstore.client.admin.survey;
 
 import io.lhstore.client.RefusedException;
-import io.lhstore.client.admin.survey.Survey;
+import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -39,7 +39,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Works out from one look at the nodes what giving up some nodes' disks costs, and the plan that does it. */
-final class Losses {
+public final class Losses {
     private static final String LAGS = " has yet to get the newest table";
 
     private record Copy(int node, NodeInfo.Replica replica) {}
@@ -66,12 +66,12 @@ final class Losses {
     private Lineage lineage;
     private int generation;
 
-    Losses(Recovery.View view, Collection<Integer> lost) {
+    public Losses(Recovery.View view, Collection<Integer> lost) {
         this(view, lost, view.layout());
     }
 
     /** @param before the table of an earlier look */
-    Losses(Recovery.View view, Collection<Integer> lost, Layout before) {
+    public Losses(Recovery.View view, Collection<Integer> lost, Layout before) {
         this.before = before;
         this.lost = new TreeSet<>(lost);
         layout = view.layout();
@@ -113,22 +113,22 @@ final class Losses {
     }
 
     /** In the order of their groups. */
-    List<LostGroup> all() {
+    public List<LostGroup> all() {
         return losses;
     }
 
     /** Whether all that stands in the way is news that is still spreading. */
-    boolean isOnlyEarly() {
+    public boolean isOnlyEarly() {
         return obstacles.stream().allMatch(obstacle -> obstacle.endsWith(LAGS));
     }
 
     /** Why it can't be told what is lost, if it can't. That may pass by itself. */
-    Optional<String> obstacle() {
+    public Optional<String> obstacle() {
         return obstacles.stream().findFirst();
     }
 
     /** Whether the table's recovery is still under way, and is going to rebuild all of these from the same copies. */
-    boolean arePlanned() {
+    public boolean arePlanned() {
         RecoveryPlan plan = layout.recovery();
         return RecoveryPlans.isRunning(plan)
                 && RecoveryPlans.id(plan) == Lineages.current(lineage)
@@ -139,7 +139,7 @@ final class Losses {
                                 .isPresent());
     }
 
-    static boolean isStillAhead(RecoveryPlan plan, LostGroup planned) {
+    public static boolean isStillAhead(RecoveryPlan plan, LostGroup planned) {
         Stage last = Groups.isBucket(planned.getGroup()) ? Stage.REBUILDING : Stage.TIMING;
         return planned.getGroup() != Groups.CONTROL && plan.getStageValue() <= last.getNumber();
     }
@@ -158,7 +158,7 @@ final class Losses {
     }
 
     /** It takes over the groups of an unfinished one, so that the report is whole. */
-    RecoveryPlan plan(long id) {
+    public RecoveryPlan plan(long id) {
         refuseUnfit();
         int lastMember = layout.members().stream().mapToInt(Member::getId).max().orElseThrow();
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()

@@ -1,4 +1,4 @@
-package io.lhstore.core.runtime;
+package io.lhstore.core.time;
 
 /** Something that is done at most once in a period, and first at once. */
 public final class Period {

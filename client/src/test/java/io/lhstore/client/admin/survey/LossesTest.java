@@ -1,7 +1,8 @@
-package io.lhstore.client.admin;
+package io.lhstore.client.admin.survey;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;

@@ -1,4 +1,4 @@
-package io.lhstore.client.driver;
+package io.lhstore.client.process;
 
 import io.lhstore.client.UnavailableException;
 import java.util.concurrent.CompletableFuture;

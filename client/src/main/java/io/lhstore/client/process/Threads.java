@@ -1,8 +1,10 @@
-package io.lhstore.client.driver;
+package io.lhstore.client.process;
 
+import io.lhstore.client.engine.Engine;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -38,7 +40,7 @@ public final class Threads {
     public static final Executor BLOCKING = Runtime.version().feature() >= 21 ? virtualThreads() : POOL;
 
     /** For observers' runs. The system preempts these, so one that computes for ever stops no other. */
-    static final ThreadPoolExecutor RUNS = new ThreadPoolExecutor(
+    public static final ThreadPoolExecutor RUNS = new ThreadPoolExecutor(
             0,
             Integer.MAX_VALUE,
             IDLE_MILLIS,
@@ -77,7 +79,7 @@ public final class Threads {
     }
 
     /** A store has opened, or with -1 closed. */
-    static synchronized void countStores(int change) {
+    public static synchronized void countStores(int change) {
         stores += change;
         for (ThreadPoolExecutor threads : List.of(POOL, RUNS, TIMER)) {
             threads.setKeepAliveTime(stores > 0 ? IDLE_MILLIS : LAST_IDLE_MILLIS, TimeUnit.MILLISECONDS);
@@ -110,7 +112,7 @@ public final class Threads {
             if (helper.failure instanceof Error error) {
                 throw error;
             } else if (helper.failure != null) {
-                throw Driver.forCaller(helper.failure);
+                throw forCaller(helper.failure);
             }
         }
     }
@@ -150,7 +152,7 @@ public final class Threads {
     }
 
     /** Between two tries at something that found the heap full. */
-    static void awaitMemory() {
+    public static void awaitMemory() {
         pause(SHORTAGE_MILLIS);
     }
 
@@ -162,5 +164,13 @@ public final class Threads {
         } catch (ReflectiveOperationException e) {
             throw new LinkageError("no virtual threads on Java " + Runtime.version(), e);
         }
+    }
+
+    public static RuntimeException forCaller(Throwable thrown) {
+        if (Engine.cause(thrown) instanceof RuntimeException failure) {
+            failure.fillInStackTrace();
+            return failure;
+        }
+        return new CompletionException(Engine.cause(thrown));
     }
 }

@@ -1,6 +1,7 @@
-package io.lhstore.client.admin;
+package io.lhstore.client.admin.survey;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.Listing;
@@ -11,19 +12,19 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The pieces of recoveries' long lists, which a client's table comes without. Each is fetched once. */
-final class FetchedListings {
+public final class FetchedListings {
     private final Recovery.Link link;
     private final List<Listing> fetched = new ArrayList<>();
 
     /** A rebuilt control group may give out a number again. */
     private int generation;
 
-    FetchedListings(Recovery.Link link) {
+    public FetchedListings(Recovery.Link link) {
         this.link = link;
     }
 
     /** All that the view's plan counts on. */
-    synchronized List<Listing> of(Recovery.View view) {
+    public synchronized List<Listing> of(Recovery.View view) {
         if (generation != Generations.of(view.layout().version())) {
             generation = Generations.of(view.layout().version());
             fetched.clear();

@@ -1,4 +1,4 @@
-package io.lhstore.core.runtime;
+package io.lhstore.core.time;
 
 /** Time from any origin. It never steps, and runs as fast as the slower of this node's clock and other nodes'. */
 public final class SteadyClock {
