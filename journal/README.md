@@ -149,6 +149,7 @@ the [manual](../README.md#manual) describes the product.
 - [The launcher and the commands](command-line.md)
 - [What surrounds a node: its log's reader, its memory and its launcher](surroundings.md)
 - [What an operator meets](operator-surprises.md)
+- [A manual for a newcomer](manual.md), and [the details that it leaves out](details/README.md)
 - [Modules, and a rule against cycles](layout.md)
 
 ## Testing

@@ -1,0 +1,19 @@
+# A manual for a newcomer
+
+**The problem.** By `wc -w`, docs/ had 54,200 words: 32,800 for users, and 21,400 for those who work on lhstore, all in one folder. Each fix had added its corner case to a page,
+and many sentences were too terse to follow. Words such as *bench*, *proven* and *fold* were used on pages that did not explain them.
+
+| option | verdict |
+|---|---|
+| Shorten the sentences, and keep every fact in place | No. The text was too terse already. |
+| Move the users' rare cases to the internals | No. Those were too long themselves, and repeated the `.proto` files, class comments and this journal. |
+| Delete the rare cases, since the history has them | No. Nobody finds a limit or a method there. |
+| Say plainly what a reader needs in order to act, and keep the rest here | Chosen. The users' pages have about 24,000 words, and the internals about 13,000. |
+
+**What stays in the manual:** what to do, what is promised, every limit that a user will meet, and each warning whose neglect loses data. The internals keep the reasons, the rules that a change must respect,
+and the byte layouts. The glossary now explains the words that `status` prints, since an operator can't avoid those. Pages and most headings kept their names, because code and the journal link to them.
+
+**Nothing was deleted.** A script compared each old paragraph, list item and table row with the new pages. Unless one new section had all its numbers and code spans and nine tenths of its words, the passage went
+to [details/](details/README.md) as it was. That errs towards keeping, so those files also repeat some of the manual. The tutorial, the concepts, the glossary and the modelling guide were only reworded, and have no such file.
+
+**Checks.** A model wrote the pages, and compared their commands, options and defaults with `--help`. `ManualTest` checks the links, `SettingsPageTest` the settings, and `UsageTest` the list of commands.
