@@ -62,6 +62,10 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers, List<Com
 
     /** Without all that the safe point allows to go. */
     KeyHistory collected(long safePoint, long commitsFrom, long deletionsFrom) {
+        if (size() == versions.size()
+                && (versions.isEmpty() || versions.getLast().commit() >= safePoint)) {
+            return this;
+        }
         Version oldestNeeded = read(safePoint);
         List<Version> kept = new ArrayList<>(versions);
         kept.removeIf(version -> version.commit() < safePoint

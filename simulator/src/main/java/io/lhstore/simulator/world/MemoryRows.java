@@ -396,20 +396,21 @@ public final class MemoryRows implements Rows {
             return;
         }
         Undo undo = beginWrite();
-        for (ByteString key : List.copyOf(keys.keySet())) {
-            KeyHistory all = history(key);
+        List<Map.Entry<ByteString, KeyHistory>> shrunk = new ArrayList<>();
+        keys.forEach((key, all) -> {
             KeyHistory kept = all.collected(safePoint, commitsFrom, deletionsFrom);
             Hole hole = holes.at(key);
-            Version oldest = all.read(safePoint);
+            Version oldest = hole == null ? null : all.read(safePoint);
             if (hole != null && hole.span().isOneKey() && oldest != null && oldest.commit() > hole.through()) {
                 holes = holes.without(hole.span());
             }
             if (kept.size() < all.size()) {
                 rot.bury(all, kept);
                 collected += all.size() - kept.size();
-                replace(key, kept, undo);
+                shrunk.add(Map.entry(key, kept));
             }
-        }
+        });
+        shrunk.forEach(kept -> replace(kept.getKey(), kept.getValue(), undo));
         collectedAt = safePoint;
     }
 
