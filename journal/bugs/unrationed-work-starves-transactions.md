@@ -1,10 +1,13 @@
-# Work that needs no permit starves its name's transactions
+# Work that needs no permit starved its name's transactions
 
-**Open.** Found by seed 20585 at 808a2573, and still there after the flood's fixes: the observers had work left after 240 calm seconds.
+**Found by** seeds 20585, 30389 and 41390 at 30fd3a53: the observers had work left after 240 calm seconds.
 
-**What the trace shows.** One node kept reporting a long queue, and gave out a permit every few seconds. Observers' runs failed for want of one. Under the same name, an operator polled the backlog without a break, which needs no permit.
-The seed has `least-share=1` and ticks of 50 ms. Why the node stayed late was not traced.
+**How it showed.** Nodes gave out a permit every few seconds, and observers' runs failed for want of one. Under the same name, an operator polled the backlog without a break.
+Half of all seeds end with every node reporting a long queue, on purpose. All have `least-share=1`, so that was no clue, as we had thought.
 
-**Cause,** by reading. A ration shrinks while its name does more than its share, down to a permit in a hundred ticks. Work that takes no permit counts towards that, and fewer permits don't lessen it.
+**Cause.** A ration shrinks while its name does more than its share, down to a permit in a hundred ticks. Polls count towards that, and fewer permits don't lessen them.
 
-**A likely fix** is to let a name always start the transactions that its least share would pay for, whatever else it does.
+**Fix.** A ration grows while the name's other work is below the least share. A floor of so many permits was not built: one permit may be a thousand keys.
+Leaving polls out of the count would have hidden a name that floods a node with them.
+
+**Test.** `SharesTest.workThatNeedsNoPermitLeavesItsNameTheLeastShare`.

@@ -27,10 +27,14 @@ final class Account {
             Comparator.comparingLong(claim -> claim.request().getTimestamp()));
 
     /** Since the last tick. The unit is a small read or prewrite. */
-    long work;
+    private long work;
+
+    /** The part of that which fewer permits would lessen. */
+    private long permitted;
 
     long transactions;
     double workPerTick;
+    double permittedPerTick;
     private double transactionsPerTick;
     long usedAt;
 
@@ -56,6 +60,11 @@ final class Account {
         this.mark = mark;
     }
 
+    void charge(Claim call, long amount) {
+        work += amount;
+        permitted += call.followsPermit ? amount : 0;
+    }
+
     /** A guess: a reader's transactions don't show. */
     double startsPerTick() {
         return transactionsPerTick > FEW_PER_TICK ? transactionsPerTick : workPerTick / USUAL_READS;
@@ -64,7 +73,9 @@ final class Account {
     void tick(long millis) {
         workPerTick += Shares.SMOOTHING * (work - workPerTick);
         transactionsPerTick += Shares.SMOOTHING * (transactions - transactionsPerTick);
+        permittedPerTick += Shares.SMOOTHING * (permitted - permittedPerTick);
         work = 0;
+        permitted = 0;
         transactions = 0;
         requests.age(millis);
         bytes.age(millis);

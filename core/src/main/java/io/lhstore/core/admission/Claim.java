@@ -17,6 +17,9 @@ public abstract class Claim implements Call {
     final Priority priority;
     final int bytes;
 
+    /** Whether it is part of a transaction or snapshot, if it is work at all. */
+    final boolean followsPermit;
+
     /** Null until a leader on this node takes it. */
     @Nullable
     Account account;
@@ -28,6 +31,7 @@ public abstract class Claim implements Call {
         Operation operation = Operation.of(request);
         this.request = request;
         priority = Priority.of(operation);
+        followsPermit = operation != Operation.ASK_BACKLOG;
         if (priority == Priority.LOCK) {
             bytes = request.getKey().size()
                     + request.getPrewrite().getPrimary().size()

@@ -74,7 +74,7 @@ public final class Shares {
         if (!call.isWork()) {
             return true;
         }
-        account.work += call.work();
+        account.charge(call, call.work());
         if (request.hasPrewrite()
                 && request.getKey().equals(request.getPrewrite().getPrimary())) {
             account.transactions++;
@@ -99,7 +99,7 @@ public final class Shares {
         }
         account.bytes.count += bytes;
         account.waitedMillis.count += waitedMillis;
-        account.work += bytes / Claim.BYTES_PER_WORK;
+        account.charge(call, bytes / Claim.BYTES_PER_WORK);
         account.conflicts.count += response.getCode() == Response.Code.CONFLICT ? 1 : 0;
         if (yields(account)) {
             batchLine.charge(bytes / Claim.BYTES_PER_WORK);
@@ -209,7 +209,9 @@ public final class Shares {
         }
         if (account.ration != null) {
             double ticks = (double) millis / settings.get(Setting.TICK_MILLIS);
-            account.ration.tick(now, ticks, room, account.startsPerTick());
+            // Whatever else the name does, its transactions may have the least share.
+            double leastRoom = Math.min(share, queue.leastShare()) / account.permittedPerTick;
+            account.ration.tick(now, ticks, Math.max(room, leastRoom), account.startsPerTick());
             if (room < 1 && queue.calm() < 0) {
                 account.ration.keep(now);
             }

@@ -25,11 +25,11 @@ class SharesTest {
 
     private final class Get extends Claim {
         Get(ByteString client, long start) {
-            super(Request.newBuilder()
-                    .setClient(client)
-                    .setTimestamp(start)
-                    .setGet(Request.Get.getDefaultInstance())
-                    .build());
+            this(Request.newBuilder().setClient(client).setTimestamp(start).setGet(Request.Get.getDefaultInstance()));
+        }
+
+        Get(Request.Builder request) {
+            super(request.build());
         }
 
         @Override
@@ -97,6 +97,25 @@ class SharesTest {
         assertThat(shares.rations(LIGHT)).isFalse();
         turns(100, 0, 500);
         assertThat(shares.rations(CRAWL)).isFalse();
+    }
+
+    @Test
+    void workThatNeedsNoPermitLeavesItsNameTheLeastShare() {
+        turns(20, 30, 2000);
+        Request wish = Request.newBuilder().setClient(CRAWL).build();
+        int[] reads = new int[2000];
+        for (int tick = 0; tick < reads.length; tick++) {
+            for (int poll = 0; poll < 200; poll++) {
+                shares.letsIn(new Get(wish.toBuilder().setAskBacklog(wish.getAskBacklog())));
+            }
+            int slot = tick;
+            for (int client = 0; client < 50; client++) {
+                shares.ask(wish, 1, 100, 10, count -> reads[slot] += 10 * count);
+            }
+            shares.flush();
+            turns(1, 30, reads[tick]);
+        }
+        assertThat(Arrays.stream(reads).skip(1500).average().orElseThrow()).isBetween(110.0, 150.0);
     }
 
     /** A full cluster: more under way add nothing to its work, and lengthen every queue. */
