@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its day;
-the [manual](../README.md#manual) describes the product.
+the [manual](../README.md#manual) describes the product. A *design study* is a prototype or model that came before the code. It is not in this repository, so its figures cannot be reproduced from here.
 
 ## Transactions
 

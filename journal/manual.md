@@ -17,3 +17,4 @@ and the byte layouts. The glossary now explains the words that `status` prints, 
 to [details/](details/README.md) as it was. That errs towards keeping, so those files also repeat some of the manual. The tutorial, the concepts, the glossary and the modelling guide were only reworded, and have no such file.
 
 **Checks.** A model wrote the pages, and compared their commands, options and defaults with `--help`. `ManualTest` checks the links, `SettingsPageTest` the settings, and `UsageTest` the list of commands.
+The tutorial's code blocks were run in order as one script, on other ports, and gave what the page says.
