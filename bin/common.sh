@@ -98,3 +98,22 @@ build_lab() {
     touch "$lab/stamp"
   )
 }
+
+# Sets $python. The first call installs it with its tools: from conda-forge if there is micromamba, and else from PyPI.
+require_python() {
+  local tools=$root/build/python packages=(protobuf lz4 google-crc32c grpcio-tools setuptools pip pytest pytest-xdist gevent)
+  python=$tools/bin/python
+  mkdir -p "$root/build"
+  (
+    flock 8
+    [[ -e $tools/complete && $(<"$tools/complete") == "xxhash ${packages[*]}" ]] && exit
+    rm -rf "$tools"
+    if command -v micromamba >/dev/null; then
+      micromamba create -q -y -p "$tools" -c conda-forge python=3.12 python-build python-xxhash "${packages[@]}"
+    else
+      python3 -m venv "$tools" || fail "the Python package's tests need Python 3.11 or later, with venv"
+      "$python" -m pip install --quiet build xxhash "${packages[@]}"
+    fi
+    echo "xxhash ${packages[*]}" >"$tools/complete"
+  ) 8>"$tools.lock"
+}
