@@ -44,5 +44,5 @@ These ran on the first restored node, with threads and no faults.
 
 S3, a real full disk, paused nodes, merges of merged links other than folds, a lost control group, and asyncio.
 
-Two [known issues](../docs/known-issues.md) come from reading alone. Dropping a point needs room for a catalog. And a node unpacks the whole catalog in its heap several times for each point:
+Two more bugs came from reading alone, and were fixed later. Dropping a point [needed room for a catalog](bugs/full-place-keeps-points.md). And a node [unpacked the whole catalog](bugs/catalog-fills-heap.md) in its heap several times for each point:
 at over 100 bytes a link, `--every 1s` with the default `--keep` makes that over 60 MB.

@@ -129,6 +129,7 @@ A shared queue, lock or limit let some work hold up the rest.
 It was not counted, was counted in the wrong unit, or was copied.
 
 - [A node that missed large transactions ended while it caught up](catching-up-ends-node.md)
+- [A catalog of many points filled a node's heap](catalog-fills-heap.md)
 - [The restore of a long chain exhausts the heap](chain-restore-exhausts-heap.md)
 - [A node could not load its own checkpoint](checkpoint-never-starts.md)
 - [The example indexer stuck on many identical pages](example-stuck-on-many-copies.md)
@@ -368,6 +369,7 @@ Most often, freeing space needed space.
 - [One far commit timestamp stops clean-up](far-commit-stops-clean-up.md)
 - [A full follower is sent all that it missed (partly open)](full-follower-overrun.md)
 - [A full follower never gets the deletions](full-follower-stays-full.md)
+- [A backup's full place could not drop its points](full-place-keeps-points.md)
 - [A backup's full place kept the folders that it no longer needed](full-place-keeps-retired-folders.md)
 - [On a full disk, the history of one very busy key keeps its space](hot-key-keeps-its-space.md)
 - [A node with no byte left may not delete `damaged/`](last-byte-keeps-damaged.md)

@@ -8,4 +8,4 @@
 
 **Test.** `PointFaultsTest.aFullPlaceGetsBackTheRoomOfItsRetiredFolders` failed without the fix. Its files are in memory.
 
-**Not covered.** A full place with nothing retired needs room from its operator.
+**Not covered.** A full place with nothing retired was [fixed later](full-place-keeps-points.md).

@@ -1,13 +1,15 @@
 package io.lhstore.backup.points;
 
 import io.lhstore.backup.format.DamagedBackupException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -73,7 +75,7 @@ public record Catalog(
 
     /** The newest first. That is always the point's own link, since only it has the point's notifications. */
     List<Link> chainOf(Link point) {
-        List<Link> chain = from(point, longest()).toList();
+        List<Link> chain = new Ends(links).from(point).toList();
         if (chain.getLast().since != 0) {
             throw new DamagedBackupException("its catalog has no full copy for the point at " + point.timestamp);
         }
@@ -82,23 +84,38 @@ public record Catalog(
 
     /** The links that the next point will follow, the newest first. */
     List<Link> trunk() {
-        Map<Long, Link> longest = longest();
-        return newest().map(point -> longest.get(point.timestamp)).stream()
-                .flatMap(link -> from(link, longest))
+        Ends ends = new Ends(links);
+        return newest().flatMap(point -> ends.longest(point.timestamp)).stream()
+                .flatMap(ends::from)
                 .toList();
     }
 
-    private static Stream<Link> from(Link first, Map<Long, Link> longest) {
-        return Stream.iterate(
-                        Optional.of(first), Optional::isPresent, later -> later.map(link -> longest.get(link.since)))
-                .map(Optional::orElseThrow);
-    }
+    /** Finds links by the timestamp at which they end. A map would take more of the heap than the links do. */
+    private static final class Ends {
+        private static final Comparator<Link> ORDER =
+                Comparator.comparingLong(Link::timestamp).thenComparingLong(Link::since);
 
-    /** By the timestamp at which it ends. */
-    private Map<Long, Link> longest() {
-        return links.stream()
-                .collect(Collectors.toMap(
-                        Link::timestamp, link -> link, (one, other) -> one.since <= other.since ? one : other));
+        private final List<Link> sorted;
+
+        Ends(List<Link> links) {
+            sorted = new ArrayList<>(links);
+            sorted.sort(ORDER);
+        }
+
+        Optional<Link> longest(long timestamp) {
+            int first = -1 - Collections.binarySearch(sorted, new Link(0, -1, timestamp, 0, 0, 0), ORDER);
+            return first < sorted.size() && sorted.get(first).timestamp == timestamp
+                    ? Optional.of(sorted.get(first))
+                    : Optional.empty();
+        }
+
+        Stream<Link> from(Link first) {
+            return Stream.iterate(
+                            Optional.of(first),
+                            Optional::isPresent,
+                            later -> later.flatMap(link -> longest(link.since)))
+                    .map(Optional::orElseThrow);
+        }
     }
 
     public Catalog keeping(long millis) {
@@ -143,16 +160,16 @@ public record Catalog(
     /** Drops the points before the one that serves that timestamp, and retires the links that no other needs. */
     Catalog dropBefore(long timestamp, long nowMillis) {
         long first = pointAt(timestamp).map(Link::timestamp).orElse(oldest);
-        Map<Long, Link> longest = longest();
-        Set<Link> needed = new HashSet<>(trunk());
+        Ends ends = new Ends(links);
+        Set<Link> below = new HashSet<>(trunk());
+        Predicate<Link> needed = link -> (link.level == 0 && link.timestamp >= first) || below.contains(link);
         for (Link point : points()) {
-            Link link = point.timestamp >= first ? point : null;
-            while (link != null && needed.add(link)) {
-                link = longest.get(link.since);
+            if (point.timestamp >= first) {
+                ends.from(point).skip(1).takeWhile(needed.negate()).forEach(below::add);
             }
         }
         List<Retired> spare = links.stream()
-                .filter(link -> !needed.contains(link))
+                .filter(needed.negate())
                 .map(link -> new Retired(link.id, version + 1, nowMillis + Math.min(keepMillis, LINK_GRACE_MILLIS)))
                 .toList();
         return new Catalog(
@@ -161,7 +178,7 @@ public record Catalog(
                 cluster,
                 keepMillis,
                 first,
-                links.stream().filter(needed::contains).toList(),
+                links.stream().filter(needed).toList(),
                 drafts,
                 plus(retired, spare));
     }

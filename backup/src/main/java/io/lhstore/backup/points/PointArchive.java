@@ -1,11 +1,12 @@
 package io.lhstore.backup.points;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.archive.Digests;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.DamagedBackupException;
 import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -20,6 +21,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The place of a continuous backup. A change of its catalog claims the file of the next version, so that a director
@@ -38,6 +40,11 @@ public final class PointArchive {
     private final Archive root;
     private final Archive index;
     private final Archive links;
+
+    /** The last one that was read or written, so that all who hold a catalog share its links. */
+    private @Nullable Known known;
+
+    private record Known(ByteString digest, Catalog catalog) {}
 
     public PointArchive(Archive root) {
         this.root = root;
@@ -79,7 +86,7 @@ public final class PointArchive {
         return catalog;
     }
 
-    public Catalog read() throws IOException {
+    public synchronized Catalog read() throws IOException {
         for (long version = newestOf(index.list()); ; ) {
             if (version == 0) {
                 throw new IllegalArgumentException(root + " has no catalog of restore points");
@@ -93,7 +100,7 @@ public final class PointArchive {
                 }
             }
             long newest = newestOf(index.list());
-            if (bytes != null && isKept(version, newest)) {
+            if (bytes != null && isKept(version, newest) && (bytes.length > 0 || version == newest)) {
                 return decode(bytes, version);
             }
             version = newest;
@@ -109,7 +116,7 @@ public final class PointArchive {
                 return before;
             }
             Catalog after = changed.next();
-            if (index.claim(name(after.version()), encode(after))) {
+            if (publish(after)) {
                 Set<String> names = index.list();
                 long newest = newestOf(names);
                 for (String name : names) {
@@ -122,6 +129,36 @@ public final class PointArchive {
                     return after;
                 }
             }
+        }
+    }
+
+    private boolean publish(Catalog catalog) throws IOException {
+        byte[] bytes = encode(catalog);
+        boolean won;
+        try {
+            won = index.claim(name(catalog.version()), bytes);
+        } catch (IOException | IllegalArgumentException e) {
+            if (!emptyBefore(catalog.version() - 1)) {
+                throw e;
+            }
+            won = index.claim(name(catalog.version()), bytes);
+        }
+        if (won) {
+            known = new Known(digest(bytes), catalog);
+        }
+        return won;
+    }
+
+    /** Makes room in a full place, for the catalog that drops its points. The names stay taken, for writers that are late. */
+    private boolean emptyBefore(long version) {
+        try {
+            Set<String> names = index.list();
+            for (long old = version - 1; names.contains(name(old)); old--) {
+                index.write(name(old), _ -> {});
+            }
+            return names.contains(name(version - 1));
+        } catch (IOException | IllegalArgumentException e) {
+            return false;
         }
     }
 
@@ -171,18 +208,29 @@ public final class PointArchive {
     }
 
     private static byte[] encode(Catalog catalog) throws IOException {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ByteString.Output bytes = ByteString.newOutput();
         try (OutputStream out = new GZIPOutputStream(bytes)) {
             Contents.JSON.writeValue(out, catalog);
         }
-        return bytes.toByteArray();
+        return bytes.toByteString().toByteArray();
+    }
+
+    private static ByteString digest(byte[] bytes) {
+        return ByteString.copyFrom(Digests.of("SHA-256").digest(bytes));
     }
 
     private Catalog decode(byte[] bytes, long version) {
+        ByteString digest = digest(bytes);
+        if (known != null && known.catalog.version() == version && known.digest.equals(digest)) {
+            return known.catalog;
+        }
+        known = null;
         try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+            Catalog catalog = Contents.JSON.readValue(in, Catalog.class);
             // To its end, where the checksum is.
-            Catalog catalog = Contents.JSON.readValue(in.readAllBytes(), Catalog.class);
+            in.transferTo(OutputStream.nullOutputStream());
             if (catalog.format() == Catalog.FORMAT && catalog.version() == version) {
+                known = new Known(digest, catalog);
                 return catalog;
             }
         } catch (IOException e) {

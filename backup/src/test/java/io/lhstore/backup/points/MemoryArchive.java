@@ -9,25 +9,27 @@ import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Files by their URLs. Anything may happen before each step, which is one file's change or one look. */
-record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before, int mostFiles) implements Archive {
+record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before, IntPredicate fits)
+        implements Archive {
     interface Step {
         void comes(boolean changes) throws IOException;
     }
 
     MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before) {
-        this(files, url, before, Integer.MAX_VALUE);
+        this(files, url, before, _ -> true);
     }
 
     Archive at(String other) {
-        return new MemoryArchive(files, other, before, mostFiles);
+        return new MemoryArchive(files, other, before, fits);
     }
 
-    private void beforeAdding() throws IOException {
+    private void beforeAdding(int bytes) throws IOException {
         before.comes(true);
-        if (files.size() >= mostFiles) {
+        if (!fits.test(bytes)) {
             throw new IOException("No space left on device");
         }
     }
@@ -59,13 +61,13 @@ record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before
     public void write(String name, Durable.Content content) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
         content.writeTo(bytes);
-        beforeAdding();
+        beforeAdding(bytes.size());
         files.put(url + "/" + name, bytes.toByteArray());
     }
 
     @Override
     public boolean claim(String name, byte[] content) throws IOException {
-        beforeAdding();
+        beforeAdding(content.length);
         return files.putIfAbsent(url + "/" + name, content) == null;
     }
 

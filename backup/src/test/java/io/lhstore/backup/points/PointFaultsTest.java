@@ -188,13 +188,57 @@ class PointFaultsTest {
         director.addPoint();
         millis += keep;
         int room = files.size();
-        MemoryArchive full = new MemoryArchive(files, URL, _ -> {}, room);
+        MemoryArchive full = new MemoryArchive(files, URL, _ -> {}, _ -> files.size() < room);
         Pruner pruner = new Pruner(new PointArchive(full), () -> 0);
 
         assertThatThrownBy(() -> pruner.prune(keep, millis)).hasMessageContaining("No space");
         assertThat(files.size()).isLessThan(room);
         assertThat(pruner.prune(keep, millis).points()).hasSize(3);
         assertWhole(calm);
+    }
+
+    @Test
+    void aPlaceWithNoByteFreeTakesAShorterTimeAndDropsItsPoints() throws IOException {
+        keep = 100_000;
+        Director director = new Director(calm);
+        director.rounds(24);
+        long room = bytesUsed();
+        PointArchive full = new PointArchive(
+                new MemoryArchive(files, URL, _ -> assertWhole(calm), more -> bytesUsed() + more <= room));
+        Pruner pruner = new Pruner(full, () -> 0);
+
+        keep = 2000;
+        full.change(catalog -> catalog.keeping(keep));
+        assertThat(pruner.prune(keep, millis).points()).hasSize(3);
+        assertThat(pruner.prune(keep, millis + keep).retired()).isEmpty();
+        assertThat(bytesUsed()).isLessThan(room * 2 / 3);
+        assertTidy(director);
+    }
+
+    @Test
+    void aDirectorThatIsPausedWhileVersionsAreEmptiedUndoesNothing() throws IOException {
+        new Director(calm).rounds(5);
+        for (int pausedAt = 0; pausedAt < 5; pausedAt++) {
+            int[] steps = {pausedAt};
+            Catalog.Draft own = new Catalog.Draft(pausedAt, false);
+            PointArchive slow = new PointArchive(new MemoryArchive(files, URL, _ -> {
+                for (int changes = steps[0]-- == 0 ? 3 : 0; changes > 0; changes--) {
+                    long used = bytesUsed();
+                    keep++;
+                    new PointArchive(new MemoryArchive(files, URL, _ -> {}, more -> more == 0 || bytesUsed() < used))
+                            .change(catalog -> catalog.keeping(keep));
+                }
+            }));
+            slow.change(catalog -> catalog.begin(own));
+
+            Catalog standing = new PointArchive(calm).read();
+            assertThat(standing.keepMillis()).isEqualTo(keep);
+            assertThat(standing.drafts()).contains(own);
+        }
+    }
+
+    private long bytesUsed() {
+        return files.values().stream().mapToLong(file -> file.length).sum();
     }
 
     @Test

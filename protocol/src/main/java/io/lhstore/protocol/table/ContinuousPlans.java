@@ -17,8 +17,8 @@ public final class ContinuousPlans {
     public static final Duration DEFAULT_EVERY = Duration.ofMinutes(1);
     public static final Duration DEFAULT_KEEP = Duration.ofDays(7);
 
-    /** One file lists them all. */
-    private static final int MOST_POINTS = 1_000_000;
+    /** A week of one a second. One file lists them all, and it must fit the smallest node's heap. */
+    private static final int MOST_POINTS = 604_800;
 
     private static final int LONGEST_URL = 900;
     private static final String FEED_PREFIX = "backup:";
@@ -69,7 +69,7 @@ public final class ContinuousPlans {
             return "restore points are kept from a second to ten years";
         }
         return keep / every > MOST_POINTS
-                ? "that would be over a million restore points: take fewer, or keep them less long"
+                ? "that would be over " + MOST_POINTS + " restore points: take fewer, or keep them less long"
                 : null;
     }
 
