@@ -296,3 +296,8 @@ A model that had written none of them read the latest changes. It found `Stalled
 - `HoldingBackTest`'s sum over three seconds let the first be slow. It is back to the one second and the same 90%, by the mean time of a commit, since counts move in steps of a twentieth. That last change had no second reader.
 - `LoopsTest` now tolerates a passing count of nine, whose cause is only supposed.
 - `Durability` expects the smallest majority ever ordered. So after growth from three replicas to five, it is content with two syncs. That is open.
+
+## A full follower needs room for a copy
+
+`ReserveTest.cleanUpGoesOnBesideALeaderThatWaitsForAFullFollower` had a follower with 1,000 bytes free give up a replica of 40 KB. That was [the bug](bugs/tight-disk-keeps-no-copy.md).
+It now has 1 MiB until it has given the replica up, and 1,000 bytes from then on. What it asserts is unchanged.

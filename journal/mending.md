@@ -56,7 +56,7 @@ At first a voter that waited for a snapshot counted as no help too. `lhstore cha
 The seeds can't find that, since they rot each key on one disk only. Now that replica keeps its rows, and stays behind until an operator acts or the key is written again.
 
 A replica that has missed a split [asks before it gives up its children's rows](bugs/snapshot-drops-childs-last-copy.md).
-And any replica [keeps a copy of its old rows](bugs/snapshot-clears-before-it-arrives.md) until the new ones are in.
+And any replica [keeps a copy of its old rows](bugs/snapshot-clears-before-it-arrives.md) until the new ones are in, [however full its disk](bugs/tight-disk-keeps-no-copy.md).
 
 ## A donor that is behind
 

@@ -23,4 +23,4 @@ It goes when each part of it has a replica on that node again, or has left the n
 
 **Tests.** In `MendFaultsTest`, the three from `norIfTheOthersGoBadWhileTheSnapshotIsOnItsWay` on. `RescueTest` has the files. Every simulation ends by checking that none is left.
 
-**Not covered.** A disk with no room for the copy, or one that fills up meanwhile, still goes by the promise. Refusing would leave the bucket a replica short for good.
+**Not covered.** A disk with no room for the copy, or one that fills up meanwhile, still went by the promise, [until it too kept a copy](tight-disk-keeps-no-copy.md).

@@ -22,12 +22,17 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Rows that rot. {@code DamagedRowsTest} has the real files. */
 class MendFaultsTest extends Script {
     private static final Span EVERYTHING = Span.of(Range.ALL);
     private static final String STAYS = "the last sound copy stays";
+    private static final int LARGE_BYTES = 40_000;
+    private static final String LARGE =
+            new String(new Random(1).ints(LARGE_BYTES, '!', '~').toArray(), 0, LARGE_BYTES);
 
     private static void rot(Host host, String key) {
         rot(host, Span.of(Recorded.encode(key)));
@@ -211,6 +216,51 @@ class MendFaultsTest extends Script {
     @Test
     void norIfTheOthersGoBadWhileTheSnapshotIsOnItsWay() {
         assertItOutlastsItsReplacement(leaveOneBehind("a/"), 0, "a/");
+    }
+
+    @Test
+    void norIfItsDiskIsNearlyFull() {
+        Host behind = leaveOneBehind("a/");
+        behind.disk().log().setFreeBytes(settings.get(Setting.DISK_RESERVE_BYTES) + LARGE_BYTES);
+        put("large/", LARGE);
+        seconds(2);
+        assertItOutlastsItsReplacement(behind, 0, "a/");
+    }
+
+    @Test
+    void norIfOnlyTheNewRowsOfItsBucketsFitBesideTheOld() {
+        String key = keyIn(1, 2, "a");
+        Host behind = leaveOneWithoutRoom(key);
+        put("large/", null);
+        growTo(2);
+        IntStream.range(0, 20).forEach(filler -> put("filler" + filler + "/", null));
+        seconds(20);
+        assertItOutlastsItsReplacement(behind, 1, key);
+    }
+
+    @Test
+    void withRoomForNeitherItKeepsItsRowsAndCountsAsFull() {
+        Host behind = leaveOneWithoutRoom("a/");
+        behind.start();
+        seconds(10);
+        assertThat(behind.inspect().getCountersOrThrow("snapshots_installed")).isZero();
+        assertThat(hasSoundCopy(behind, "a/")).as(STAYS).isTrue();
+        assertThat(behind.refill().needsRoom()).isTrue();
+
+        put("large/", null);
+        eventually("deleting is enough", () -> behind.inspect().getCountersOrThrow("snapshots_installed") > 0);
+    }
+
+    private Host leaveOneWithoutRoom(String key) {
+        settings = settings.with(Setting.DISK_RESERVE_BYTES, LARGE_BYTES / 2);
+        Host behind = leaveOneBehind(key);
+        behind.start();
+        put("large/", LARGE);
+        awaitRest();
+        behind.crash();
+        writeAWhile();
+        behind.disk().log().setFreeBytes(LARGE_BYTES * 3 / 4);
+        return behind;
     }
 
     @Test

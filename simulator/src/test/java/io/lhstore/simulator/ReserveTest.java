@@ -2,6 +2,7 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.io.KeptRows;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.io.Workers.Lane;
@@ -298,12 +299,14 @@ class ReserveTest extends Script {
         Host dead = followers(0).getLast();
         putRows(1000);
         seconds(2);
-        full.disk().log().setFreeBytes(1000);
+        full.disk().log().setFull(true);
         seconds(11);
         for (int row = 0; row < ROWS / 2; row++) {
             await(on(someone, begin(someone).write("row" + row + "/", null)::commit));
         }
         eventually("it has given up its rows", () -> counter("replicas_discarded") == 1);
+        full.disk().log().setFreeBytes(1000);
+        seconds(1);
         dead.crash();
         long discardedAt = timestamp();
         seconds(30);
@@ -366,6 +369,59 @@ class ReserveTest extends Script {
         put("a/", "again");
 
         assertThat(discarded).isZero();
+    }
+
+    /** The full follower of a bucket that has since shrunk by half, once it has given up its replica. */
+    private Host shrinkBesideAFullFollower() {
+        retentionMillis = 5000;
+        start(3, 1);
+        putRows(1000);
+        put("a/", "kept");
+        Host full = followers(0).getFirst();
+        seconds(2);
+        full.disk().log().setFull(true);
+        seconds(11);
+        IntStream.range(0, ROWS / 2).forEach(row -> put("row" + row + "/", null));
+        eventually("it has given up its rows", () -> counter("replicas_discarded") == 1);
+        return full;
+    }
+
+    @Test
+    void aKeyThatGoesBadOnBothOthersAfterwardsIsNotLost() {
+        Host full = shrinkBesideAFullFollower();
+        seconds(10);
+        for (Host host : cluster.running()) {
+            host.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
+            host.disk().rows().scrub();
+        }
+
+        assertThat(get("a/")).isEqualTo("kept");
+        assertThat(counter("mends")).isPositive();
+        full.disk().log().setFull(false);
+    }
+
+    @Test
+    void whatItKeepsInTheirPlaceShrinksWithTheBucket() {
+        Host full = shrinkBesideAFullFollower();
+        assertThat(isKept(full, "row39/")).isTrue();
+        IntStream.range(ROWS / 2, ROWS).forEach(row -> put("row" + row + "/", null));
+        eventually("the deleted keys are gone", () -> !isKept(full, "row39/"));
+        assertThat(isKept(full, "a/")).isTrue();
+
+        full.crash();
+        put("a/", null);
+        full.start();
+        eventually("also after a restart", () -> !isKept(full, "a/"));
+        full.disk().log().setFull(false);
+    }
+
+    private static boolean isKept(Host host, String key) {
+        KeptRows kept = host.disk().rows().kept();
+        return kept.list().stream().anyMatch(copy -> {
+            try (var rows = kept.read(copy, Span.of(Recorded.encode(key)))) {
+                return !rows.next(1).isEmpty();
+            }
+        });
     }
 
     @Test

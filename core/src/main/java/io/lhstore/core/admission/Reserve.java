@@ -42,6 +42,10 @@ public final class Reserve implements SnapshotRoom {
     private long roomAt;
     private long freedAt;
 
+    // What a copy of old rows found no room for, and until when that counts.
+    private long lackedBytes;
+    private long lackedUntil = Long.MIN_VALUE;
+
     Reserve(Context context, Rows rows) {
         this.context = context;
         this.rows = rows;
@@ -85,7 +89,25 @@ public final class Reserve implements SnapshotRoom {
      * so the disk is full already if it would take over half of the reserve.
      */
     private void review() {
-        disk.observeFreeSpace(freeBytes - Math.max(0, aheadBytes() - reserveBytes / 2));
+        long lacked = context.now() < lackedUntil ? lackedBytes : 0;
+        disk.observeFreeSpace(freeBytes - Math.max(0, aheadBytes() + lacked - reserveBytes / 2));
+    }
+
+    /** What a copy may take that lets a replica give up its rows, beside those that have taken so much. */
+    public long roomToKeep(long keptBytes) {
+        long free = freeBytes - aheadBytes();
+        return Math.max(0, Math.max(free - reserveBytes / 2, free / FREE_PER_CAUGHT_UP - keptBytes));
+    }
+
+    /**
+     * A replica can't catch up without that room. So the disk counts as full until it has it, or for long enough that its
+     * replicas are moved if they can be.
+     */
+    public void lacksRoomFor(long bytes) {
+        if (context.now() >= lackedUntil) {
+            lackedBytes = bytes;
+            lackedUntil = context.now() + 2 * context.settings.get(Setting.REPAIR_MILLIS);
+        }
     }
 
     private long aheadBytes() {

@@ -17,9 +17,8 @@ public interface Mending {
         /** They are copied aside, or none of them is this node's any more. */
         SAFE,
         COPYING,
-        /** Too many others are being copied. */
-        BUSY,
-        NO_ROOM
+        /** They must stay for now: too many others are being copied, or no copy could be made. */
+        LATER
     }
 
     /** A read waits for this key, so it is mended first. */
@@ -58,12 +57,20 @@ public interface Mending {
     /**
      * Keeps a copy of a replica's rows until this node has newer ones.
      *
-     * @param bytes the room that the copy and the newer rows need
+     * @param newBytes about what the other replicas have in that range
      * @param then runs when it is no longer {@link Keeping#COPYING}
      */
-    default Keeping keep(Range range, long applied, long bytes, Runnable then) {
+    default Keeping keep(Range range, long applied, long oldBytes, long newBytes, Runnable then) {
         return Keeping.SAFE;
     }
+
+    /** Whether {@link #keep} has made its copy. */
+    default boolean isKept(Range range, long applied) {
+        return false;
+    }
+
+    /** The disk is full, and the bucket now has this size. A larger copy is replaced by the other replicas' rows. */
+    default void shrinkKept(Range bucket, long bytes) {}
 
     /** Whether no other replica needs these rows of one that has applied only so much. Ask again if not. */
     default boolean mayGiveUp(Range range, long applied) {

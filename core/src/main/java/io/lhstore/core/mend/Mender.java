@@ -88,6 +88,7 @@ public final class Mender implements Mending {
     }
 
     public void receive(int from, MendAnswer answer) {
+        keeper.receive(answer);
         if (fetch != null) {
             fetch.receive(from, answer);
             proceed();
@@ -153,8 +154,18 @@ public final class Mender implements Mending {
     }
 
     @Override
-    public Keeping keep(Range range, long applied, long bytes, Runnable then) {
-        return keeper.isHomeIn(range) ? keeper.keep(range, applied, bytes, then) : Keeping.SAFE;
+    public Keeping keep(Range range, long applied, long oldBytes, long newBytes, Runnable then) {
+        return keeper.isHomeIn(range) ? keeper.keep(range, applied, oldBytes, newBytes, then) : Keeping.SAFE;
+    }
+
+    @Override
+    public boolean isKept(Range range, long applied) {
+        return keeper.isKept(range, applied);
+    }
+
+    @Override
+    public void shrinkKept(Range bucket, long bytes) {
+        keeper.shrink(bucket, bytes);
     }
 
     private void proceed() {

@@ -114,7 +114,7 @@ final class OldRows {
     }
 
     /** Nobody if a recovery has replaced these rows, or if their bucket has left this node, which took a whole copy. */
-    private List<Integer> othersToAsk(Placement owner, long applied) {
+    List<Integer> othersToAsk(Placement owner, long applied) {
         if (!Layout.names(owner, context.self()) || Generations.isReplaced(applied, owner.getConfigIndex())) {
             return List.of();
         }

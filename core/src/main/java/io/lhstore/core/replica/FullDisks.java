@@ -1,11 +1,13 @@
 package io.lhstore.core.replica;
 
+import io.lhstore.core.io.Mending.Keeping;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.Period;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -17,7 +19,8 @@ import java.util.stream.IntStream;
 
 /**
  * A replica that is left behind on a full disk gets no deletions either. So its leader tells it how large the bucket is
- * now, and that the others are safe without it. If it holds more, it gives up its rows, and takes a snapshot once it has room.
+ * now, and that the others are safe without it. If it holds more, it gives up its rows for a copy of
+ * theirs, and takes a snapshot once it has room.
  */
 public final class FullDisks {
 
@@ -82,6 +85,10 @@ public final class FullDisks {
         sparedAt.put(replica.group(), context.now());
         Machine machine = replica.machine();
         Range range = replica.range();
+        if (range == null && Groups.isBucket(replica.group())) {
+            context.rows.mending().shrinkKept(Range.of(replica.group(), spared.getLevel()), spared.getBytes());
+        }
+        int missedSplits = machine == null ? 0 : Math.max(0, spared.getLevel() - machine.level());
         // An old copy is still worth something if the others are lost, so a disk first gets time to find room
         // otherwise.
         // Under a hold, nothing that it gave up would be freed.
@@ -90,8 +97,8 @@ public final class FullDisks {
                 && context.layout.holds().stream().allMatch(NamedHold::getDeletionsOnly)
                 && context.now() - hadRoomAt > context.settings.get(Setting.REPAIR_MILLIS)
                 && replica.raft().lastIndex() < spared.getCommit()
-                && isLarger(replica.bytes() >> Math.max(0, spared.getLevel() - machine.level()), spared.getBytes())
-                && context.rows.mending().mayGiveUp(range, replica.raft().applied())) {
+                && isLarger(replica.bytes() >> missedSplits, spared.getBytes())
+                && replica.keepRows(spared.getBytes() << missedSplits, () -> {}) == Keeping.SAFE) {
             context.count(Counter.REPLICAS_DISCARDED);
             replica.note(
                     Kind.MOVES, () -> "has shrunk since this full disk was left behind, which deletes its replica");
@@ -99,7 +106,8 @@ public final class FullDisks {
         }
     }
 
-    private static boolean isLarger(long own, long bucket) {
+    /** Whether giving up so many bytes for a new copy of the bucket gains room. */
+    public static boolean isLarger(long own, long bucket) {
         return own > bucket + bucket / MARGIN_SHARE;
     }
 

@@ -97,14 +97,7 @@ final class Mover {
 
     /** If it has missed a split, it has the rows of a child that may be staying. */
     private void leave(Replica replica) {
-        Range range = replica.range();
-        Keeping keeping = replica.keepRows(replica.bytes(), () -> replicas.reshaped(replica));
-        if (range == null
-                || keeping == Keeping.SAFE
-                || (keeping == Keeping.NO_ROOM
-                        && context.rows
-                                .mending()
-                                .mayGiveUp(range, replica.raft().applied()))) {
+        if (replica.keepRows(replica.bytes() / 2, () -> replicas.reshaped(replica)) == Keeping.SAFE) {
             context.count(Counter.REPLICAS_DISCARDED);
             replica.note(Kind.MOVES, () -> "has left this node, which deletes its replica");
             replica.discard();

@@ -71,12 +71,13 @@ final class SnapshotReceiver {
                 store(replica, install, part);
             }
         } else if (part.getNumber() == 0 && isWelcome(from, replica, part, room)) {
-            // With no room for a copy, it has to be enough that newer rows were read through a moment ago.
-            Keeping keeping = replica.keepRows(part.getBytes(), again);
+            Machine old = replica.machine();
+            int missedSplits = old == null ? 0 : Math.max(0, part.getLevel() - old.level());
+            Keeping keeping = replica.keepRows(part.getBytes() << missedSplits, again);
             if (keeping == Keeping.COPYING) {
                 return;
             }
-            accepted = keeping != Keeping.BUSY;
+            accepted = keeping == Keeping.SAFE;
             if (accepted) {
                 begin(from, replica, part);
             }
@@ -151,10 +152,13 @@ final class SnapshotReceiver {
         // A leader offers a full node its own bucket again only when the group can't do without it.
         boolean noRoom =
                 context.disk.isFull() && !(replicas.mover.isHome(replica.group()) && room.hasRoomFor(offer.getBytes()));
+        // The copy may be what has filled the disk, and only giving up the rows wins that back.
+        Range own = replica.machine() == null ? null : replica.range();
+        boolean isKept = own != null && context.rows.mending().isKept(own, raft.applied());
         return !(useless
                 || outdated
-                || keepsRowsOfChildren(replica, offer)
-                || (bucket && (busy || noRoom || !fitsBesideOthers(offer, room)))
+                || (!isKept && keepsRowsOfChildren(replica, offer))
+                || (bucket && (busy || (noRoom && !isKept) || !fitsBesideOthers(offer, room)))
                 || (bucket && replicas.claiming(Range.of(replica.group(), offer.getLevel()), replica) != null));
     }
 
