@@ -34,6 +34,7 @@
     <jvm.options/>
     <protobuf.version>4.37.1</protobuf.version>
     <slf4j.version>2.0.20</slf4j.version>
+    <junit.release>14.5</junit.release>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/target/generated-.*/.* -XepOpt:NullAway:OnlyNullMarked=true -XepOpt:NullAway:TreatGeneratedAsUnannotated=true -XepOpt:NullAway:CustomGeneratedCodeAnnotations=com.google.protobuf.Generated</errorprone>
   </properties>
 
@@ -115,7 +116,7 @@
       <dependency>
         <groupId>org.junit</groupId>
         <artifactId>junit-bom</artifactId>
-        <version>5.14.5</version>
+        <version>5.${junit.release}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
