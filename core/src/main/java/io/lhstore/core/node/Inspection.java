@@ -1,10 +1,21 @@
 package io.lhstore.core.node;
 
+import io.lhstore.core.activity.Activities;
+import io.lhstore.core.activity.RecentActivity;
+import io.lhstore.core.admission.Admission;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.KeyText;
+import io.lhstore.core.mend.Mender;
+import io.lhstore.core.observe.Dispatcher;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
 import io.lhstore.core.txn.BucketService;
+import io.lhstore.core.txn.BucketServices;
+import io.lhstore.protocol.table.ContinuousPlans;
+import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
@@ -13,11 +24,101 @@ import io.lhstore.raft.Raft;
 import java.util.Comparator;
 import java.util.stream.Stream;
 
-/** Describes a node's replicas and locks, for {@code status} and its kin. */
+/** Describes a node, its replicas and its locks, for {@code status} and its kin. */
 final class Inspection {
-    private Inspection() {}
+    private final Context context;
+    private final Replicas replicas;
+    private final BucketServices bucketServices;
+    private final Dispatcher dispatcher;
+    private final Admission admission;
+    private final Membership membership;
+    private final Succession succession;
+    private final Starts starts;
+    private final Reporter reporter;
+    private final Checkpoints checkpoints;
+    private final Mender mender;
+    private final Activities activities;
+    private final RecentActivity recent;
 
-    static void describe(Replicas replicas, Request.Inspect what, NodeInfo.Builder info) {
+    Inspection(
+            Context context,
+            Replicas replicas,
+            BucketServices bucketServices,
+            Dispatcher dispatcher,
+            Admission admission,
+            Membership membership,
+            Succession succession,
+            Starts starts,
+            Reporter reporter,
+            Checkpoints checkpoints,
+            Mender mender,
+            Activities activities,
+            RecentActivity recent) {
+        this.context = context;
+        this.replicas = replicas;
+        this.bucketServices = bucketServices;
+        this.dispatcher = dispatcher;
+        this.admission = admission;
+        this.membership = membership;
+        this.succession = succession;
+        this.starts = starts;
+        this.reporter = reporter;
+        this.checkpoints = checkpoints;
+        this.mender = mender;
+        this.activities = activities;
+        this.recent = recent;
+    }
+
+    NodeInfo describe(Request.Inspect what) {
+        NodeInfo.Builder info = NodeInfo.newBuilder()
+                .setMember(membership.self())
+                .setCluster(context.layout.parameters().getCluster())
+                .setLineage(context.lineage())
+                .setStart(starts.own().getNumber())
+                .setTableVersion(context.layout.version())
+                .setCopyLimit(context.copyPace.isLimited() ? context.copyPace.bytesPerSecond() : 0)
+                .setRefilling(membership.isRefilling())
+                .setLinkAgents(context.surroundings.linkAgents())
+                .setDiskFull(context.disk.isFull())
+                .setScrub(context.disk.scrub())
+                .setCondition(reporter.condition())
+                .setPermitWaitMillis(admission.shares.permitWaitMillis())
+                .setQueueMillis(admission.shares.queueMillis())
+                .setLogBytes(checkpoints.logBytes())
+                .setSafePoint(context.safePoint())
+                .putAllCounters(context.counters.byName());
+        info.getConditionBuilder()
+                .setAgainstInit(membership.objection())
+                .addAllObservers(dispatcher.loads())
+                .addAllWarnings(context.surroundings.warnings())
+                .addAllWarnings(context.source.warnings())
+                .addAllWarnings(bucketServices.copySlots.warnings(context.now()))
+                .addAllWarnings(succession.warnings());
+        context.hotRows
+                .majority()
+                .row()
+                .ifPresent(row -> info.getConditionBuilder()
+                        .addWarnings("most of its requests are for the hot row " + KeyText.quoted(row)));
+        ClusterJob standby = StandbyPlans.running(context.layout.jobs());
+        if (standby != null) {
+            info.getConditionBuilder().setStandbyLagMillis(StandbyPlans.lagMillis(standby, context.clock.wall()));
+        }
+        ClusterJob backup = ContinuousPlans.running(context.layout.jobs());
+        if (backup != null) {
+            info.getConditionBuilder().setBackup(ContinuousPlans.lag(backup, context.clock.wall()));
+        }
+        mender.describe(info.getConditionBuilder());
+        describeReplicas(what, info);
+        if (what.getActivity() != 0) {
+            info.setActivity(activities.describe(what.getActivity()));
+        }
+        if (what.getHistory()) {
+            info.getActivityBuilder().addAllHistory(recent.periods());
+        }
+        return info.build();
+    }
+
+    private void describeReplicas(Request.Inspect what, NodeInfo.Builder info) {
         for (Replica replica : replicas.all()) {
             if (replica.raft().isEmptied()) {
                 info.addEmptied(replica.group());
@@ -63,12 +164,12 @@ final class Inspection {
                 info.addReplicas(described);
             }
         }
-        buckets(replicas)
+        buckets()
                 .flatMap(bucket -> bucket.lockWarning().stream())
                 .limit(1)
                 .forEach(info.getConditionBuilder()::addWarnings);
         if (what.getLocks() > 0) {
-            buckets(replicas)
+            buckets()
                     .flatMap(BucketService::locks)
                     .filter(lock -> what.getLocksOf() == 0 || lock.getStart() == what.getLocksOf())
                     .sorted(Comparator.comparingLong(NodeInfo.Lock::getStart))
@@ -77,7 +178,7 @@ final class Inspection {
         }
     }
 
-    private static Stream<BucketService> buckets(Replicas replicas) {
+    private Stream<BucketService> buckets() {
         return replicas.all().stream()
                 .flatMap(
                         replica -> replica.service() instanceof BucketService bucket ? Stream.of(bucket) : Stream.of());

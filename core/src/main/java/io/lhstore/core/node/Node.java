@@ -7,7 +7,6 @@ import io.lhstore.core.admission.Admission;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.Environment;
-import io.lhstore.core.io.KeyText;
 import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.mend.Mender;
 import io.lhstore.core.observe.Dispatcher;
@@ -29,24 +28,16 @@ import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.Coordinator;
-import io.lhstore.protocol.request.Operation;
-import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Loops;
-import io.lhstore.protocol.table.StandbyPlans;
-import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
-import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
-import io.lhstore.protocol.wire.Response;
-import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One node, as a single-threaded state machine. Frames, ticks and finished disk work go in; frames and disk work come
@@ -73,8 +64,9 @@ public final class Node {
     private final Mender mender;
     private final HighWater highWater;
     private final RecoveryDuties recovery;
-    private final Activities activities;
     private final RecentActivity recent;
+    private final Inspection inspection;
+    private final Reception reception;
 
     /**
      * Replays the log on the calling thread.
@@ -108,12 +100,40 @@ public final class Node {
                 context, replicas, environment.log(), oracleWatch, admission.reserve, admission.bulk::isYielding);
         mender = new Mender(context, replicas, admission.reserve);
         context.rows.mendWith(mender);
-        activities = new Activities(context, replicas, admission.shares);
+        Activities activities = new Activities(context, replicas, admission.shares);
         recent = new RecentActivity(context);
         recovery = new RecoveryDuties(context, replicas, highWater, succession::adopt);
+        inspection = new Inspection(
+                context,
+                replicas,
+                bucketServices,
+                dispatcher,
+                admission,
+                membership,
+                succession,
+                starts,
+                reporter,
+                checkpoints,
+                mender,
+                activities,
+                recent);
+        reception = new Reception(
+                context,
+                dispatcher,
+                replicas,
+                admission,
+                router,
+                coordination,
+                membership,
+                succession,
+                starts,
+                highWater,
+                recovery,
+                activities,
+                inspection);
         checkpoints.recover();
         if (settings.isOn(Setting.TRUST_DISK)) {
-            trustDisk();
+            reception.trustDisk();
         }
     }
 
@@ -148,7 +168,7 @@ public final class Node {
             boolean foreign = membership.isMember() && !ours && frame.getCluster() != 0;
             context.outbox.expect(connection, frame);
             for (Request request : frame.getRequestsList()) {
-                receiveFromClient(connection, request, foreign, Loops.isForAny(frame));
+                reception.receive(connection, request, foreign, Loops.isForAny(frame));
             }
         }
         for (PeerMessage message : frame.getPeerList()) {
@@ -235,52 +255,7 @@ public final class Node {
     }
 
     public NodeInfo inspect(Request.Inspect what) {
-        NodeInfo.Builder info = NodeInfo.newBuilder()
-                .setMember(membership.self())
-                .setCluster(context.layout.parameters().getCluster())
-                .setLineage(context.lineage())
-                .setStart(starts.own().getNumber())
-                .setTableVersion(context.layout.version())
-                .setCopyLimit(context.copyPace.isLimited() ? context.copyPace.bytesPerSecond() : 0)
-                .setRefilling(membership.isRefilling())
-                .setLinkAgents(context.surroundings.linkAgents())
-                .setDiskFull(context.disk.isFull())
-                .setScrub(context.disk.scrub())
-                .setCondition(reporter.condition())
-                .setPermitWaitMillis(admission.shares.permitWaitMillis())
-                .setQueueMillis(admission.shares.queueMillis())
-                .setLogBytes(checkpoints.logBytes())
-                .setSafePoint(context.safePoint())
-                .putAllCounters(context.counters.byName());
-        info.getConditionBuilder()
-                .setAgainstInit(membership.objection())
-                .addAllObservers(dispatcher.loads())
-                .addAllWarnings(context.surroundings.warnings())
-                .addAllWarnings(context.source.warnings())
-                .addAllWarnings(bucketServices.copySlots.warnings(context.now()))
-                .addAllWarnings(succession.warnings());
-        context.hotRows
-                .majority()
-                .row()
-                .ifPresent(row -> info.getConditionBuilder()
-                        .addWarnings("most of its requests are for the hot row " + KeyText.quoted(row)));
-        ClusterJob standby = StandbyPlans.running(context.layout.jobs());
-        if (standby != null) {
-            info.getConditionBuilder().setStandbyLagMillis(StandbyPlans.lagMillis(standby, context.clock.wall()));
-        }
-        ClusterJob backup = ContinuousPlans.running(context.layout.jobs());
-        if (backup != null) {
-            info.getConditionBuilder().setBackup(ContinuousPlans.lag(backup, context.clock.wall()));
-        }
-        mender.describe(info.getConditionBuilder());
-        Inspection.describe(replicas, what, info);
-        if (what.getActivity() != 0) {
-            info.setActivity(activities.describe(what.getActivity()));
-        }
-        if (what.getHistory()) {
-            info.getActivityBuilder().addAllHistory(recent.periods());
-        }
-        return info.build();
+        return inspection.describe(what);
     }
 
     public Refill refill() {
@@ -349,113 +324,11 @@ public final class Node {
         }
     }
 
-    /** @param forAny the client takes this process for one node */
-    private void receiveFromClient(long connection, Request request, boolean foreign, boolean forAny) {
-        Response.Builder response = foreign && !request.getAdmin().hasAdopt()
-                ? refusal(Code.WRONG_CLUSTER, "this node belongs to another cluster")
-                : answerForThisNode(request, forAny);
-        if (response == null && request.hasTakeWork()) {
-            dispatcher.serve(connection, request, forAny);
-        } else if (response == null && request.hasAskPermits()) {
-            admission.givePermits(connection, request);
-        } else if (response == null && request.hasCoordinate()) {
-            highWater.note(request.getTimestamp());
-            coordination.serve(connection, request);
-        } else if (response == null) {
-            if (request.getTimestamps().getOldestOpen() > 0) {
-                activities.noteSnapshot(connection, request.getTimestamps().getOldestOpen());
-            }
-            highWater.note(request.getTimestamp());
-            router.fromClient(connection, request);
-        } else if (request.getId() != 0) {
-            context.outbox.reply(
-                    connection,
-                    response.setId(request.getId()).build(),
-                    request,
-                    () -> receiveFromClient(connection, request, foreign, forAny));
-        }
-    }
-
-    /** Null if the request is for the router, which also refuses what nobody knows. */
-    private Response.@Nullable Builder answerForThisNode(Request request, boolean forAny) {
-        Operation operation = Operation.of(request);
-        if (!membership.isMember() && operation != Operation.INSPECT && operation != Operation.INIT) {
-            String objection = membership.objection();
-            return refusal(
-                    Code.NOT_INITIALIZED,
-                    "the node is in no cluster yet: "
-                            + (objection.isEmpty() ? "run `lhstore init`, or check --join" : objection));
-        }
-        // The dispatcher and the coordinator check their own, after the feature level.
-        boolean servedHere =
-                operation.target() == Operation.Target.NODE && !request.hasTakeWork() && !request.hasCoordinate();
-        String problem = servedHere ? operation.problem(request) : null;
-        if (problem != null) {
-            return refusal(Code.INVALID, problem);
-        }
-        if (forAny && request.getInspect().getAllReplicas() && Loops.count(membership.self()) > 1) {
-            // It would take all other loops for lost.
-            return refusal(Code.UNSUPPORTED, "this node runs several loops, which only a newer lhstore can examine");
-        }
-        return switch (operation) {
-            case PING -> Response.newBuilder();
-            case INSPECT, FIND_TO_ABORT -> Response.newBuilder().setInfo(inspect(request.getInspect()));
-            case INIT -> init(request.getAdmin().getInit());
-            case ADOPT -> succession.serve(request.getAdmin().getAdopt());
-            case ERRAND -> context.surroundings.run(request.getAdmin().getErrand());
-            case FETCH_TABLE ->
-                Response.newBuilder().setTable(membership.tables.forClient(request.getFetchTable(), forAny));
-            case REBUILD_CONTROL -> recovery.rebuildControl(request.getAdmin().getRebuildControl());
-            case TRUST -> trust(request.getAdmin());
-            default -> null;
-        };
-    }
-
-    private Response.Builder init(AdminRequest.Init init) {
-        try {
-            List<String> missing = membership.init(init);
-            return missing.isEmpty()
-                    ? Response.newBuilder()
-                    : refusal(Code.RETRY, "the first node has no answer from " + String.join(", ", missing));
-        } catch (IllegalArgumentException e) {
-            return refusal(Code.INVALID, String.valueOf(e.getMessage()));
-        }
-    }
-
-    private Response.Builder trust(AdminRequest order) {
-        if (order.hasAddressee() && !order.getAddressee().equals(starts.own())) {
-            return refusal(
-                    Code.INVALID,
-                    "this is node " + context.self() + ", and not the process that the order was meant for");
-        }
-        order.getLostList().forEach(replicas::giveUp);
-        return !order.getTrust() || trustDisk()
-                ? Response.newBuilder()
-                : refusal(Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
-    }
-
-    /** The groups that an emptied disk has got back count: the others may be waiting for a recovery that needs them. */
-    private boolean trustDisk() {
-        boolean helps = replicas.all().stream()
-                .anyMatch(replica -> replica.machine() != null
-                        && !replica.raft().isEmptied()
-                        && !replica.raft().isProven());
-        if (membership.isRefilling() && !helps) {
-            return false;
-        }
-        replicas.all().forEach(replicas::trust);
-        return true;
-    }
-
     private Machine load(int group, MessageLite state) {
         return switch (group) {
             case Groups.CONTROL -> new ControlGroup((Table) state);
             case Groups.ORACLE -> new Oracle((Ceiling) state);
             default -> new Bucket(group, (BucketState) state, context.rows, bucketServices::open);
         };
-    }
-
-    private static Response.Builder refusal(Code code, String detail) {
-        return Response.newBuilder().setCode(code).setDetail(detail);
     }
 }
