@@ -91,7 +91,7 @@
       <!-- Applications get the relocated jar, with no dependencies. Only this build's modules use the plain one. -->
       <plugin>
         <artifactId>maven-install-plugin</artifactId>
-        <version>3.1.4</version>
+        <version>3.2.0</version>
         <executions>
           <execution>
             <id>default-install</id>

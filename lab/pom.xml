@@ -13,7 +13,7 @@
   <description>Experiments, and the comparison with PostgreSQL and etcd. Not part of the shipped program.</description>
 
   <properties>
-    <grpc.version>1.85.1</grpc.version>
+    <grpc.version>1.86.0</grpc.version>
   </properties>
 
   <dependencies>
@@ -31,7 +31,7 @@
     <dependency>
       <groupId>io.etcd</groupId>
       <artifactId>jetcd-grpc</artifactId>
-      <version>0.8.5</version>
+      <version>0.8.7</version>
       <exclusions>
         <exclusion>
           <groupId>*</groupId>
@@ -66,7 +66,6 @@
     <plugins>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
-        <version>3.8.1</version>
         <executions>
           <execution>
             <phase>package</phase>
