@@ -8,6 +8,8 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
+import io.lhstore.client.admin.survey.ClusterView;
+import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.table.Layout;
@@ -32,7 +34,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator who runs the production {@link Recovery}. Its calls run the world until they are done. */
-final class Rescuer implements Recovery.Link {
+final class Rescuer implements NodeLink {
     private static final long TIMEOUT_MILLIS = 30_000;
     private static final long LOOK_MILLIS = 3000;
     private static final int KEYS_AFTERWARDS = 40;
@@ -107,7 +109,7 @@ final class Rescuer implements Recovery.Link {
     }
 
     @Override
-    public Recovery.View look(Request.Inspect what) {
+    public ClusterView look(Request.Inspect what) {
         List<NodeInfo> nodes = new ArrayList<>();
         Layout layout = new Layout();
         Request.Builder request = Request.newBuilder().setInspect(what);
@@ -128,7 +130,7 @@ final class Rescuer implements Recovery.Link {
             Member member = layout.member(node.getMember().getId());
             return member == null || member.getState() == Member.State.REMOVED;
         });
-        return new Recovery.View(layout, nodes);
+        return new ClusterView(layout, nodes);
     }
 
     /** Silence is an empty answer. */

@@ -11,6 +11,8 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
+import io.lhstore.client.admin.survey.ClusterView;
+import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.runtime.Messages;
@@ -680,13 +682,13 @@ class RecoveryFaultsTest extends Script {
         doomed.forEach(Host::destroy);
         Rescuer rescuer = new Rescuer(cluster);
         seconds(5);
-        Recovery.View before =
+        ClusterView before =
                 rescuer.look(Request.Inspect.newBuilder().setAllReplicas(true).build());
         rescuer.recover();
-        Recovery.Link mixed = new Recovery.Link() {
+        NodeLink mixed = new NodeLink() {
             @Override
-            public Recovery.View look(Request.Inspect what) {
-                return new Recovery.View(rescuer.look(what).layout(), before.nodes());
+            public ClusterView look(Request.Inspect what) {
+                return new ClusterView(rescuer.look(what).layout(), before.nodes());
             }
 
             @Override

@@ -6,6 +6,8 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.ClusterView;
+import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
@@ -477,11 +479,11 @@ public final class Admin {
     /** For groups that have lost a majority of their replicas for good. */
     public Recovery recovery() {
         return new Recovery(
-                new Recovery.Link() {
+                new NodeLink() {
                     @Override
-                    public Recovery.View look(Request.Inspect what) {
+                    public ClusterView look(Request.Inspect what) {
                         Survey survey = cluster.survey(what);
-                        return new Recovery.View(survey.layout(), survey.infos());
+                        return new ClusterView(survey.layout(), survey.infos());
                     }
 
                     @Override

@@ -3,8 +3,10 @@ package io.lhstore.client.admin;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.client.admin.survey.ClusterView;
 import io.lhstore.client.admin.survey.FetchedListings;
 import io.lhstore.client.admin.survey.Losses;
+import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Groups;
@@ -44,18 +46,6 @@ import org.jspecify.annotations.Nullable;
  * cluster carries out a plan that has begun, whatever becomes of this process.
  */
 public final class Recovery {
-    /** The newest table, and what each of its members that answers says about itself. */
-    public record View(Layout layout, List<NodeInfo> nodes) {}
-
-    /** How it reaches the cluster: through a store, or through the simulator. */
-    public interface Link {
-        View look(Request.Inspect what);
-
-        /** To that node, or without an address to the leader that the request is for. */
-        Response ask(@Nullable String address, Request request);
-
-        void pause(long millis);
-    }
 
     /** What giving up some nodes' disks costs. */
     public static final class Plan {
@@ -167,11 +157,11 @@ public final class Recovery {
     /** While buckets move, some node is always a version of the table behind. */
     private static final int MOST_LOOKS = 20;
 
-    private final Link link;
+    private final NodeLink link;
     private final RandomGenerator random;
     private final FetchedListings listings;
 
-    public Recovery(Link link, RandomGenerator random) {
+    public Recovery(NodeLink link, RandomGenerator random) {
         this.link = link;
         this.random = random;
         listings = new FetchedListings(link);
@@ -179,7 +169,7 @@ public final class Recovery {
 
     /** The nodes that are silent or have lost copies, and those that an unfinished recovery names. */
     public List<Integer> suspects() {
-        View view = link.look(Cluster.FULL);
+        ClusterView view = link.look(Cluster.FULL);
         // A node does not call itself refilling for a group that its table has yet to list.
         List<Integer> emptied = new Losses(view, List.of())
                 .all().stream().flatMap(loss -> loss.getEmptiedList().stream()).toList();
@@ -194,7 +184,7 @@ public final class Recovery {
                 .toList();
     }
 
-    private static boolean isSuspect(View view, int node) {
+    private static boolean isSuspect(ClusterView view, int node) {
         return view.nodes().stream().noneMatch(info -> info.getMember().getId() == node && !info.getRefilling());
     }
 
@@ -203,11 +193,11 @@ public final class Recovery {
         return last(link.look(Cluster.BRIEF));
     }
 
-    private Optional<Plan> last(View view) {
+    private Optional<Plan> last(ClusterView view) {
         return view.layout().recovery().hasLineage() ? Optional.of(recorded(view)) : Optional.empty();
     }
 
-    private Plan recorded(View view) {
+    private Plan recorded(ClusterView view) {
         return new Plan(RecoveryPlans.all(view.layout().recovery()).toList(), listings.of(view), true, null);
     }
 
@@ -220,7 +210,7 @@ public final class Recovery {
      */
     public Optional<Plan> plan(Collection<Integer> nodes) {
         link.pause(SECOND_LOOK_MILLIS);
-        View view = link.look(Cluster.FULL);
+        ClusterView view = link.look(Cluster.FULL);
         List<Integer> lost = lostLoops(view, nodes);
         Losses losses = new Losses(view, lost);
         for (int look = 1; losses.obstacle().isPresent() && look < (losses.isOnlyEarly() ? MOST_LOOKS : 2); look++) {
@@ -233,7 +223,7 @@ public final class Recovery {
     }
 
     /** A process ends if any of its loops is given up, so that is done to all or none. Some may only be emptied. */
-    private static List<Integer> lostLoops(View view, Collection<Integer> nodes) {
+    private static List<Integer> lostLoops(ClusterView view, Collection<Integer> nodes) {
         Map<Integer, NodeInfo> answers = new HashMap<>();
         view.nodes().forEach(info -> answers.put(info.getMember().getId(), info));
         List<Integer> lost = new ArrayList<>();
@@ -259,7 +249,7 @@ public final class Recovery {
         return lost;
     }
 
-    private Optional<Plan> plan(View view, Losses losses, Collection<Integer> lost) {
+    private Optional<Plan> plan(ClusterView view, Losses losses, Collection<Integer> lost) {
         losses.obstacle().ifPresent(obstacle -> {
             throw new UnavailableException(obstacle);
         });
@@ -279,7 +269,7 @@ public final class Recovery {
     }
 
     /** Adds what the nodes know of a lost control group's last orders. */
-    private static RecoveryPlan withLastOrders(RecoveryPlan planned, View view) {
+    private static RecoveryPlan withLastOrders(RecoveryPlan planned, ClusterView view) {
         RecoveryPlan.Builder plan = planned.toBuilder();
         for (LostGroup.Builder lost : plan.getGroupsBuilderList()) {
             if (lost.getGroup() == Groups.CONTROL && lost.getHost() != 0) {
@@ -331,7 +321,7 @@ public final class Recovery {
         Set<Integer> leaderless = new HashSet<>();
         for (int poll = 0; !seen.isDone(); poll++) {
             link.pause(POLL_MILLIS);
-            View view = link.look(Cluster.BRIEF);
+            ClusterView view = link.look(Cluster.BRIEF);
             Plan now = last(view).orElse(seen);
             if (seen.recorded.getStage() == RecoveryPlan.Stage.SEARCHING) {
                 // The search takes as long as the data needs. It stands still only while one group stays without a
@@ -361,7 +351,7 @@ public final class Recovery {
         return seen;
     }
 
-    private static Set<Integer> leaderless(View view) {
+    private static Set<Integer> leaderless(ClusterView view) {
         Set<Integer> groups = new HashSet<>();
         Survey.placements(view.layout()).forEach(placement -> groups.add(placement.getGroup()));
         view.nodes().forEach(node -> node.getLeadsList().forEach(groups::remove));

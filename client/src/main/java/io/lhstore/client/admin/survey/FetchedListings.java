@@ -1,7 +1,6 @@
 package io.lhstore.client.admin.survey;
 
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.Listing;
@@ -13,18 +12,18 @@ import java.util.List;
 
 /** The pieces of recoveries' long lists, which a client's table comes without. Each is fetched once. */
 public final class FetchedListings {
-    private final Recovery.Link link;
+    private final NodeLink link;
     private final List<Listing> fetched = new ArrayList<>();
 
     /** A rebuilt control group may give out a number again. */
     private int generation;
 
-    public FetchedListings(Recovery.Link link) {
+    public FetchedListings(NodeLink link) {
         this.link = link;
     }
 
     /** All that the view's plan counts on. */
-    public synchronized List<Listing> of(Recovery.View view) {
+    public synchronized List<Listing> of(ClusterView view) {
         if (generation != Generations.of(view.layout().version())) {
             generation = Generations.of(view.layout().version());
             fetched.clear();

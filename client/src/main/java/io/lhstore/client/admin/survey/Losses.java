@@ -1,7 +1,6 @@
 package io.lhstore.client.admin.survey;
 
 import io.lhstore.client.RefusedException;
-import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -66,12 +65,12 @@ public final class Losses {
     private Lineage lineage;
     private int generation;
 
-    public Losses(Recovery.View view, Collection<Integer> lost) {
+    public Losses(ClusterView view, Collection<Integer> lost) {
         this(view, lost, view.layout());
     }
 
     /** @param before the table of an earlier look */
-    public Losses(Recovery.View view, Collection<Integer> lost, Layout before) {
+    public Losses(ClusterView view, Collection<Integer> lost, Layout before) {
         this.before = before;
         this.lost = new TreeSet<>(lost);
         layout = view.layout();

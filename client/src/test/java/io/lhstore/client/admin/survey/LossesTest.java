@@ -2,7 +2,6 @@ package io.lhstore.client.admin.survey;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
@@ -32,7 +31,7 @@ class LossesTest {
         layout.apply(table.build());
 
         for (List<NodeInfo> nodes : List.of(List.of(holder(3), holder(4)), List.of(holder(4), holder(3)))) {
-            assertThat(new Losses(new Recovery.View(layout, nodes), List.of(1, 2)).all())
+            assertThat(new Losses(new ClusterView(layout, nodes), List.of(1, 2)).all())
                     .filteredOn(loss -> loss.getGroup() == 0)
                     .map(LostGroup::getSurvivor)
                     .containsExactly(3);
@@ -100,11 +99,11 @@ class LossesTest {
         List<NodeInfo> lagging = List.of(blank(4).build(), blank(5).build());
         table.setVersion(2);
         bucket.setVersion(2).addAllTarget(List.of(5, 1, 2));
-        assertThat(new Losses(new Recovery.View(layout(table), lagging), List.of(1, 2), before).obstacle())
+        assertThat(new Losses(new ClusterView(layout(table), lagging), List.of(1, 2), before).obstacle())
                 .isEmpty();
 
         bucket.setConfigIndex(9);
-        assertThat(new Losses(new Recovery.View(layout(table), lagging), List.of(1, 2), before).obstacle())
+        assertThat(new Losses(new ClusterView(layout(table), lagging), List.of(1, 2), before).obstacle())
                 .contains("node 5 has yet to get the newest table");
     }
 
@@ -146,7 +145,7 @@ class LossesTest {
 
     private static Losses losses(Table.Builder table, NodeInfo.Builder... nodes) {
         List<NodeInfo> infos = Stream.of(nodes).map(NodeInfo.Builder::build).toList();
-        return new Losses(new Recovery.View(layout(table), infos), List.of(1, 2, 3));
+        return new Losses(new ClusterView(layout(table), infos), List.of(1, 2, 3));
     }
 
     private static Stream<String> buckets(Losses losses) {
