@@ -40,7 +40,7 @@ def second(before, after):
     turns, syncs = longest('loop_turn_seconds_bucket'), longest('disk_work_seconds_bucket{lane="log"')
     return dict(gc=1000 * most('gc_seconds_total'), turn=turns[2], sync=syncs[2], sync2=syncs[1], write=longest('disk_work_seconds_bucket{lane="write"')[2],
                 read=longest('disk_work_seconds_bucket{lane="read"')[2], ckpt=total('checkpoints_total'), MB=machine['MB'], permits=total('permits_total'),
-                refused=total('refusals_total'), turns=total('turns_total'), moved=total('leader_transfers_total'), short=max(n['core_pressure_percent'] for n in after),
+                refused=total('refusals_total'), turns=total('turns_total'), yields=sum(n['compactions_yield'] for n in after), short=max(n['core_pressure_percent'] for n in after),
                 cpu=total('all'), loop=most('loop'), late=most('loop waited'), **{k: total(k) for k in ('sock', 'rocks', 'drain', 'bulk', 'jit')},
                 gen=machine['all'], zgc=machine['zgc'], genjit=machine['jit'], steal=machine['steal'])
 
@@ -50,6 +50,7 @@ try:
     bench(f'--concurrency 384 --warm-up {WARM} --seconds 1').communicate()
     for rate in RATES.split(','):
         run, lines, rows, before = bench(f'--rate {rate} --warm-up {WARM} --seconds {SECONDS}'), [], [], None
+        sample(run.pid)  # A node's first metrics load many classes.
         for line in run.stdout:
             lines.append(line)
             if m := re.match(r' *(\d+) s .*p99 +([\d.]+)', line.replace(',', '')):

@@ -12,6 +12,7 @@ import io.lhstore.server.net.NettyNetwork;
 import io.lhstore.server.os.HeapPages;
 import io.lhstore.server.os.ProcessEnd;
 import io.lhstore.server.os.ServiceManager;
+import io.lhstore.server.os.SpareCores;
 import io.lhstore.storage.DataFolder;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -90,6 +91,7 @@ final class NodeServer {
                 new MemoryMark(config.data()).write(config.memory());
             }
             folders.forEach(DataFolder::guardTables);
+            SpareCores.leaveToCompactions();
             new NodeServer(config, folders).serve();
         }
     }
@@ -212,6 +214,7 @@ final class NodeServer {
         var asked = loops.stream().map(LoopServer::read).toList();
         Map<String, Long> figures =
                 new TreeMap<>(network.loop().ask(network::metrics).join());
+        figures.put("compactions_yield", SpareCores.compactionsYield() ? 1L : 0L);
         figures.putAll(ProcessSurroundings.metrics(config.network().tls()));
         return ProcessReadings.of(asked, figures);
     }

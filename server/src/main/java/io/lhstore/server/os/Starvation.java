@@ -1,0 +1,47 @@
+package io.lhstore.server.os;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Judges, by regular looks at some threads, whether spare cores are too few for them. */
+final class Starvation {
+    static final int LOOK_MILLIS = 200;
+
+    /** It is over once no thread has been short of a core for so many looks. */
+    static final int CALM_LOOKS = 15;
+
+    /** Of a core. It is what their nice level gives them beside one busy thread. */
+    private static final double LEAST_SHARE = 0.25;
+
+    /** Threads that compete for cores, and still get less than this, would starve at once if they stopped. */
+    private static final double AMPLE_SHARE = 0.5;
+
+    record Look(int thread, boolean wantsCore, long ranMillis) {
+        private static final int MILLIS_PER_TICK = 10;
+
+        /** From the thread's {@code stat} in /proc. */
+        static Look parse(String stat) {
+            String[] afterName = stat.substring(stat.lastIndexOf(") ") + 2).split(" ", -1);
+            return new Look(
+                    Integer.parseInt(stat.substring(0, stat.indexOf(' '))),
+                    afterName[0].equals("R"),
+                    (Long.parseLong(afterName[11]) + Long.parseLong(afterName[12])) * MILLIS_PER_TICK);
+        }
+    }
+
+    private final Map<Integer, Look> lastLooks = new HashMap<>();
+    private int calmLooks = CALM_LOOKS;
+
+    boolean threatens(List<Look> looks) {
+        double neededMillis = LOOK_MILLIS * (calmLooks < CALM_LOOKS ? AMPLE_SHARE : LEAST_SHARE);
+        calmLooks = Math.min(calmLooks + 1, CALM_LOOKS);
+        for (Look look : looks) {
+            Look last = lastLooks.put(look.thread, look);
+            if (last != null && last.wantsCore && look.wantsCore && look.ranMillis - last.ranMillis < neededMillis) {
+                calmLooks = 0;
+            }
+        }
+        return calmLooks < CALM_LOOKS;
+    }
+}
