@@ -141,6 +141,7 @@ the [manual](../README.md#manual) describes the product. A *design study* is a p
 - [What passes between the parts of a commit](flat-path.md)
 - [A third try at half the CPU for a commit](fewer-steps.md)
 - [Rates held for three minutes, beside 0.4.0 and PostgreSQL](held-rates.md)
+- [What makes the tail: compactions on busy cores](spare-cores.md)
 - [Figures of earlier releases](earlier-figures.md)
 - [Entries and syncs in step](cadence.md)
 - [The Python client](python-client.md)

@@ -49,6 +49,24 @@ That is half of 0.4.0's time. Only the switched trial came under the aim of 2 ms
 
 The simulator has no sleeping cores, and runs none of this.
 
+## The polling was taken out again
+
+After a load, lone commits took 3.0 to 3.9 cores, and 0.4.0's took 1.0 to 1.2. It was not the load's clean-up. A client that commits again at once is always within 6 ms of a write, so all three loops polled all the time.
+The length of a poll was switched every second, twelve times each, on warm nodes with six cores. These are the median seconds.
+
+| poll, µs | commits a second | the busiest loop, cores | all servers, cores |
+|--:|--:|--:|--:|
+| **0** | 462 | 0.30 | 1.27 |
+| 50 | 428 | 0.38 | 1.47 |
+| 100 | 456 | 0.51 | 1.86 |
+| 200 | 469 | 0.68 | 2.43 |
+| 500 | 546 | 0.89 | 3.07 |
+
+So only polling without end gains anything: 0.33 ms, for 1.8 cores. One script could have kept a core busy for every loop that it wrote to. `Vigil` is gone, and its wait of 0.1 ms stays as `OwnSyncWait`.
+A budget of polling time would have kept the gain for rare commits, but with more code.
+
+With no client, the three nodes used 0.17 of a core together, and the busiest loop 0.03, even before this change.
+
 ## The parity
 
 A lone commit had become [0.05 to 0.4 ms slower](flat-path-so-far.md) since 0.4.0. The log's parity was added up byte by byte, which takes 0.28 ns a byte once the compiler has seen long batches.

@@ -144,7 +144,6 @@ final class LoopServer implements AutoCloseable {
                 Request.Inspect.newBuilder().setActivity(Metrics.CLIENTS).build()));
         return () -> {
             Map<String, Long> figures = new HashMap<>(folder.metrics());
-            figures.put("loop_polled_seconds_total", TimeUnit.NANOSECONDS.toSeconds(loop.polledNanos()));
             figures.put("core_pressure_percent", Math.round(100 * loop.corePressure()));
             return new Readings(info.join(), figures);
         };

@@ -12,7 +12,6 @@ import java.util.concurrent.locks.LockSupport;
 public abstract class PacedLoop extends SingleThreadIoEventLoop {
     private final FlushPolicy policy = new FlushPolicy(System::nanoTime, CoreWaits::nanos, this::turnAfter);
     private boolean busy;
-    private boolean polling;
     private long busySince;
 
     protected PacedLoop(ThreadFactory threads) {
@@ -50,11 +49,6 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
         return 0;
     }
 
-    /** Whether to look for work once without sleeping. */
-    protected boolean polls() {
-        return false;
-    }
-
     private void turnAfter(long nanos) {
         var unused = schedule(this::beginTurn, nanos, TimeUnit.NANOSECONDS);
     }
@@ -68,15 +62,6 @@ public abstract class PacedLoop extends SingleThreadIoEventLoop {
             long rest = turnTook(System.nanoTime() - busySince);
             LockSupport.parkNanos(Math.max(rest, policy.restAfterTurn(clients())));
         }
-        polling = polls();
-        int handled = super.runIo();
-        polling = false;
-        return handled;
-    }
-
-    /** Netty asks this before it sleeps. */
-    @Override
-    protected boolean hasTasks() {
-        return polling || super.hasTasks();
+        return super.runIo();
     }
 }

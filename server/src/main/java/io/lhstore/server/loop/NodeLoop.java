@@ -34,14 +34,11 @@ public final class NodeLoop extends PacedLoop {
     /** What a busy one uses, with the threads for its sockets, log and rows. */
     private static final int CORES_PER_THREAD = 3;
 
-    /** A container's quota counts too, and polling would use up a small one. */
-    private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() >= 4;
-
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
     private final boolean hasNode;
     private final List<Runnable> flushes = new ArrayList<>();
     private final List<LongConsumer> turnListeners = new ArrayList<>();
-    private final Vigil vigil = new Vigil(System::nanoTime, NodeLoop::offerCore);
+    private final OwnSyncWait ownSyncWait = new OwnSyncWait(System::nanoTime);
     private final Thrift thrift = new Thrift();
     private final Cadence cadence = new Cadence(System::nanoTime, NodeLoop::wallNanos);
     private volatile @Nullable Thread thread;
@@ -140,15 +137,10 @@ public final class NodeLoop extends PacedLoop {
         return pressure;
     }
 
-    /** From any thread: the time that it has spent awake without work. */
-    public long polledNanos() {
-        return vigil.polledNanos();
-    }
-
     /** See {@link Workers#maySync}. */
     boolean maySync(boolean own) {
-        boolean quiet = HAS_SPARE_CORES && clients() < FlushPolicy.CROWD && !policy().isBusy();
-        long lingers = vigil.untilSync(own && quiet);
+        boolean quiet = clients() < FlushPolicy.CROWD && !policy().isBusy();
+        long lingers = ownSyncWait.untilSync(own && quiet);
         long wait = lingers > 0 || thrift.isHurried() ? lingers : cadence.untilSync();
         if (wait > 0 && !awaitsSync) {
             awaitsSync = true;
@@ -171,16 +163,6 @@ public final class NodeLoop extends PacedLoop {
         return stopped;
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Nothing depends on who runs next.
-    private static void offerCore() {
-        Thread.yield();
-    }
-
-    @Override
-    protected boolean polls() {
-        return vigil.polls();
-    }
-
     @Override
     protected int clients() {
         return clients.getAsInt();
@@ -198,7 +180,6 @@ public final class NodeLoop extends PacedLoop {
     @Override
     protected long turnTook(long nanos) {
         turnListeners.forEach(listener -> listener.accept(nanos));
-        vigil.turnEnded();
         return hasNode ? thrift.restAfterTurn(nanos, clients()) : pace.getAsLong() - nanos;
     }
 }
