@@ -40,9 +40,10 @@ Keeping compactions to a third of the cores would also hold back an import. With
 ## What was built
 
 `SpareCores` puts RocksDB's threads in the idle class. That was [rejected before](tail.md#priorities), since a busy machine would starve them until writes stall.
-So `Starvation` looks at them five times a second. One that wants a core and gets under a quarter of it brings all back to nice 5, until none has been short for 3 s.
+So `Starvation` looks at them five times a second. One that wants a core, and has fallen 150 ms behind a quarter of one, brings all back to nice 5, until none has been short for 3 s.
+At first a single short look did that. But a drain was then enough, and one node's compaction, back at nice 5, starved the next node's.
 
 - Linux lets a thread leave that class only with a privilege, or with `ulimit -e 20`. The systemd unit sets that. A node tries it on a thread of its own, and without it stays as it was.
 - Drains, the cleaner and the compilers stay out. A Java thread that starves would hold the whole JVM at its next safepoint, and so also the thread that could rescue it.
-- A starved compaction may hold one of RocksDB's locks for the 0.4 s until it is noticed. That was not seen.
+- A starved compaction may hold one of RocksDB's locks for the 0.8 s until it is noticed. That was not seen.
 - The simulator has no cores, and runs none of this.

@@ -17,6 +17,9 @@ final class Starvation {
     /** Threads that compete for cores, and still get less than this, would starve at once if they stopped. */
     private static final double AMPLE_SHARE = 0.5;
 
+    /** A short burst of other work is what they should wait out, so they may fall behind their share by this much. */
+    private static final double MOST_OWED_MILLIS = 150;
+
     record Look(int thread, boolean wantsCore, long ranMillis) {
         private static final int MILLIS_PER_TICK = 10;
 
@@ -31,14 +34,19 @@ final class Starvation {
     }
 
     private final Map<Integer, Look> lastLooks = new HashMap<>();
+    private final Map<Integer, Double> owedMillis = new HashMap<>();
     private int calmLooks = CALM_LOOKS;
 
     boolean threatens(List<Look> looks) {
-        double neededMillis = LOOK_MILLIS * (calmLooks < CALM_LOOKS ? AMPLE_SHARE : LEAST_SHARE);
+        double dueMillis = LOOK_MILLIS * (calmLooks < CALM_LOOKS ? AMPLE_SHARE : LEAST_SHARE);
         calmLooks = Math.min(calmLooks + 1, CALM_LOOKS);
         for (Look look : looks) {
             Look last = lastLooks.put(look.thread, look);
-            if (last != null && last.wantsCore && look.wantsCore && look.ranMillis - last.ranMillis < neededMillis) {
+            double owed = last != null && last.wantsCore && look.wantsCore
+                    ? owedMillis.getOrDefault(look.thread, 0.0) + dueMillis - (look.ranMillis - last.ranMillis)
+                    : 0;
+            owedMillis.put(look.thread, Math.clamp(owed, 0, MOST_OWED_MILLIS));
+            if (owed >= MOST_OWED_MILLIS) {
                 calmLooks = 0;
             }
         }

@@ -26,13 +26,20 @@ class StarvationTest {
     void aThreadStarvesOnlyIfItWantsACoreAndGetsLittle() {
         assertThat(after(LONG, true, 0.3)).isFalse();
         assertThat(after(LONG, false, 0)).isFalse();
-        assertThat(after(1, true, 0)).as("it may just have woken").isFalse();
-        assertThat(after(1, true, 0.2)).isTrue();
+        assertThat(after(LONG, true, 0.2)).isTrue();
+    }
+
+    @Test
+    void aShortBurstOfOtherWorkIsWaitedOut() {
+        assertThat(after(3, true, 0)).isFalse();
+        after(LONG, true, 1);
+        assertThat(after(2, true, 0)).isFalse();
+        assertThat(after(1, true, 0)).isTrue();
     }
 
     @Test
     void itLastsWhileCoresAreShortAndIsThenForgotten() {
-        after(2, true, 0);
+        after(LONG, true, 0);
         assertThat(after(LONG, true, 0.3)).isTrue();
         assertThat(after(Starvation.CALM_LOOKS - 1, true, 0.9)).isTrue();
         assertThat(after(1, true, 0.9)).isFalse();
