@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import lhstore
-from lhstore._cluster import Cluster
+from lhstore._net._cluster import Cluster
 from lhstore._writes import Writes
 
 

@@ -250,7 +250,7 @@ def test_a_connection_ends_when_the_nodes_certificate_does(tmp_path, monkeypatch
         assert not connection.closed
 
         in_a_century = time.time() + 100 * 365 * 86400
-        monkeypatch.setattr("lhstore._connection.time", SimpleNamespace(time=lambda: in_a_century), raising=False)
+        monkeypatch.setattr("lhstore._net._connection.time", SimpleNamespace(time=lambda: in_a_century), raising=False)
         deadline = time.monotonic() + 20
         while not connection.closed and time.monotonic() < deadline:
             time.sleep(0.05)

@@ -15,7 +15,7 @@ import google_crc32c
 import pytest
 
 import lhstore
-from lhstore._connection import Connection
+from lhstore._net._connection import Connection
 from lhstore._schema import OK, TOO_OLD, UNDECIDED, Frame
 
 PATIENCE = 60
@@ -136,7 +136,7 @@ def test_a_store_connects_where_no_thread_can_be_started(monkeypatch):
     def refuse(*_):
         raise RuntimeError("can't create new thread at interpreter shutdown")
 
-    monkeypatch.setattr("lhstore._names._thread", types.SimpleNamespace(start_new_thread=refuse))
+    monkeypatch.setattr("lhstore._net._names._thread", types.SimpleNamespace(start_new_thread=refuse))
     with lhstore.connect(f"localhost:{node.port}", timeout=20) as store, store.snapshot() as snapshot:
         assert snapshot.get("row") is None
 

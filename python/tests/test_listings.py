@@ -7,7 +7,7 @@ import os
 import pytest
 
 import lhstore
-from lhstore._cluster import Cluster
+from lhstore._net._cluster import Cluster
 
 COLUMNS = [f"{i:03}" for i in range(40)]
 

@@ -9,7 +9,7 @@ import pytest
 from test_hangs import PATIENCE, FakeNode
 
 import lhstore
-from lhstore import _cluster
+from lhstore._net import _cluster
 
 
 class NameServer:

@@ -7,7 +7,7 @@ import pytest
 from conftest import eventually
 
 import lhstore
-from lhstore._cluster import Cluster
+from lhstore._net._cluster import Cluster
 
 
 def status(store, observer):
@@ -56,7 +56,7 @@ def test_a_survey_covers_the_file_once_from_any_image(store, observer, monkeypat
     monkeypatch.setattr("lhstore._backlogs._BUCKETS_PER_REQUEST", 2)
     for image in (1, 3, 5):
         stale = property(lambda _, image=image: image, lambda *_: None)
-        monkeypatch.setattr("lhstore._cluster.Cluster.buckets", stale, raising=False)
+        monkeypatch.setattr("lhstore._net._cluster.Cluster.buckets", stale, raising=False)
         assert store.observers.backlog(observer) == 300
         store.observers.define(observer, observer)
 

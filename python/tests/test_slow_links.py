@@ -11,9 +11,9 @@ import time
 import google_crc32c
 import pytest
 
-from lhstore import _uplink
-from lhstore._cluster import Cluster, Doubt
-from lhstore._connection import TICK_SECONDS, Connection
+from lhstore._net import _uplink
+from lhstore._net._cluster import Cluster, Doubt
+from lhstore._net._connection import TICK_SECONDS, Connection
 from lhstore._schema import OK, Frame, Request
 
 KERNEL_BYTES = 4 << 20

@@ -7,11 +7,11 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
 
-from lhstore._cluster import Cluster, RecoveredError, back_off, failure
 from lhstore._columns import Columns, RowListing
 from lhstore._encoding import Key, Name, encode, key_of, naming, pack, read_cursor, unpack, write_cursor
 from lhstore._errors import ConflictError, RefusedError, TooOldError, UnavailableError
 from lhstore._listing import Listing
+from lhstore._net._cluster import Cluster, RecoveredError, back_off, failure
 from lhstore._notices import OBSERVERS_ROW, key_name
 from lhstore._parts import Fetch, Part, Stretch
 from lhstore._reads import Reads

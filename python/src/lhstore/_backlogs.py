@@ -4,9 +4,9 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from lhstore._cluster import Cluster
 from lhstore._encoding import decode, millis_of
 from lhstore._errors import UnavailableError
+from lhstore._net._cluster import Cluster
 from lhstore._notices import is_page, subject
 from lhstore._schema import Message, Request
 

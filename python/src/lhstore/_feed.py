@@ -4,9 +4,9 @@ from functools import partial
 from typing import Any
 
 from lhstore._attempt import Attempt
-from lhstore._cluster import Cluster
 from lhstore._encoding import Name, read_cursor, write_cursor
 from lhstore._listing import Listing
+from lhstore._net._cluster import Cluster
 from lhstore._parts import Stretch, positions
 from lhstore._schema import Message, Request
 

@@ -11,9 +11,9 @@ from typing import TypeAlias
 
 from lhstore import _notices
 from lhstore._attempt import Attempt, Attempts
-from lhstore._cluster import Cluster, HandledError
 from lhstore._encoding import Key
 from lhstore._errors import UnavailableError
+from lhstore._net._cluster import Cluster, HandledError
 from lhstore._schema import NoticeList
 from lhstore._supply import Item, Supply
 

@@ -10,8 +10,8 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
-from lhstore._cluster import Cluster
 from lhstore._errors import Error, UnavailableError
+from lhstore._net._cluster import Cluster
 from lhstore._schema import OK, Message, Request
 
 _RENEWAL_SECONDS = 0.5

@@ -4,8 +4,8 @@ import asyncio
 import time
 from collections.abc import Collection
 
-from lhstore._cluster import Cluster
 from lhstore._encoding import Key
+from lhstore._net._cluster import Cluster
 from lhstore._notices import OBSERVERS_ROW
 from lhstore._schema import Request
 

@@ -8,9 +8,9 @@ from typing import Any
 
 from lhstore._attempt import Attempt, Attempts
 from lhstore._backlogs import ObserverStatus, Survey, prefix_of, until
-from lhstore._cluster import Cluster, failure
 from lhstore._encoding import Key, Name, decode, encode
 from lhstore._errors import LimitError, RefusedError, UnavailableError
+from lhstore._net._cluster import Cluster, failure
 from lhstore._notices import checked_name
 from lhstore._runs import DEADLINE_SECONDS, Function, Runs
 from lhstore._schema import CONFLICT, OK, TOO_OLD, Message, Request

@@ -8,9 +8,9 @@ from pathlib import Path
 from typing import TypeVar, overload
 
 from lhstore._attempt import Attempt, Attempts
-from lhstore._cluster import Cluster, failure
 from lhstore._encoding import Name, read_cursor, read_handle
 from lhstore._feed import Position, Round
+from lhstore._net._cluster import Cluster, failure
 from lhstore._schema import OK, ROLLED_BACK
 from lhstore._tag import client_tag
 from lhstore.aio._observers import Observers

@@ -8,15 +8,15 @@ from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
-from lhstore._connection import TICK_SECONDS, Connection, load_tls, split_address
 from lhstore._encoding import Key, write_handle
 from lhstore._errors import ConflictError, Error, RefusedError, TooOldError, UnavailableError, UnknownOutcomeError
-from lhstore._link import LINKED_BYTES, Agent, LinkedConnection
-from lhstore._names import Names
+from lhstore._net._connection import TICK_SECONDS, Connection, load_tls, split_address
+from lhstore._net._link import LINKED_BYTES, Agent, LinkedConnection
+from lhstore._net._names import Names
+from lhstore._net._snapshots import REPORT_SECONDS, OpenSnapshots
+from lhstore._net._subjects import client_name, own_subject
 from lhstore._notices import key_name
 from lhstore._schema import CONFLICT, HANDLED, OK, REFUSALS, REFUSED, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
-from lhstore._snapshots import REPORT_SECONDS, OpenSnapshots
-from lhstore._subjects import client_name, own_subject
 
 _PATIENCE_SECONDS = 1.5
 _SPREAD_SECONDS = 60.0

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
-from lhstore._connection import TICK_SECONDS
+from lhstore._net._connection import TICK_SECONDS
 
 REPORT_SECONDS = 2.0
 

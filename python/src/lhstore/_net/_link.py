@@ -12,10 +12,10 @@ from pathlib import Path
 
 import google_crc32c
 
-from lhstore._connection import Connection, load_tls
-from lhstore._names import Names
+from lhstore._net._connection import Connection, load_tls
+from lhstore._net._names import Names
+from lhstore._net._subjects import client_name, own_subject, subject
 from lhstore._schema import Message
-from lhstore._subjects import client_name, own_subject, subject
 
 #: A longer request goes directly.
 LINKED_BYTES = 255 << 10

@@ -15,9 +15,9 @@ import google_crc32c
 from google.protobuf.message import DecodeError
 
 from lhstore._errors import LimitError
-from lhstore._names import Names
+from lhstore._net._names import Names
+from lhstore._net._uplink import Uplink
 from lhstore._schema import OK, UNSUPPORTED, Frame, Message, Request
-from lhstore._uplink import Uplink
 
 TICK_SECONDS = 0.1
 
