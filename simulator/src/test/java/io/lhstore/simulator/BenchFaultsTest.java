@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.admin.Status;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
@@ -401,6 +402,32 @@ class BenchFaultsTest extends Script {
 
         assertThat(get("k/")).isEqualTo("kept");
         dead.start();
+    }
+
+    @KnownIssue("a majority serves")
+    void aMoveThatKeepsADeadVoterOutlastsACrash() {
+        controlNodes = 3;
+        start(5, 1);
+        put("k/", "kept");
+        Host drained = followers(0).getLast();
+        Host dead = bench(followers(0).getFirst());
+        drain(drained);
+        until("the learner is promoted", () -> configuration(0).getVotersCount() == 4);
+        Hold<RaftMessage> removal = hold(
+                RaftMessage.class,
+                sent -> sent.getGroup() == 0
+                        && sent.getEntriesList().stream()
+                                .anyMatch(entry -> entry.getConfiguration().getVotersCount() == 3));
+        until("the drained one is to go", removal::hasCaught);
+        removal.stopCatching();
+
+        restart(List.of(leader(0)));
+
+        CompletableFuture<String> read = read(client(), "k/");
+        boolean served = world.runUntil(read::isDone, 20 * SECOND);
+        dead.start();
+        assertThat(await(read)).isEqualTo("kept");
+        assertThat(served).as("a majority serves").isTrue();
     }
 
     /** The benched node's clock stands still, so it goes on thinking that it leads, and has a lease. */
