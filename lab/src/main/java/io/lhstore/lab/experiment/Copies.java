@@ -1,22 +1,15 @@
 package io.lhstore.lab.experiment;
 
-import io.lhstore.bench.Folders;
 import io.lhstore.bench.load.Measurement;
 import io.lhstore.bench.load.Run;
 import io.lhstore.bench.workload.Crawl;
-import io.lhstore.bench.workload.Dataset;
 import io.lhstore.client.admin.Status;
 import io.lhstore.server.LocalCluster;
 import java.time.Duration;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.ToLongFunction;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Option;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.NullMarked;
+import picocli.CommandLine.Command;
 
 /** {@code bin/lab copies}. */
 @NullMarked

@@ -29,7 +29,11 @@ abstract class Experiment implements Callable<Integer> {
     @Option(names = "--port", description = "The first node's port; 0 picks free ones.")
     private int port;
 
-    @Option(names = "--server-cores", split = "/", paramLabel = "LIST", description = "Pin the nodes, as taskset does. They take several lists in turn.")
+    @Option(
+            names = "--server-cores",
+            split = "/",
+            paramLabel = "LIST",
+            description = "Pin the nodes, as taskset does. They take several lists in turn.")
     private List<String> cores = List.of("");
 
     @Option(names = "--memory", paramLabel = "SIZE", converter = Sizes.class, description = "For each node.")
@@ -66,8 +70,11 @@ abstract class Experiment implements Callable<Integer> {
     @Override
     public final Integer call() throws IOException {
         // Experiments find a process by the id that the table has.
-        LocalCluster.Options options =
-                shape().loops(1).port(port).temporary().cpus(node -> cores.get((node - 1) % cores.size())).set(settings);
+        LocalCluster.Options options = shape().loops(1)
+                .port(port)
+                .temporary()
+                .cpus(node -> cores.get((node - 1) % cores.size()))
+                .set(settings);
         if (memory != null) {
             options.memory(memory);
         }
