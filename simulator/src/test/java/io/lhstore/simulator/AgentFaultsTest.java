@@ -11,13 +11,18 @@ import io.lhstore.simulator.world.Agent;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Processor;
+import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.Wires.Weather;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Workers behind a link agent. Times are simulated. */
@@ -25,6 +30,7 @@ class AgentFaultsTest extends Script {
     private final List<CompletableFuture<?>> workers = new ArrayList<>();
     private Agent agent;
     private boolean ending;
+    private int rows;
 
     private void startLinked(int nodes, int buckets) {
         start(nodes, buckets);
@@ -57,6 +63,40 @@ class AgentFaultsTest extends Script {
         assertAllUseTheAgent(3);
         finish();
         assertThat(times.getMax()).isLessThan(SECOND);
+    }
+
+    /** Each worker stands for ten, on a machine that has time for a TLS handshake every 3 ms. */
+    @Test
+    void aHungAgentsWorkersDoNotQueueForHandshakes() {
+        startLinked(12, 48);
+        cluster.wires.keepOrder();
+        cluster.wires.setWeather(new Weather(0, 0, Latency.steady(5 * MILLI)));
+        LongSummaryStatistics times = new LongSummaryStatistics();
+        for (int i = 0; i < 5; i++) {
+            Worker worker = new Worker(client(), false);
+            workers.add(on(worker.client, () -> keepAdding(worker, this::newRows, times)));
+        }
+        seconds(2);
+        Set<List<Port>> connected = new HashSet<>();
+        long[] freeAt = {0};
+        cluster.wires.tap((from, to, frame) -> {
+            if (from.endpoint() instanceof Client && connected.add(List.of(from, to))) {
+                freeAt[0] = Math.max(freeAt[0], world.now()) + 30 * MILLI;
+                cluster.wires.connect(from, to, freeAt[0] - world.now());
+            }
+            return frame;
+        });
+
+        agent.loop().pause();
+        seconds(3);
+
+        finish();
+        agent.loop().resume();
+        assertThat(times.getMax()).isLessThan(SECOND);
+    }
+
+    private List<String> newRows() {
+        return Stream.generate(() -> "row" + ++rows + "/").limit(5).toList();
     }
 
     private void assertAllUseTheAgent(int count) {
@@ -156,21 +196,23 @@ class AgentFaultsTest extends Script {
         for (int i = 0; i < count; i++) {
             Worker worker = new Worker(client(), false);
             String key = keys.apply(i);
-            workers.add(on(worker.client, () -> keepAdding(worker, key, times)));
+            workers.add(on(worker.client, () -> keepAdding(worker, () -> List.of(key), times)));
         }
         return times;
     }
 
-    private CompletableFuture<Void> keepAdding(Worker worker, String key, LongSummaryStatistics times) {
+    private CompletableFuture<Void> keepAdding(
+            Worker worker, Supplier<List<String>> next, LongSummaryStatistics times) {
+        List<String> keys = next.get();
         long began = world.now();
         return worker.transact(
-                        (_, txn) -> txn.get(List.of(key))
-                                .thenAccept(old ->
-                                        txn.write(key, String.valueOf(Long.parseLong(old.getOrDefault(key, "0")) + 1))),
+                        (_, txn) -> txn.get(keys)
+                                .thenAccept(old -> keys.forEach(key -> txn.write(
+                                        key, String.valueOf(Long.parseLong(old.getOrDefault(key, "0")) + 1)))),
                         true)
                 .thenCompose(_ -> {
                     times.accept(world.now() - began);
-                    return ending ? CompletableFuture.completedFuture(null) : keepAdding(worker, key, times);
+                    return ending ? CompletableFuture.completedFuture(null) : keepAdding(worker, next, times);
                 });
     }
 

@@ -40,6 +40,11 @@ public final class Linked implements Transport {
 
     private static final int KEEP_DIRECT_MILLIS = 30_000;
 
+    /** All workers of a machine lose their agent at once, and a TLS handshake with each node would take them seconds. */
+    private static final int BETWEEN_CONNECTS_MILLIS = 1000;
+
+    private static final int ALL_CONNECTS_MILLIS = 20_000;
+
     /** The engine's thread and clock, and its way to the agent. */
     public interface Surroundings {
         long millis();
@@ -67,6 +72,7 @@ public final class Linked implements Transport {
     private boolean doubted;
 
     private long dialAt = Long.MIN_VALUE;
+    private long lastConnectAt = Long.MIN_VALUE;
     private long reportAt = Long.MIN_VALUE;
 
     public Linked(Transport direct, Surroundings around) {
@@ -108,7 +114,20 @@ public final class Linked implements Transport {
         return way;
     }
 
+    @Override
+    public boolean defers(String address) {
+        // Every call asks, so the usual answer reads no clock.
+        Way way = lastConnectAt == Long.MIN_VALUE ? null : byProcess.get(Loops.process(address));
+        if (way == null) {
+            return false;
+        }
+        long now = around.millis();
+        lastConnectAt = now < lastConnectAt ? lastConnectAt : Long.MIN_VALUE;
+        return now < way.connectAt;
+    }
+
     private void sendDirectly(Way way, Frame frame) {
+        way.connectAt = Long.MIN_VALUE;
         way.closeDirectAt = around.millis() + KEEP_DIRECT_MILLIS;
         direct.send(way.address(frame.getToLoop()), frame);
     }
@@ -247,6 +266,9 @@ public final class Linked implements Transport {
         @Override
         protected void greeted() {
             doubted = false;
+            byProcess.values().stream()
+                    .filter(way -> way.route == 0 && around.millis() < way.connectAt)
+                    .forEach(this::open);
         }
 
         @Override
@@ -263,6 +285,7 @@ public final class Linked implements Transport {
                 case PIECE, LAST_PIECE -> addPiece(way, kind == Kind.LAST_PIECE);
                 case OPENED -> {
                     way.open = true;
+                    way.connectAt = Long.MIN_VALUE;
                     way.doubted = false;
                     way.held.forEach(frame -> pass(way, frame, around.millis()));
                     way.held.clear();
@@ -326,7 +349,20 @@ public final class Linked implements Transport {
             agent = null;
             doubted = true;
             dialAt = Math.max(dialAt, around.millis() + RETRY_MILLIS);
+            connectInTurn();
             List.copyOf(routes.values()).forEach(this::goRound);
+        }
+
+        private void connectInTurn() {
+            List<Way> unconnected = routes.values().stream()
+                    .filter(way -> way.open && way.closeDirectAt == Long.MAX_VALUE)
+                    .toList();
+            long turn = around.millis();
+            for (Way way : unconnected) {
+                turn += Math.min(BETWEEN_CONNECTS_MILLIS, ALL_CONNECTS_MILLIS / unconnected.size());
+                way.connectAt = turn;
+                lastConnectAt = Math.max(lastConnectAt, turn);
+            }
         }
     }
 }

@@ -36,6 +36,9 @@ final class Way {
     /** Frames follow a long one until then, which keeps their order. */
     long directUntil = Long.MIN_VALUE;
 
+    /** When its turn for a connection of its own comes, if the trunk is lost and it has none. */
+    long connectAt = Long.MIN_VALUE;
+
     long closeDirectAt = Long.MAX_VALUE;
     long usedAt;
 

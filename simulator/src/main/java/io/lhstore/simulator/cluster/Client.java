@@ -126,6 +126,11 @@ public final class Client implements Wires.Endpoint, Transport {
     }
 
     @Override
+    public boolean defers(String address) {
+        return way.defers(address);
+    }
+
+    @Override
     public void passOver(String address) {
         way.passOver(address);
     }

@@ -227,6 +227,10 @@ public final class Peers {
         return !peer.suspect && !peer.down;
     }
 
+    boolean isDeferred(Peer peer) {
+        return transport.defers(peer.address);
+    }
+
     /** For a relay that has let a call time out. */
     void shun(Peer relay) {
         relay.shunnedUntil = timers.now() + SHUN_MILLIS;

@@ -210,7 +210,11 @@ public final class RemoteCalls extends Calls {
         peer.suspect &= peer.foreign;
         peer.quietSince = timers.now();
         if (peer.waiting > 0) {
-            pending.toList().stream().filter(call -> call.peer == peer).toList().forEach(call -> retry(call, true));
+            pending.toList().stream().filter(call -> call.peer == peer).toList().forEach(call -> {
+                // It has tried one node after another while the agent hung.
+                call.rotation = peers.isDeferred(peer) ? 0 : call.rotation;
+                retry(call, true);
+            });
         }
     }
 

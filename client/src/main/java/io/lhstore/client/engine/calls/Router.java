@@ -128,7 +128,21 @@ public final class Router {
         } else {
             peer = call.rotation == 0 && lastHeard != null && peers.usable(lastHeard) ? lastHeard : null;
         }
-        return peer != null ? peer : anyNode(spread + call.rotation, null);
+        return peer != null ? orForwarder(peer, call) : anyNode(spread + call.rotation, null);
+    }
+
+    /** Each client has one forwarder, so it needs one handshake. One that is deferred itself has yet to earn suspicion. */
+    private Peer orForwarder(Peer wanted, Call call) {
+        if (!peers.isDeferred(wanted) || call.rotation > 0 || !call.detail.isEmpty() || standIns.isEmpty()) {
+            return wanted;
+        }
+        Peer forwarder = member(standIns.get(spread % standIns.size()));
+        return forwarder != null
+                        && !forwarder.down
+                        && !forwarder.impaired
+                        && (!forwarder.suspect || peers.isDeferred(forwarder))
+                ? forwarder
+                : wanted;
     }
 
     /**

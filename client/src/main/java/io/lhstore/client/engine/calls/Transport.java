@@ -28,6 +28,11 @@ public interface Transport {
         return 0;
     }
 
+    /** Whether a connection to it should wait for its turn, so that another node had better pass requests on. */
+    default boolean defers(String address) {
+        return false;
+    }
+
     /** Nothing answers there. If the name has other addresses, the next frame goes to another. */
     default void passOver(String address) {}
 
