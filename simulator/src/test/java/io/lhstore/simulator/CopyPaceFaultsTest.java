@@ -52,6 +52,6 @@ class CopyPaceFaultsTest extends Script {
         seconds(1);
         long rate = megabytesPerSecondOfRefill();
         stopped = true;
-        assertThat(rate).isBetween(25L, 50L);
+        assertThat(rate).isBetween(5L, 10L);
     }
 }

@@ -13,16 +13,19 @@ import org.jspecify.annotations.NullMarked;
 public final class CopyPace {
     private static final long UNLIMITED = 1L << 40;
     /** For all loops of a process. A repair must end however busy the cluster is. */
-    static final long LEAST_BYTES_PER_SECOND = 32 << 20;
+    static final long LEAST_BYTES_PER_SECOND = 4 << 20;
 
     private static final long STEADY_BYTES_PER_SECOND = 64 << 20;
     private static final long WINDOW_MILLIS = 250;
     /** Fewer locks in a window are no load to yield to. */
     private static final int FEW = 25;
-    /** Of the mean squared wait, to its usual value. */
-    private static final double TOLERANCE = 2;
+    /** Of the mean squared wait, to its usual value. The worst windows make the p99, which may double. */
+    private static final double TOLERANCE = 1.5;
     /** The usual value is a geometric mean over so many windows, which a cold start does not spoil for long. */
     private static final int REMEMBERED = 64;
+
+    /** Waits at the least rate count for less, since moves bring cold leaders and replicas that catch up. */
+    private static final double WEIGHT_WHILE_COPYING = 0.25;
 
     private static final int LEAST_REMEMBERED = 8;
     private static final double STEEPEST_FALL = 0.7;
@@ -89,7 +92,8 @@ public final class CopyPace {
         // What is left at the least rate is the load's own doing, which may have changed since the copies began.
         if (undisturbed || bytesPerSecond <= least) {
             remembered = Math.min(REMEMBERED, remembered + 1);
-            usual *= StrictMath.pow(wait / usual, 1.0 / remembered);
+            double weight = undisturbed || remembered < REMEMBERED ? 1 : WEIGHT_WHILE_COPYING;
+            usual *= StrictMath.pow(wait / usual, weight / remembered);
         }
         if (undisturbed || remembered < LEAST_REMEMBERED) {
             return least;

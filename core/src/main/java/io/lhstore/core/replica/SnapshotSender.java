@@ -276,7 +276,7 @@ final class SnapshotSender {
             sentAt = context.now();
             bytesSent += part.getSerializedSize();
             allowance.spend(part.getSerializedSize());
-            context.copyPace.copied(part.getRows().size());
+            context.copyPace.copied(part.getSerializedSize());
             context.counters.add(Counter.SNAPSHOT_BYTES, part.getSerializedSize());
             context.outbox.send(
                     destination.node,

@@ -32,7 +32,7 @@ class CopyPaceTest {
     void itRisesUntilWritersFeelItAndIsFreeOnceTheyAreGone() {
         DoubleUnaryOperator sharedDisk = rate -> 5 / (1 - rate / 500);
         run(20, 0, 10, sharedDisk);
-        assertThat(run(10, 490, 10, sharedDisk)).isBetween(120L, 180L);
+        assertThat(run(10, 490, 10, sharedDisk)).isBetween(75L, 110L);
         run(1, 490, 0, sharedDisk);
         assertThat(pace.isLimited()).isFalse();
     }
@@ -42,8 +42,18 @@ class CopyPaceTest {
         loops = 4;
         run(20, 0, 10, _ -> 3);
         run(10, 300, 10, _ -> 3);
-        assertThat(run(5, 300, 10, _ -> 9)).isEqualTo(8);
+        assertThat(run(5, 300, 10, _ -> 9)).isEqualTo(1);
+        assertThat(run(30, 300, 10, _ -> 9)).isEqualTo(1);
         assertThat(run(120, 300, 10, _ -> 9)).isGreaterThan(100);
+    }
+
+    @Test
+    void itYieldsOnANodeThatCanSpareLittle() {
+        DoubleUnaryOperator oneCore = rate -> 5 / (1 - rate / 40);
+        run(20, 0, 10, oneCore);
+        for (int second = 0; second < 60; second++) {
+            assertThat(oneCore.applyAsDouble((double) run(1, 36, 10, oneCore))).isBetween(5.0, 10.0);
+        }
     }
 
     @Test
