@@ -301,3 +301,8 @@ A model that had written none of them read the latest changes. It found `Stalled
 
 `ReserveTest.cleanUpGoesOnBesideALeaderThatWaitsForAFullFollower` had a follower with 1,000 bytes free give up a replica of 40 KB. That was [the bug](bugs/tight-disk-keeps-no-copy.md).
 It now has 1 MiB until it has given the replica up, and 1,000 bytes from then on. What it asserts is unchanged.
+
+## `damaged/` no longer gives way on the others' word
+
+`ReserveTest`'s `damagedDataGivesWayOnlyWhileTheOthersAreSafeWithoutIt` and `damagedDataGivesWayWhileAllWritesWaitForRoom` demanded a deletion [that can lose a key](bugs/damaged-data-goes-on-a-promise.md).
+They are replaced by two tests that forbid it, and that demand it once the buckets are refilled or have moved.

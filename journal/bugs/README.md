@@ -509,6 +509,7 @@ A small fault lost a whole disk, or the last sound copy was given up.
 - [A parent's snapshot drops the last sound copy of a child's key](snapshot-drops-childs-last-copy.md)
 - [A snapshot clears the last sound copy before it has arrived](snapshot-clears-before-it-arrives.md)
 - [A disk that is short of room gives up the last sound copy](tight-disk-keeps-no-copy.md)
+- [A full node deletes `damaged/` before anything has replaced it](damaged-data-goes-on-a-promise.md)
 - [Data that was set aside goes though it has a lost key](damaged-data-deleted-beside-lost-key.md)
 - [A folder's loops refuse less memory](loops-refuse-less-memory.md)
 - [A standby's snapshots go back, or are too old at once](standby-snapshots-go-back.md)

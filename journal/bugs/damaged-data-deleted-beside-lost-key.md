@@ -9,4 +9,4 @@ The bucket then counted as refilled, so `damaged/` was deleted after 18 hours, o
 
 **Test.** `ReserveTest.damagedDataStaysWhileTheOthersHaveLostAKey`.
 
-**Not covered.** On a full disk it still gives way if nobody has met the others' damage yet.
+**Not covered.** On a full disk it [still gave way](damaged-data-goes-on-a-promise.md) if nobody had met the others' damage yet.

@@ -68,6 +68,9 @@ final class DamagedDataWatch implements AutoCloseable {
                         + " lacks: read them with `lhstore node rescue` if you need them, and then delete it");
             } else if (refill.isSafe() && (refill.needsRoom() || age.compareTo(keptFor) > 0)) {
                 due.add(data);
+            } else if (refill.needsRoom() && refill.generation() != 0) {
+                found.add(data.path() + " takes room that this node needs, but may hold the last copy of a key:"
+                        + " move it to another disk, or delete it once `lhstore verify` finds nothing");
             }
         }
         warnings = List.copyOf(found);

@@ -54,6 +54,7 @@ class DamagedDataWatchTest {
         watch.reviewNow(new Refill(GENERATION, true, false));
         age();
         watch.reviewNow(new Refill(GENERATION, false, true));
+        assertThat(watch.warnings()).singleElement().asString().contains(damaged + " takes room");
         watch.reviewNow(new Refill(0, false, true));
         assertThat(damaged).isNotEmptyDirectory();
         assertThat(watch.warnings()).isEmpty();

@@ -5,13 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.io.KeptRows;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
-import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
-import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -390,10 +387,7 @@ class ReserveTest extends Script {
     void aKeyThatGoesBadOnBothOthersAfterwardsIsNotLost() {
         Host full = shrinkBesideAFullFollower();
         seconds(10);
-        for (Host host : cluster.running()) {
-            host.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
-            host.disk().rows().scrub();
-        }
+        rotEverywhere("a/");
 
         assertThat(get("a/")).isEqualTo("kept");
         assertThat(counter("mends")).isPositive();
@@ -465,26 +459,56 @@ class ReserveTest extends Script {
     }
 
     @Test
-    void damagedDataGivesWayOnlyWhileTheOthersAreSafeWithoutIt() {
+    void damagedDataStaysOnAFullDiskUntilItsBucketsHaveOtherCopies() {
         start(3, 1);
         putRows(1000);
         Host full = followers(0).getFirst();
-        Host other = followers(0).getLast();
-        Runnable heal = isolate(other.port());
         full.crash();
-        full.replaceDisk(Disk.empty());
-        full.disk().log().setFreeBytes(0);
-        full.start();
-        for (int second = 0; second < 10; second++) {
+        startEmptyAndFull(full);
+        for (int second = 0; second < 20; second++) {
             seconds(1);
             assertThat(full.refill().isSafe()).isFalse();
         }
-
-        heal.run();
-        eventually("the others are safe", () -> full.refill().isSafe());
         assertThat(full.refill().needsRoom()).isTrue();
         assertThat(full.inspect().getRefilling()).isTrue();
+
         full.disk().log().setFull(false);
+        eventually("it is refilled", () -> full.refill().isSafe());
+    }
+
+    @Test
+    void aBucketDoesNotLeaveDamagedDataThatMayHaveItsLostKey() {
+        retentionMillis = 5000;
+        start(4, 1);
+        put("a/", "kept");
+        awaitRest();
+        seconds(1);
+        Host full = followers(0).getFirst();
+        full.crash();
+        rotEverywhere("a/");
+        startEmptyAndFull(full);
+        seconds(40);
+        boolean wasSafe = full.refill().isSafe();
+
+        put("a/", "again");
+        eventually("the bucket has moved", () -> full.refill().isSafe());
+        full.disk().log().setFull(false);
+        assertThat(wasSafe).isFalse();
+    }
+
+    private void rotEverywhere(String key) {
+        for (Host host : cluster.running()) {
+            host.disk().rows().rot(Span.of(Recorded.encode(key)), 1);
+            host.disk().rows().scrub();
+        }
+    }
+
+    private void startEmptyAndFull(Host host) {
+        host.replaceDisk(Disk.empty());
+        host.disk().log().setFreeBytes(0);
+        host.start();
+        until("it runs", host::isUp);
+        host.observeDamagedAge(1);
     }
 
     @Test
@@ -496,10 +520,7 @@ class ReserveTest extends Script {
         awaitRest();
         Host full = followers(0).getFirst();
         full.crash();
-        for (Host host : cluster.running()) {
-            host.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
-            host.disk().rows().scrub();
-        }
+        rotEverywhere("a/");
         full.replaceDisk(Disk.empty());
         full.disk().log().setFreeBytes(0);
         full.start();
@@ -512,24 +533,6 @@ class ReserveTest extends Script {
         put("a/", "again");
         eventually("it may go", () -> full.refill().isSafe());
         assertThat(List.of(wasSafe, isSafeOnceRefilled)).containsOnly(false);
-    }
-
-    @Test
-    void damagedDataGivesWayWhileAllWritesWaitForRoom() {
-        controlNodes = 0;
-        start(3, 1);
-        putRows(1000);
-        Host full = followers(0).getFirst();
-        restartEmpty(full);
-        until("the refill begins", () -> full.inspect().getRefilling());
-        full.hang(List.of(Lane.LOG, Lane.WRITE, Lane.BULK));
-        full.disk().log().setOutOfRoom(true);
-
-        eventually("it may go", () -> full.refill().isSafe() && full.refill().needsRoom());
-        assertThat(replica(full, Groups.ORACLE).filter(NodeInfo.Replica::getProven))
-                .isEmpty();
-        full.disk().log().setOutOfRoom(false);
-        full.hang(List.of());
     }
 
     @Test

@@ -83,7 +83,9 @@ final class Donor {
             }
             return true;
         }
-        MendAnswer.Verdict verdict = hasNone ? MendAnswer.Verdict.DAMAGED : MendAnswer.Verdict.UNABLE;
+        // Only an operator can read what was set aside, and it goes once the bucket has moved away.
+        MendAnswer.Verdict verdict =
+                hasNone && !context.disk.hasDamagedData() ? MendAnswer.Verdict.DAMAGED : MendAnswer.Verdict.UNABLE;
         send(node, request, MendAnswer.newBuilder().setVerdict(verdict).setTo(request.getTo()));
         return true;
     }

@@ -262,7 +262,7 @@ public final class Node {
         boolean isMember = membership.isMember();
         return new Refill(
                 isMember ? context.generation() : 0,
-                isMember && replicas.fullDisks.areAllRefilledOrSpared(),
+                isMember && replicas.fullDisks.areAllRefilled(),
                 context.disk.isFull());
     }
 

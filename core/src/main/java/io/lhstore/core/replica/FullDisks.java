@@ -13,8 +13,6 @@ import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Spared;
 import io.lhstore.raft.Leader;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -27,13 +25,9 @@ public final class FullDisks {
     /** A replica must be larger than its bucket by this share, or the new copy might not fit where the old one was. */
     private static final int MARGIN_SHARE = 2;
 
-    /** A leader's word counts until it should have been repeated so many times. */
-    private static final int REPEATS = 3;
-
     private final Context context;
     private final Replicas replicas;
     private final Period period;
-    private final Map<Integer, Long> sparedAt = new HashMap<>();
     private long hadRoomAt;
 
     FullDisks(Context context, Replicas replicas) {
@@ -45,7 +39,6 @@ public final class FullDisks {
     void tick() {
         if (!context.disk.isFull()) {
             hadRoomAt = context.now();
-            sparedAt.clear();
         }
         if (context.peers.anyFull() && period.isDue()) {
             replicas.active().forEach(this::tellSpared);
@@ -82,7 +75,6 @@ public final class FullDisks {
         if (replica == null || !context.disk.isFull()) {
             return;
         }
-        sparedAt.put(replica.group(), context.now());
         Machine machine = replica.machine();
         Range range = replica.range();
         if (range == null && Groups.isBucket(replica.group())) {
@@ -112,15 +104,14 @@ public final class FullDisks {
     }
 
     /**
-     * Whether each bucket that the table gives to this node is here in full, or is safe without it. The control group and
-     * the oracle can be rebuilt with no survivor, so an earlier disk has nothing for them.
+     * Whether each bucket that the table gives to this node is here in full. The control group and the oracle can be rebuilt
+     * with no survivor, so an earlier disk has nothing for them.
      */
-    public boolean areAllRefilledOrSpared() {
-        long since = context.now() - REPEATS * context.settings.get(Setting.ELECTION_MILLIS);
+    public boolean areAllRefilled() {
         return replicas.confirmedTable.isConfirmed()
                 && IntStream.range(0, context.layout.buckets())
                         .filter(replicas.mover::isHome)
-                        .allMatch(group -> isRefilled(group) || sparedAt.getOrDefault(group, Long.MIN_VALUE) >= since);
+                        .allMatch(this::isRefilled);
     }
 
     private boolean isRefilled(int group) {
@@ -132,7 +123,7 @@ public final class FullDisks {
                 && !hasHoles(replica);
     }
 
-    /** A key counts as lost without a look at the data that was set aside, which may have its last copy. */
+    /** Data that was set aside may have the last copy of those keys. */
     private boolean hasHoles(Replica replica) {
         Range range = replica.range();
         return range != null && !context.rows.holes().within(Span.of(range)).isEmpty();

@@ -157,6 +157,10 @@ public final class DiskWatch implements Workers {
         damagedMillis = millis;
     }
 
+    public boolean hasDamagedData() {
+        return damagedMillis > 0;
+    }
+
     /** The same for a replica that stays behind, since it may have the last sound copy of something. */
     public void observeKeptAge(long millis) {
         keptMillis = millis;

@@ -283,6 +283,10 @@ public final class Host implements Wires.Endpoint {
         return Objects.requireNonNull(boot, "the node is down").node.inspect(EVERYTHING);
     }
 
+    public void observeDamagedAge(long millis) {
+        Objects.requireNonNull(boot, "the node is down").node.observeDamagedAge(millis);
+    }
+
     public Refill refill() {
         return Objects.requireNonNull(boot, "the node is down").node.refill();
     }
