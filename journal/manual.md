@@ -18,3 +18,18 @@ to [details/](details/README.md) as it was. That errs towards keeping, so those 
 
 **Checks.** A model wrote the pages, and compared their commands, options and defaults with `--help`. `ManualTest` checks the links, `SettingsPageTest` the settings, and `UsageTest` the list of commands.
 The tutorial's code blocks were run in order as one script, on other ports, and gave what the page says.
+
+## A newcomer's trial
+
+The tester was a model that had read only the README, the example's README and the users' pages. On ebd8e313 it ran the README's Java program and the whole tutorial, with its backup, restore and indexer.
+Then, on three bare `lhstore node` processes with TLS, it replaced a dead node, killed all three, and started only two. Last, it went to a standby and back, with a different authority on each side.
+Every step ended as the manual says. All 501 keys outlived the kill, and `changes` on the old source listed exactly the one write that came after the promotion. The systemd steps and S3 were not tried.
+
+| what stopped or misled it | change |
+|---|---|
+| `node remove`, run right after starting the new node, was refused with "add a node first". | The step says to wait until `status` lists the new node. |
+| "After a power loss, just start them" led nowhere if one stays dead. The table spoke of two nodes only, and ended at `node trust`. `status` itself gave the right advice. | A link, and a row that covers several nodes and the replacement. |
+| `status` showed "34 under-replicated" of 32 buckets, and a "file" with a "level" and a "split pointer". | The glossary has them. |
+| The way back did not say what `SNAPSHOT` is, or what keeping the old disks "apart" means. | It says so. |
+
+It found no bug. One message is clumsy, and was left: an import that reaches no node says "everything before line 1 was imported".
