@@ -189,6 +189,11 @@ It grows in step, and half of the machines carry the load at under half of the c
 The closed loops had 2,000 at once for each storage machine, which kept those 57% busy. Nothing failed or was wrong, both kept up with 1.3 times the rate for 15 s, and neither kept the limit on p99.
 The larger closed loop is no lasting rate: its longest transaction took 28 s, which we put down to the hottest score. The refusals came in a few bursts. In the smaller run, machines were being set aside every 5 s then.
 
+## Half a million
+
+*Does the rate still grow in step once each machine has over fifty connections, which gap suits so many, and where does a hot row's round go?* At a million, a gap of four round trips would
+make 3 million packets a second, and the hottest policy needs 21 commits a second. Half of that size is the least at which the packets are a third of the work.
+
 ## What is left
 
 - **A pass needs a median of about 30 round trips.** A commit has seven on the network. Our estimate of the rest is 45 ms of gaps and bars, and as much of waking threads and of waiting for the slowest of five.

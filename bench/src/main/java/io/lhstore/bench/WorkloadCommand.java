@@ -185,7 +185,7 @@ abstract class WorkloadCommand extends ReportingCommand {
     @Command(name = "crawl", description = "The main job: update a page, three links and a score.")
     static final class CrawlCommand extends PagesCommand {
         @Option(names = "--scores", paramLabel = "N", description = "Default: ten for each page.")
-        private @Nullable Integer scores;
+        private @Nullable Long scores;
 
         @Option(names = "--begin", description = "Use begin() and commit(), in place of transact().")
         private boolean begins;
@@ -205,7 +205,7 @@ abstract class WorkloadCommand extends ReportingCommand {
     @Command(name = "hot", description = "The crawl with a score that is in 1.9%% of transactions.")
     static final class HotCommand extends PagesCommand {
         @Option(names = "--scores", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-        private int scores = Dataset.hot(pages).scores();
+        private long scores = Dataset.hot(pages).scores();
 
         @Override
         Workload workload(Clients clients) {

@@ -14,7 +14,7 @@ import java.util.SplittableRandom;
  * @param newPages whether one visit in twenty is to a new page
  */
 public record Dataset(
-        String name, int pages, int scores, double scoreSkew, int pageBytes, boolean largePages, boolean newPages) {
+        String name, int pages, long scores, double scoreSkew, int pageBytes, boolean largePages, boolean newPages) {
     public static final int DEFAULT_PAGES = 1_000_000;
     public static final String PAGE = "page";
     public static final String POLICY = "policy";
@@ -24,13 +24,14 @@ public record Dataset(
 
     static final int SMALL_BYTES = 64;
     private static final int MAX_PAGES = 200_000_000;
+    private static final long MAX_SCORES = 500_000_000_000L;
     private static final int LARGEST_PAGE = 1 << 20;
     private static final int LARGE_ONE_IN = 10_000;
 
     public Dataset {
-        if (pages <= LINKS || pages > MAX_PAGES || scores < 1) {
+        if (pages <= LINKS || pages > MAX_PAGES || scores < 1 || scores > MAX_SCORES) {
             throw new IllegalArgumentException(
-                    "a dataset has %d to %,d pages and at least one score".formatted(LINKS + 1, MAX_PAGES));
+                    "a dataset has %d to %,d pages and 1 to %,d scores".formatted(LINKS + 1, MAX_PAGES, MAX_SCORES));
         }
     }
 
@@ -42,7 +43,7 @@ public record Dataset(
         return new Dataset("hot", pages, 200_000, 0.8, 1024, false, true);
     }
 
-    public Dataset withScores(int count) {
+    public Dataset withScores(long count) {
         return new Dataset(name, pages, count, scoreSkew, pageBytes, largePages, newPages);
     }
 

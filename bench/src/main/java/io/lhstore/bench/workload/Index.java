@@ -145,7 +145,7 @@ public final class Index implements Workload {
         // Log-normal: most pages have a dozen, and a few have hundreds.
         long others = Math.min(MOST_LINKS / 2, Math.round(MEAN_OTHER_LINKS * Math.exp(random.nextGaussian() - 0.5)));
         for (long wanted = links.size() + others; links.size() < wanted; ) {
-            links.add(HUBS + popularity.draw(random));
+            links.add(HUBS + (int) popularity.draw(random));
         }
         return links;
     }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * totals from before the run, so the cost follows the commits and not the size of the store.
  */
 public final class Ledger {
-    static final int ID_BITS = 37;
+    static final int ID_BITS = 39;
     private static final int VERSION_BITS = Long.SIZE - 1 - ID_BITS;
     private static final long VERSION_MASK = (1L << VERSION_BITS) - 1;
     private static final int STRIPES = 64;

@@ -34,7 +34,7 @@ public final class Read implements Workload {
         Set<Key> expected = new HashSet<>();
         Map<Key, byte[]> found;
         if (random.nextInt(LISTING_ONE_IN) == 0) {
-            int page = pages.draw(random);
+            long page = pages.draw(random);
             found = target.listLinks(sequence, data.page(page));
             expected.addAll(data.linksTo(page));
             // New pages add links of their own.

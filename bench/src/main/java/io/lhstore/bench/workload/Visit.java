@@ -10,8 +10,8 @@ import java.util.SplittableRandom;
 /** One crawl transaction: what it reads, the checks on that, and what it writes. Every store runs the same one. */
 public final class Visit {
     final long pageId;
-    final int hostId;
-    final int scoreId;
+    final long hostId;
+    final long scoreId;
     final boolean writesPolicy;
     private final boolean pageExists;
     private final Key page;
@@ -31,8 +31,8 @@ public final class Visit {
     Visit(
             Dataset data,
             long pageId,
-            int hostId,
-            int scoreId,
+            long hostId,
+            long scoreId,
             boolean writesPolicy,
             SplittableRandom random,
             Checks checks) {

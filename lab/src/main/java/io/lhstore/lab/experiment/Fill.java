@@ -68,7 +68,7 @@ final class Fill implements Callable<Integer>, Target {
         }
         Dataset data = Dataset.crawl(pages);
         new Crawl(this, data).load(Shard.ONLY, System.out::println);
-        Parallel.forEach(scores ? Math.ceilDiv(data.scores(), BATCH_SCORES) : 0, THREADS, batch -> {
+        Parallel.forEach(scores ? (int) Math.ceilDiv(data.scores(), BATCH_SCORES) : 0, THREADS, batch -> {
             Map<Key, byte[]> rows = new HashMap<>();
             for (long id = (long) batch * BATCH_SCORES; rows.size() < BATCH_SCORES && id < data.scores(); id++) {
                 rows.put(data.score(id), Values.number(0));

@@ -29,7 +29,7 @@ final class Load {
     int pages = 200_000;
 
     @Option(names = "--scores")
-    int scores = 2_000_000_000;
+    long scores = 2_000_000_000;
 
     @Option(names = "--buckets", description = "To start with; 0 leaves that to init.")
     int buckets;
