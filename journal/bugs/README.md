@@ -237,6 +237,7 @@ One node's table, one bucket or a deposed leader spoke for the whole cluster.
 - [A node that is cut off hides an observer from a backup](cut-off-node-hides-observers.md)
 - [A node that received no large packets counted as up](deaf-node-stalls-drain.md)
 - [A hand-over right after a hand-back costs a third forward](hand-over-after-hand-back.md)
+- [A node that has just been cleared passes its new buckets on](cleared-node-passes-buckets-on.md)
 - [An import overlooks a combiner's workers after a restart of the control group](import-overlooks-workers-after-failover.md)
 - [`node ok-to-stop` overlooked a move](ok-to-stop-ignores-move.md)
 - [`pending` still gave part of a dropped observer's backlog](pending-misses-torn-snapshot.md)

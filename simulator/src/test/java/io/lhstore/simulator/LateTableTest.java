@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.simulator.cluster.Limps;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
@@ -55,6 +57,34 @@ class LateTableTest extends Script {
 
         assertThat(counter("forwards_refused_third")).isZero();
         assertThat(counter("forwards_withheld")).isPositive();
+    }
+
+    @Test
+    void itKeepsABucketThatComesBeforeTheNewsThatItIsSlowNoMore() {
+        controlNodes = 3;
+        start(4, 16);
+        Host late = cluster.hosts().getLast();
+        seconds(15);
+        Runnable clear = new Limps(cluster).slander(late);
+        eventually("it is set aside", () -> late.inspect().getLeaderCount() == 0);
+        seconds(3);
+        Runnable cure = withholdTables(late, _ -> true);
+        long won = late.inspect().getCountersOrThrow("elections_won");
+        long given = late.inspect().getCountersOrThrow("leader_transfers");
+        clear.run();
+        eventually("the table calls it sound", () -> isSound(late));
+        Runnable clearOther = new Limps(cluster).slander(leader(0));
+        eventually("it is handed a bucket", () -> late.inspect().getCountersOrThrow("elections_won") > won);
+        seconds(1);
+        long passedOn = late.inspect().getCountersOrThrow("leader_transfers") - given;
+        cure.run();
+        clearOther.run();
+
+        assertThat(passedOn).isZero();
+    }
+
+    private boolean isSound(Host host) {
+        return cluster.member(host).orElseThrow().getImpairment() == Impairment.UNIMPAIRED;
     }
 
     private Runnable withholdTables(Host late, Predicate<Wires.Port> isSender) {

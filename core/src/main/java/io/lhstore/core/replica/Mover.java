@@ -157,7 +157,7 @@ final class Mover {
 
     /** An unfit node gives up all its groups, each to its heir if it can, since the heirs share them out evenly. */
     private boolean escapes(Replica replica, Leader leader, Placement placement) {
-        if (context.fitness.isFit(context.self()) || waitsForOrders(placement)) {
+        if (context.fitness.isFit(context.self()) || waitsForOrders(replica, placement)) {
             return false;
         }
         boolean leaving = context.peers.isGone(context.self());
@@ -197,12 +197,17 @@ final class Mover {
         return false;
     }
 
-    /** Slowness may be no fault at all, so a bucket that the table gives to a slow node leaves it by the table too. */
-    private boolean waitsForOrders(Placement placement) {
+    /**
+     * Slowness may be no fault at all, so a bucket that the table gives to a slow node leaves it by the table too. That
+     * may be a table which has yet to arrive, and which calls it slow no more.
+     */
+    private boolean waitsForOrders(Replica replica, Placement placement) {
         return Groups.isBucket(placement.getGroup())
                 && context.fitness.of(context.self()) == Health.SLOW
                 && (placement.getReplicas(0) == context.self()
-                        || wanted(placement).getFirst() == context.self());
+                        || wanted(placement).getFirst() == context.self()
+                        || placement.getVersion()
+                                < replica.raft().configuration().getEpoch());
     }
 
     /** A move is finished even if its new leader has become slow: a change of mind could cost a third forward. */
