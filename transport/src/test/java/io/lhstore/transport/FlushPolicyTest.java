@@ -150,6 +150,22 @@ class FlushPolicyTest {
         assertThat(writes).hasSizeLessThan(100);
     }
 
+    @Test
+    void moreLinksLengthenTheGapUpToALimit() {
+        assertThat(gapAmong(40, 1)).isEqualTo(FlushPolicy.GAP_ROUND_TRIPS);
+        assertThat(gapAmong(50, 2)).isBetween(6L, 8L);
+        assertThat(gapAmong(400, 1)).isEqualTo(FlushPolicy.LONGEST_GAP_ROUND_TRIPS);
+    }
+
+    private long gapAmong(int count, int threads) {
+        policy.oneOf(threads);
+        load(
+                Stream.concat(Stream.of(far), links(count - 1, ROUND_TRIP).stream())
+                        .toList(),
+                ROUND_TRIP / 2);
+        return (writes.get(writes.size() - 2) - writes.get(writes.size() - 3)) / ROUND_TRIP;
+    }
+
     private static List<Link> links(int count, long roundTrip) {
         return Stream.generate(() -> new Link(() -> {}, roundTrip)).limit(count).toList();
     }

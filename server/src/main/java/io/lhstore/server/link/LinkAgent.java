@@ -48,7 +48,7 @@ public final class LinkAgent implements AutoCloseable {
     private static final long MEMORY_BYTES = 128 << 20;
     private static final int GREETING_SECONDS = 60;
 
-    private static final class Loop extends PacedLoop {
+    private final class Loop extends PacedLoop {
         final AtomicInteger connections = new AtomicInteger();
 
         Loop() {
@@ -61,7 +61,9 @@ public final class LinkAgent implements AutoCloseable {
         }
 
         @Override
-        protected void endTurn() {}
+        protected void endTurn() {
+            policy().oneOf(threadsInUse);
+        }
     }
 
     private final @Nullable Tls tls;
@@ -70,6 +72,7 @@ public final class LinkAgent implements AutoCloseable {
             .toList();
     private final Switchboard board = new Switchboard(this::dial, MEMORY_BYTES);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
+    private volatile int threadsInUse;
 
     private LinkAgent(@Nullable Tls tls) {
         this.tls = tls;
@@ -125,7 +128,7 @@ public final class LinkAgent implements AutoCloseable {
         synchronized (board) {
             figures.putAll(board.metrics());
         }
-        figures.put("threads", loops.stream().filter(loop -> loop.clients() > 0).count());
+        figures.put("threads", threadsInUse);
         figures.put(
                 "flush_pressure_percent",
                 100 * loops.stream().mapToDouble(Loop::pressure).max().orElseThrow());
@@ -133,6 +136,7 @@ public final class LinkAgent implements AutoCloseable {
     }
 
     private void tick() {
+        threadsInUse = (int) loops.stream().filter(loop -> loop.clients() > 0).count();
         synchronized (board) {
             board.tick();
         }
