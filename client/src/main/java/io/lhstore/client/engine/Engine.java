@@ -77,7 +77,7 @@ public final class Engine {
         this.options = options;
         this.backoff = new Backoff(random);
         this.peers = new Peers(timers, transport, tally);
-        this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003));
+        this.router = new Router(cluster, peers, options, tally, random.nextInt(1_000_003), transport.isShared());
         this.remote = new RemoteCalls(
                 timers, peers, router, backoff, tally, options.client().pack());
         this.calls = node == null ? remote : new HostedCalls(timers, backoff, tally, node);

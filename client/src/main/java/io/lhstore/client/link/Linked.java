@@ -172,6 +172,11 @@ public final class Linked implements Transport {
     }
 
     @Override
+    public boolean isShared() {
+        return true;
+    }
+
+    @Override
     public void hangUp() {
         dialAt = Long.MAX_VALUE;
         List.copyOf(byAddress.keySet()).forEach(this::close);

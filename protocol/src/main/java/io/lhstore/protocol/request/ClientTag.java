@@ -108,6 +108,11 @@ public record ClientTag(String name, String host, boolean batch) {
         return Math.min(packed.size(), NAME_AT + (packed.size() < NAME_AT ? 0 : packed.byteAt(1) & 0xff));
     }
 
+    /** The host without the process. */
+    public String machine() {
+        return host.replaceFirst("/.*", "");
+    }
+
     @Override
     public String toString() {
         return host.isEmpty() ? name : name + " on " + host;

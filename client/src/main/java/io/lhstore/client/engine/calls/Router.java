@@ -40,6 +40,9 @@ public final class Router {
     /** Spreads clients over the nodes where any would do. */
     private final int spread;
 
+    /** The same for the clients of one link agent, which then sends one request for timestamps, and not one to each relay. */
+    private final int firstRelay;
+
     private final SplittableRandom searches;
 
     /**
@@ -62,12 +65,13 @@ public final class Router {
     private long everyoneVersion = -1;
     private @Nullable Peer lastHeard;
 
-    public Router(KnownCluster cluster, Peers peers, Options options, Tally tally, int spread) {
+    public Router(KnownCluster cluster, Peers peers, Options options, Tally tally, int spread, boolean linked) {
         this.cluster = cluster;
         this.peers = peers;
         this.options = options;
         this.tally = tally;
         this.spread = spread;
+        firstRelay = linked ? options.client().machine().hashCode() & 0xFFFFF : spread;
         searches = new SplittableRandom(spread);
         this.frozen = options.frozenImage() && !options.hints();
     }
@@ -151,7 +155,7 @@ public final class Router {
      */
     private @Nullable Peer relay(int rotation) {
         boolean skips = rotation % SKIP_RELAYS_EVERY == SKIP_RELAYS_EVERY - 1;
-        Peer relay = skips ? null : fitToRelay(relays, spread + rotation);
+        Peer relay = skips ? null : fitToRelay(relays, firstRelay + rotation);
         return relay != null ? relay : fitToRelay(standIns, spread + (skips ? rotation / SKIP_RELAYS_EVERY : rotation));
     }
 

@@ -39,6 +39,11 @@ public interface Transport {
     /** The connection is no longer wanted. */
     void close(String address);
 
+    /** Whether the clients of this machine share their packets to a node. */
+    default boolean isShared() {
+        return false;
+    }
+
     /** The engine has closed, and sends nothing more. */
     default void hangUp() {}
 
