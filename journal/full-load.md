@@ -194,6 +194,21 @@ The larger closed loop is no lasting rate: its longest transaction took 28 s, wh
 *Does the rate still grow in step once each machine has over fifty connections, which gap suits so many, and where does a hot row's round go?* At a million, a gap of four round trips would
 make 3 million packets a second, and the hottest policy needs 21 commits a second. Half of that size is the least at which the packets are a third of the work.
 
+Not quite in step. At f68c12af with probes, on 48 storage machines of three loops and 70 for workers, all of 8 cores, with 12 million pages and 200 billion scores, a closed loop of 130,000 did **482,999 a second**.
+That is 10,100 for each storage machine, where 20 did 12,500. Offered 500,000, it committed about 450,000 and dropped the rest. We stopped it in its closing audit, so it is not a checked figure. No third forward was refused.
+
+- Seven of the 48 were set aside on average, and the others led their buckets.
+- [Longer gaps](gap.md#many-links) saved a few per cent of the CPU. One relay for each agent took a third off a timestamp's time.
+- The hottest policy's round took 72 ms. Its urgent calls' means were 16 ms for a read, 29 for a prewrite and 11 for a timestamp. Of a read, 3 ms were spent at the leader's loop, and the rest on the way, among busy threads.
+  A round waits for the slowest of three reads and of six prewrites. We found no one wait to remove.
+
+## Who holds the rate down
+
+*The storage machines were only 55% busy while transactions waited for permits. Does a longer queue raise the peak?* On one machine the cores fill before the queues do. Ten storage machines are enough, since eight stopped at the same share.
+
+No, so **the permits were the wrong suspect.** With 15 workers' machines and 36,000 at once, the default did about 162,000 a second in the second minute, and `queue-millis=75` did 167,000, one run each. The busiest loops set the pace, and pauses
+for garbage collection took up to a tenth of a second on some machine in nearly every second. These hosts were quieter, and gave 16,000 for each storage machine. The run also found [the cause of the third forwards](bugs/cleared-node-passes-buckets-on.md).
+
 ## What is left
 
 - **A pass needs a median of about 30 round trips.** A commit has seven on the network. Our estimate of the rest is 45 ms of gaps and bars, and as much of waking threads and of waiting for the slowest of five.

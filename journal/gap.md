@@ -33,6 +33,26 @@ the frames' total wait is least if each gap falls with the square root of its li
 
 Nodes without buckets never space their writes. A relay's answers each stand for many transactions, and the agents have spaced the questions already. That was not timed by itself.
 
+## Many links
+
+With a fixed gap, a cluster's packets grow with the square of its machines. So the gap is a round trip for each 14 links that have frames waiting, from four round trips up to ten. An agent counts those of all its threads.
+The workers behind one agent also ask the same relay, which they choose by their machine's name.
+
+This is one run on [48 storage and 70 workers' machines](full-load.md#half-a-million) at about 450,000 a second, switched every 5 s. Cores are those of a mean machine, and times are a call's median.
+
+| | a storage machine's cores | a workers' machine's | timestamp, ms | read | prewrite |
+|---|--:|--:|--:|--:|--:|
+| Four round trips | 4.36 | 3.30 | 15 | 17 | 40 |
+| Up to six | 4.33 | 3.20 | 16 | 18 | 40 |
+| **That, and one relay for each agent** | 4.33 | 3.11 | 10 | 18 | 40 |
+| Up to ten | 4.28 | 2.97 | 11 | 22 | 43 |
+| That, and four requests in flight at a relay, not two | 4.34 | 3.02 | 11 | 22 | 43 |
+
+None moved the rate, and **we had expected far more** than these few per cent: a packet costs much less on a busy link than on a thin one. The rule gives that cluster six round trips.
+From the third row on, urgent requests also skipped a relay's limit. That showed no gain, and was left out.
+
+The run counted the waiting links once in a window. Links are written on common beats, so that count can be near 0 each time, as a unit test showed. It now takes each window's peak.
+
 ## Hot rows
 
 A turn's holder marks its requests `urgent`. On the node, `Haste` marks the frames with their answers, with the group's next round of replication, and with the followers' answers to that.
