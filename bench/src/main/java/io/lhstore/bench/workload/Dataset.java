@@ -36,7 +36,7 @@ public record Dataset(
     }
 
     public static Dataset crawl(int pages) {
-        return new Dataset("crawl", pages, 10 * pages, 0.6, 2560, true, true);
+        return new Dataset("crawl", pages, 10L * pages, 0.6, 2560, true, true);
     }
 
     public static Dataset hot(int pages) {
