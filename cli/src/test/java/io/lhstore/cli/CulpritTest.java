@@ -76,7 +76,7 @@ class CulpritTest {
                 .coordinated(true)
                 .connect()) {
             // A rate takes a tick to show, and fades within seconds.
-            await().atMost(Duration.ofMinutes(1)).untilAsserted(() -> {
+            await().atMost(Duration.ofMinutes(1)).until(() -> {
                 store.transact(tx -> {
                     tx.get(Key.of("indexed"));
                     for (int i = 0; i < 50; i++) {
@@ -84,9 +84,9 @@ class CulpritTest {
                     }
                     return true;
                 });
-                assertThat(cli.run("top", "--clients", "--limit", "20").ok())
-                        .containsPattern("reindex +batch")
-                        .doesNotContain("unnamed");
+                String top = cli.run("top", "--clients", "--limit", "20").ok();
+                assertThat(top).doesNotContain("unnamed").doesNotContainPattern("reindex +normal");
+                return top.matches("(?s).*reindex +batch.*");
             });
         }
     }

@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -49,23 +50,21 @@ class LoopsTest {
 
     @Test
     void aProcessIsOneNodeToItsOperator() throws IOException {
+        // The balancer would move replicas between the loops of a process, and they count twice meanwhile.
         LocalCluster cluster =
-                LocalCluster.at(folder).up(small(2).nodes(3).buckets(8).tls());
+                LocalCluster.at(folder).up(small(2).nodes(3).buckets(8).tls().set(Map.of("balance-percent", "1000")));
         try (Store store = cluster.builder().timeout(PATIENCE).connect();
                 Store client = Store.builder()
                         .addresses(cluster.address(2))
                         .tls(cluster.tlsFolder("client").orElseThrow())
                         .connect()) {
             fill(client);
-            // A replica counts twice while it moves between the loops of a process.
-            await().atMost(PATIENCE)
-                    .untilAsserted(() -> assertThat(store.admin().awaitHealthy().nodes())
-                            .extracting(
-                                    Status.Node::id, Status.Node::address, Status.Node::loops, Status.Node::replicas)
-                            .containsExactly(
-                                    tuple(1, cluster.address(1), 2, 8),
-                                    tuple(2, cluster.address(2), 2, 8),
-                                    tuple(3, cluster.address(3), 2, 8)));
+            assertThat(store.admin().awaitHealthy().nodes())
+                    .extracting(Status.Node::id, Status.Node::address, Status.Node::loops, Status.Node::replicas)
+                    .containsExactly(
+                            tuple(1, cluster.address(1), 2, 8),
+                            tuple(2, cluster.address(2), 2, 8),
+                            tuple(3, cluster.address(3), 2, 8));
             assertThat(store.admin().reasonsNotToStop(List.of(1), PATIENCE)).isEmpty();
 
             cluster.stop(1);

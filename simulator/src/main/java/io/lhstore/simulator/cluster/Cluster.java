@@ -290,7 +290,7 @@ public final class Cluster {
 
     /** A rebuilt group acknowledges writes while it has only one replica. */
     public void expectLoneReplicas() {
-        durability.expect(1);
+        durability.expectRebuiltGroups();
     }
 
     public void admin(Host host, AdminRequest.Builder request) {

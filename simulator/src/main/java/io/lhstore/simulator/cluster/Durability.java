@@ -3,11 +3,14 @@ package io.lhstore.simulator.cluster;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
@@ -19,7 +22,9 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Compares what nodes say with what their logs have synced. Clients would see an early acknowledgement only if the power
@@ -33,14 +38,26 @@ final class Durability {
 
     private record Asked(int client, long id) {}
 
+    private record Log(int node, int group) {}
+
     private final Map<Write, BitSet> syncedBy = new HashMap<>();
+    private final Map<Write, Integer> needed = new HashMap<>();
+
+    /** The disks that an entry needs, from each index on. Unknown for a split's child until its members change. */
+    private final Map<Log, NavigableMap<Long, Integer>> neededFrom = new HashMap<>();
+
     private final Map<ByteString, Commands> decoded = new HashMap<>();
     private final Set<Vote> votes = new HashSet<>();
     private final Map<Asked, Request> asked = new HashMap<>();
     private int majority = Integer.MAX_VALUE;
+    private boolean mayBeRebuilt;
 
     void expect(int replicas) {
         majority = Math.min(majority, replicas / 2 + 1);
+    }
+
+    void expectRebuiltGroups() {
+        mayBeRebuilt = true;
     }
 
     void synced(Port node, LogBatch batch) {
@@ -48,26 +65,52 @@ final class Durability {
             if (record.getVote().getNode() != 0) {
                 votes.add(new Vote(
                         node.number(), record.getGroup(), record.getVote().getTerm()));
-            } else if (record.hasAppend() && Groups.isBucket(record.getGroup())) {
-                record.getAppend().getEntriesList().forEach(entry -> synced(node, entry));
+            } else if (Groups.isBucket(record.getGroup())) {
+                synced(node, record);
             }
         }
     }
 
-    private void synced(Port node, LogEntry entry) {
+    private void synced(Port node, LogRecord record) {
+        NavigableMap<Long, Integer> log =
+                neededFrom.computeIfAbsent(new Log(node.number(), record.getGroup()), _ -> new TreeMap<>());
+        if (record.hasInstalled()) {
+            LogPoint point = record.getInstalled().getPoint();
+            log.clear();
+            log.put(point.getIndex(), disksFor(point.getConfiguration()));
+        } else if (record.hasAppend()) {
+            long index = record.getAppend().getFirst();
+            log.tailMap(index).clear();
+            for (LogEntry entry : record.getAppend().getEntriesList()) {
+                if (entry.hasConfiguration()) {
+                    log.put(index, disksFor(entry.getConfiguration()));
+                }
+                synced(node, entry, log.isEmpty() ? 0 : log.lastEntry().getValue());
+                index++;
+            }
+        }
+    }
+
+    /** A majority of one vote fewer, since the leader may drop a voter before an entry has committed. */
+    private static int disksFor(Configuration configuration) {
+        return (Votes.of(configuration).size() + 1) / 2;
+    }
+
+    private void synced(Port node, LogEntry entry, int disks) {
         Commands commands =
                 decoded.computeIfAbsent(entry.getCommand(), bytes -> Messages.parse(Commands.parser(), bytes));
         for (Command command : commands.getCommandsList()) {
             if (command.getKind() == Command.Kind.LOCK) {
-                synced(node, new Write(command.getKey(), command.getStart()));
+                synced(node, new Write(command.getKey(), command.getStart()), disks);
             } else if (command.getKind() == Command.Kind.COMMIT || command.getKind() == Command.Kind.PUT) {
-                synced(node, new Write(ByteString.EMPTY, command.getCommit()));
+                synced(node, new Write(ByteString.EMPTY, command.getCommit()), disks);
             }
         }
     }
 
-    private void synced(Port node, Write write) {
+    private void synced(Port node, Write write, int disks) {
         syncedBy.computeIfAbsent(write, _ -> new BitSet()).set(node.number());
+        needed.merge(write, disks, Math::min);
     }
 
     Frame sent(Port from, Port to, Frame frame) {
@@ -106,7 +149,7 @@ final class Durability {
                     : new Write(ByteString.EMPTY, response.getTimestamp());
             int disks = syncedBy.getOrDefault(write, new BitSet()).cardinality();
             Violation.unless(
-                    disks >= majority,
+                    disks >= (mayBeRebuilt ? 1 : Math.max(majority, needed.getOrDefault(write, 0))),
                     () -> "P1: acknowledged when " + disks + " logs had synced it: " + FrameText.of(request));
         }
     }
