@@ -306,3 +306,13 @@ It now has 1 MiB until it has given the replica up, and 1,000 bytes from then on
 
 `ReserveTest`'s `damagedDataGivesWayOnlyWhileTheOthersAreSafeWithoutIt` and `damagedDataGivesWayWhileAllWritesWaitForRoom` demanded a deletion [that can lose a key](bugs/damaged-data-goes-on-a-promise.md).
 They are replaced by two tests that forbid it, and that demand it once the buckets are refilled or have moved.
+
+## A lower pace of copies
+
+Three tests held [the regulator's old constants](bugs/new-node-triples-p99.md), and now hold the new ones. No second reader has checked them.
+
+| test | before | now |
+|---|---|---|
+| `CopyPaceTest`, where the rate settles | 120 to 180 MiB/s | 75 to 110 |
+| `CopyPaceTest`, the least rate of one loop in four | 8 | 1, and still so 30 s later |
+| `CopyPaceFaultsTest`, the first 20 MB beside a writer | 25 to 50 MB/s | 5 to 10 |

@@ -49,7 +49,10 @@ The two runs before shared the disk with each other. Eight moves halve the pause
 With all four nodes on four overloaded cores, pages went from 18 MB/s to 44 and 67. A new node of 512 MiB also joined three of 0.4.0 and was drained again, and `verify` found nothing.
 
 Under load it has run only on four cores that other work overloaded too. The seconds' p99 was about 350 ms before and 440 during a copy at 18 MB/s, with the limit at its least. That says little of the regulator.
-[Later runs](bugs/new-node-triples-p99.md) show that it misses its aim on small or busy nodes.
+[Later runs](bugs/new-node-triples-p99.md) show that it misses its aim, and led to a least rate of 4 MiB/s and a tolerance of 1.5.
+
+With eight moves and six cores a node, on a quiet machine, 1,140 MB of pages took 8.3 s: 138 MB/s, in one run. Its half seconds had 30, 79, 144, 137, 7, 77, 138, 132, 50, 58, 134, 131 and 23 MB.
+Those buckets had under 50 MB. Full ones would make the pauses between waves count for less, but that was not run.
 
 ## Open
 

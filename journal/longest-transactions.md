@@ -54,6 +54,25 @@ Starts took 6 to 8 s, and each slower second came at a return or in the 8 s afte
 
 Keeping the oracle from a new process for longer is the next thing to try, on a quiet machine.
 
+## With 2,000 clients
+
+**A rolling restart is no slower than in 0.4.0.** The 4.6 s above and that release's 0.3 s came from different machines. On the same four cores, with two more for 2,000 clients at 2,450 a second and nothing else pinned there,
+0.4.0's longest took 1,196 ms and its p99 was 297. This build with its caches had 754 and 192. That is one run each. The slowest second came as the cold node took its first buckets, and the oracle's node cost only 317 ms, so nothing was changed.
+The same run had 762 ms for the paused oracle and 487 for the starved one. Its load was 64% of a closed loop on cold nodes.
+
+Three clusters then ran side by side on a quiet machine, each with six cores and four for its generator. None failed, and no answer was wrong.
+
+| | first | second | third | target |
+|---|--:|--:|--:|--:|
+| Closed loop, a second | 8,759 | 8,508 | 8,730 | |
+| Peak with p99 within 50 ms, of which the load was 70% | 2,451 | 1,786 | 3,258 | |
+| The oracle's node is starved: longest, ms | 197 | 182 | 373 | 1,500 |
+| It is paused | 627 | 586 | 672 | 800 |
+| p99 within 50 ms after, s | 4 | 5 | 2 | 1.5: **missed** |
+| All are restarted | 210 | 215 | 369 | 1,000 |
+
+The quiet p99 was 35 to 47 ms, so the search came down far, and the load was only 15 to 26% of the closed loop. That flatters the longest times, and leaves p99 little room to count as back. Separate machines were not run.
+
 ## Whole processes
 
 Among 40 machines of 15 loops, one that lost a third to a half of its cores to its host took 16 s to shed its leaders. On 20 machines there were 329 reliefs and 42 set-asides in three minutes. Each loop was judged alone, by 10 to 60 answers a window.
@@ -90,6 +109,20 @@ Seven nodes, 300 transactions a second, on those five cores. Workers waited 0.6 
 In memory, on one thread, a JVM's first handshake took 35 ms of CPU at the client and 50 at the node. Up to the hundredth they took 5.8 and 6.7, and after 1,500 still 2.1 and 2.6. Offering only a P-256 key share changed nothing clearly.
 So the bound is half a second, and 5 to 20 ms of CPU for each pair of a worker and a process, over the cores that are free. Each process has two threads for that, which the generator's 100 clients share.
 
-Standing connections would hide it, but they are what the agent is there to remove. Native TLS, or a way round through one node at first, might cut it. Neither was tried.
+Standing connections would hide it, but they are what the agent is there to remove. Native TLS was not tried.
 
 In another run the clients had over 500 direct connections before any hang, 15 s after they began. Probably their handshakes with the cold agent had taken over half a second.
+
+### One handshake first
+
+A worker that loses its agent now sends everything through one node of its own choice, which forwards it. The other connections get their turns a second apart, and all within 20 s. A call that is refused goes directly.
+If the agent returns first, the rest are never made. It is the same without TLS, so that the simulator runs it.
+
+Seven nodes and 100 clients with TLS, at 100 a second, on six cores of a busy machine, in alternate runs:
+
+| | longest, ms | connections 3 s after the hang |
+|---|---|---|
+| Before | 3,047, 3,080, 2,212 | 725, 720, 715 |
+| Now | 1,524, 1,434, 1,253 | 297, 293, 247 |
+
+That still misses a second. These 100 clients share two threads for handshakes, which separate workers would not. `AgentFaultsTest` has a machine that is quick enough, and as an expected failure one that is not. There the longest takes 3.7 s, probably since a forwarder is given up after 0.4 s, handshake or not.

@@ -17,3 +17,5 @@ With them the random script passed those 400 seeds, and 300 that change the repl
 No test in the suite has the restart within 0.3 s on its own.
 
 **Not covered.** A crash. A move that keeps a dead voter leaves its group without a bench from the promotion until the next bench, and a move between loops until it has ended.
+
+`aMoveThatKeepsADeadVoterOutlastsACrash` shows the first, and is expected to fail. Holding such a move until the dead voter is replaced would close it, but a drain beside a lost zone would then not end.

@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.load.Worker;
@@ -68,6 +69,18 @@ class AgentFaultsTest extends Script {
     /** Each worker stands for ten, on a machine that has time for a TLS handshake every 3 ms. */
     @Test
     void aHungAgentsWorkersDoNotQueueForHandshakes() {
+        assertThat(longestAcrossAHang(10 * 3 * MILLI)).isLessThan(SECOND);
+    }
+
+    /** Each stands for twenty, and cold code takes 8 ms. */
+    @KnownIssue("the longest transaction")
+    void norDoAHundredWithColdCode() {
+        assertThat(longestAcrossAHang(20 * 8 * MILLI))
+                .as("the longest transaction")
+                .isLessThan(SECOND);
+    }
+
+    private long longestAcrossAHang(long handshake) {
         startLinked(12, 48);
         cluster.wires.keepOrder();
         cluster.wires.setWeather(new Weather(0, 0, Latency.steady(5 * MILLI)));
@@ -81,7 +94,7 @@ class AgentFaultsTest extends Script {
         long[] freeAt = {0};
         cluster.wires.tap((from, to, frame) -> {
             if (from.endpoint() instanceof Client && connected.add(List.of(from, to))) {
-                freeAt[0] = Math.max(freeAt[0], world.now()) + 30 * MILLI;
+                freeAt[0] = Math.max(freeAt[0], world.now()) + handshake;
                 cluster.wires.connect(from, to, freeAt[0] - world.now());
             }
             return frame;
@@ -92,7 +105,7 @@ class AgentFaultsTest extends Script {
 
         finish();
         agent.loop().resume();
-        assertThat(times.getMax()).isLessThan(SECOND);
+        return times.getMax();
     }
 
     private List<String> newRows() {

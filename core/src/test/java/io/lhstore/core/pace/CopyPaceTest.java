@@ -2,6 +2,7 @@ package io.lhstore.core.pace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
 import java.util.function.DoubleUnaryOperator;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
@@ -54,6 +55,15 @@ class CopyPaceTest {
         for (int second = 0; second < 60; second++) {
             assertThat(oneCore.applyAsDouble((double) run(1, 36, 10, oneCore))).isBetween(5.0, 10.0);
         }
+    }
+
+    @KnownIssue("the writers' wait")
+    void theLeastRateDoesNotDoubleTheWait() {
+        DoubleUnaryOperator nearlyFull = rate -> 5 / (1 - rate / 7);
+        run(20, 0, 10, nearlyFull);
+        assertThat(nearlyFull.applyAsDouble((double) run(20, 6, 10, nearlyFull)))
+                .as("the writers' wait")
+                .isLessThan(10.0);
     }
 
     @Test
