@@ -126,3 +126,8 @@ Seven nodes and 100 clients with TLS, at 100 a second, on six cores of a busy ma
 | Now | 1,524, 1,434, 1,253 | 297, 293, 247 |
 
 That still misses a second. These 100 clients share two threads for handshakes, which separate workers would not. `AgentFaultsTest` has a machine that is quick enough, and as an expected failure one that is not. There the longest takes 3.7 s, probably since a forwarder is given up after 0.4 s, handshake or not.
+
+## A flood
+
+`bin/lab overload` ran once with three nodes on three cores, and 2,000 clients on three more, at a load average of about 60. Every 5 s it committed 133, 122, 126, 104, 93, 101, 106, 119, 125, 91, 109 and 88% of its peak of 7,448.
+That is 110% in all, but not 95% steadily. Five seconds after the backlog, p99 was 165 ms at half the peak.
