@@ -66,16 +66,16 @@ class AgentFaultsTest extends Script {
         assertThat(times.getMax()).isLessThan(SECOND);
     }
 
-    /** Each worker stands for ten, on a machine that has time for a TLS handshake every 3 ms. */
+    /** The machine of the 50 workers has time for a TLS handshake every 3 ms. */
     @Test
     void aHungAgentsWorkersDoNotQueueForHandshakes() {
-        assertThat(longestAcrossAHang(10 * 3 * MILLI)).isLessThan(SECOND);
+        assertThat(longestAcrossAHang(3 * MILLI)).isLessThan(SECOND);
     }
 
-    /** Each stands for twenty, and cold code takes 8 ms. */
+    /** Each worker stands for two, and cold code takes 8 ms. */
     @KnownIssue("the longest transaction")
     void norDoAHundredWithColdCode() {
-        assertThat(longestAcrossAHang(20 * 8 * MILLI))
+        assertThat(longestAcrossAHang(2 * 8 * MILLI))
                 .as("the longest transaction")
                 .isLessThan(SECOND);
     }
@@ -85,11 +85,11 @@ class AgentFaultsTest extends Script {
         cluster.wires.keepOrder();
         cluster.wires.setWeather(new Weather(0, 0, Latency.steady(5 * MILLI)));
         LongSummaryStatistics times = new LongSummaryStatistics();
-        for (int i = 0; i < 5; i++) {
+        for (int i = 0; i < 50; i++) {
             Worker worker = new Worker(client(), false);
             workers.add(on(worker.client, () -> keepAdding(worker, this::newRows, times)));
         }
-        seconds(2);
+        world.run(500 * MILLI);
         Set<List<Port>> connected = new HashSet<>();
         long[] freeAt = {0};
         cluster.wires.tap((from, to, frame) -> {
@@ -101,7 +101,7 @@ class AgentFaultsTest extends Script {
         });
 
         agent.loop().pause();
-        seconds(3);
+        seconds(1);
 
         finish();
         agent.loop().resume();
