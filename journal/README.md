@@ -163,6 +163,7 @@ the [manual](../README.md#manual) describes the product. A *design study* is a p
 - [The independent check of feeds, the standby and resumed imports](independent-check-standby.md)
 - [The independent check of sharing, live changes and copies](independent-check-sharing.md)
 - [The independent check](independent-check.md), and [the five before it](earlier-checks.md)
+- [Checks before 0.5.0](release-checks.md)
 - [Fault tests that were changed for 0.3.0](changed-tests.md)
 - [What the seeds check across a recovery](checks-across-recovery.md)
 - [The planted bugs, for 0.4.0](plants.md)

@@ -316,3 +316,5 @@ Three tests held [the regulator's old constants](bugs/new-node-triples-p99.md), 
 | `CopyPaceTest`, where the rate settles | 120 to 180 MiB/s | 75 to 110 |
 | `CopyPaceTest`, the least rate of one loop in four | 8 | 1, and still so 30 s later |
 | `CopyPaceFaultsTest`, the first 20 MB beside a writer | 25 to 50 MB/s | 5 to 10 |
+
+`bin/upgrade-test` has loads of 90 s again, and [kills no node as they end](release-checks.md#the-upgrade). No second reader has checked that.

@@ -22,3 +22,6 @@ One start of 4.4 s from the archive: the launcher and the options 0.7 s, the clu
 
 That second keeps `init` from taking a node which a running cluster expects. These ports have just been reserved, so none does. A start still takes 9 to 10 s of CPU there, which no idle machine
 with two cores could fit into 3 s. The next step would be a cache for the keeper, which loads 1,800 classes from its jars.
+
+That cache was tried later, by turns on four busy cores at a raised priority: 3.6, 4.1 and 3.9 s without, and 3.0, 3.6 and 3.7 s with it. It was left out, since it adds 45 MB and still misses the aim.
+The keeper then takes 1.0 s, the nodes 1.6 s until they listen, and `init` 1.0 s. No step of a node's start takes over 0.15 s. No cache holds picocli's classes.

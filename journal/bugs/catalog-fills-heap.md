@@ -8,3 +8,6 @@
 The limit falls from a million points to 604,800, which is `--every 1s` with the default `--keep`. A much lower one would have been the smaller change, but would have refused that command.
 
 **Test.** `LargeCatalogTest` has 100,000 points in a heap of 28 MiB, and ran out of it without the fix.
+A real node of 512 MiB got a catalog of 604,000 made-up points, and went on adding points for a minute beside a checked crawl.
+
+**What is left.** Each point still writes the whole catalog, there 20 MB, so one came only about every 25 s on a crowded machine. The node was set aside as slow for 20 s.

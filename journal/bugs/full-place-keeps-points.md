@@ -10,5 +10,6 @@ Deleting them would have been simpler, and wrong. A paused director could then c
 A spare file was not built: it would have to grow with the catalog, as the old versions do by themselves.
 
 **Test.** `PointFaultsTest.aPlaceWithNoByteFreeTakesAShorterTimeAndDropsItsPoints` failed without the fix. `aDirectorThatIsPausedWhileVersionsAreEmptiedUndoesNothing` fails if they are deleted.
+On a real tmpfs with no byte free, `--keep 2s` was taken, room came back, and points resumed.
 
 **Not covered.** A place that refuses even an empty file, such as one with no inode left.
