@@ -8,9 +8,11 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Sweep;
+import io.lhstore.client.bulk.WriteRun;
 import io.lhstore.client.recipes.Combiner;
 import io.lhstore.client.testing.Crashes;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -46,6 +48,12 @@ final class SavedCluster implements AutoCloseable {
     static final List<Key> DECIDED = keys("decided/", 12, "");
 
     static final List<Key> ABANDONED = keys("abandoned/", 12, "");
+
+    /** After the backups: imported in pages, which are still in the log. */
+    static final List<Key> IMPORTED = keys("imported/", 30, "");
+
+    static final Map<String, Long> SETTINGS = Map.of("bulk-percent", 37L);
+    static final BigInteger REVOKED = BigInteger.valueOf(0xfeed);
 
     /** A combiner has {@code ADDITIONS} times 1 in its queues for it. */
     static final Key TOTAL = Key.of("total");
@@ -98,6 +106,8 @@ final class SavedCluster implements AutoCloseable {
     }
 
     private static void fill(Store store, Path here, Process benched) throws InterruptedException {
+        store.admin().configure(null, null, null, SETTINGS, List.of());
+        store.admin().revoke(REVOKED);
         store.observers().define("index", "content");
         Combiner combiner = new Combiner(store, "sums");
         combiner.define();
@@ -132,12 +142,19 @@ final class SavedCluster implements AutoCloseable {
                 .start(Sweep.Task.delete().rowPrefix("doomed/"))
                 .id();
         Thread.sleep(3000);
+        WriteRun run = new WriteRun();
+        IMPORTED.forEach(key -> run.add(key, AFTER));
+        long checkpoints = count(store, "checkpoints");
+        int leftOver = store.admin().pages().write(run).length;
         Crashes.dieAt(writing(store, ABANDONED), Crashes.Stage.ALL_LOCKS);
         Crashes.dieAt(writing(store, DECIDED), Crashes.Stage.PRIMARY_COMMITTED);
         if (store.admin().locks(100).size() < DECIDED.size() + ABANDONED.size()
                 || store.admin().sweeps().list().stream()
                         .noneMatch(sweep -> sweep.id() == doomed && sweep.state() == Sweep.State.RUNNING)) {
             throw new IllegalStateException("a lock was resolved too soon, or the sweep has ended");
+        }
+        if (leftOver > 0 || count(store, "checkpoints") != checkpoints) {
+            throw new IllegalStateException("the imported pages are not all in the log");
         }
     }
 

@@ -5,6 +5,7 @@ import static io.lhstore.cli.SavedCluster.AFTER;
 import static io.lhstore.cli.SavedCluster.BEFORE;
 import static io.lhstore.cli.SavedCluster.DECIDED;
 import static io.lhstore.cli.SavedCluster.DOOMED;
+import static io.lhstore.cli.SavedCluster.IMPORTED;
 import static io.lhstore.cli.SavedCluster.PAGES;
 import static io.lhstore.cli.SavedCluster.SWEPT;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,6 +17,7 @@ import io.lhstore.client.Observers;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Configuration;
 import io.lhstore.client.admin.Holds;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.Sweeps;
@@ -41,7 +43,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SavedClusterTest {
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
-    private static final List<String> WITHOUT_FEED = List.of("0.4.0-b658f7cd.zip", "0.5.0-ab5e0725.zip");
+    /** These have no imported pages, settings or revocations. */
+    private static final List<String> EARLY = List.of("0.4.0-b658f7cd.zip", "0.5.0-ab5e0725.zip", "0.5.0-8db31372.zip");
+
+    private static final List<String> WITHOUT_FEED = EARLY.subList(0, 2);
 
     @TempDir
     Path folder;
@@ -89,8 +94,14 @@ class SavedClusterTest {
                 .timeout(PATIENCE)
                 .connect()) {
             assertSweepsGoOn(store.admin().sweeps());
+            boolean early = EARLY.contains(arguments[0]);
             try (Snapshot now = store.snapshot()) {
-                assertHas(now, Map.of(PAGES, AFTER, DECIDED, AFTER));
+                assertHas(now, Map.of(PAGES, AFTER, DECIDED, AFTER, early ? List.of() : IMPORTED, AFTER));
+            }
+            if (!early) {
+                Configuration configuration = store.admin().status().();
+                assertThat(configuration.settings()).isEqualTo(SavedCluster.SETTINGS);
+                assertThat(configuration.revoked()).containsExactly(SavedCluster.REVOKED.toString(16));
             }
             assertHoldsKeepThePast(store);
             if (!WITHOUT_FEED.contains(arguments[0])) {
