@@ -99,7 +99,7 @@ class SavedClusterTest {
                 assertHas(now, Map.of(PAGES, AFTER, DECIDED, AFTER, early ? List.of() : IMPORTED, AFTER));
             }
             if (!early) {
-                Configuration configuration = store.admin().status().();
+                Configuration configuration = store.admin().configuration();
                 assertThat(configuration.settings()).isEqualTo(SavedCluster.SETTINGS);
                 assertThat(configuration.revoked()).containsExactly(SavedCluster.REVOKED.toString(16));
             }

@@ -45,6 +45,14 @@ class LeaderTest {
     }
 
     @Test
+    void nobodyCanVouchForAnEmptiedReplica() {
+        Raft emptied = new SimulatedReplica(2, SimulatedReplica.Disk.EMPTY, new RaftSimulation(0, false)).raft;
+        emptied.trust();
+        assertThat(emptied.isProven()).isFalse();
+        assertThat(emptied.isEmptied()).isTrue();
+    }
+
+    @Test
     void whatAFollowerKnowsToBeCommittedNeedsNoQuorum() {
         raft.receive(
                 2,

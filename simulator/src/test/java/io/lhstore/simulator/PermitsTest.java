@@ -171,7 +171,7 @@ class PermitsTest extends Script {
         start(0.15, MILLI);
         Crowd flood = new Crowd(100, 8);
         seconds(2);
-        Crowd thinkers = new Crowd(1, 40, 3 * SECOND, IntStream.range(1, BUCKETS));
+        Crowd thinkers = new Crowd(1, 40, 6 * SECOND, IntStream.range(1, BUCKETS));
         Client crowded = thinkers.workers.getFirst().client;
         cluster.wires.tap((from, to, frame) -> {
             if (from.equals(crowded.port)) {
@@ -179,7 +179,7 @@ class PermitsTest extends Script {
             }
             return frame;
         });
-        seconds(4);
+        seconds(7);
 
         assertThat(thinkers.commits).isPositive();
         List.of(thinkers, flood).forEach(Crowd::stop);

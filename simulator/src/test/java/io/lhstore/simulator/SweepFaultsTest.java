@@ -90,6 +90,22 @@ class SweepFaultsTest extends SweepScript {
         assertThat(values(keys)).containsOnly("old");
     }
 
+    /** A deposed leader that never hears of the stop may commit at any timestamp within the lease. */
+    @Test
+    void aStoppedSweepEndsOnlyOnceItsLeaseIsOver() {
+        start(3, 1);
+        store("old", keys("site", 10));
+        holdStarts();
+        ClusterJob job = submit(task(Action.DELETE));
+        long lease =
+                reach(job, now -> now.getSweep().getLease() != 0).getSweep().getLease();
+
+        order(JobOrder.newBuilder().setRound(job.getRound()).setAbandon(true));
+        reach(job, now -> now.getState() == State.ABANDONED);
+
+        assertThat(timestamp()).isGreaterThan(lease);
+    }
+
     @Test
     void aRewindKeepsItsHistoryThroughACrashOfAllNodes() {
         retentionMillis = 3000;
