@@ -167,6 +167,8 @@ the [manual](../README.md#manual) describes the product. A *design study* is a p
 - [Fault tests that were changed for 0.3.0](changed-tests.md)
 - [What the seeds check across a recovery](checks-across-recovery.md)
 - [The planted bugs, for 0.4.0](plants.md)
+- [All planted bugs in minutes](cheap-plants.md)
+- [Packages, repeats and dependencies at 0.5.0](tidying.md)
 - [Tests on real processes](tests-on-real-processes.md)
 - [The load generator and its checks](load-generator.md)
 - [What the experiments found](experiments.md)

@@ -318,3 +318,7 @@ Three tests held [the regulator's old constants](bugs/new-node-triples-p99.md), 
 | `CopyPaceFaultsTest`, the first 20 MB beside a writer | 25 to 50 MB/s | 5 to 10 |
 
 `bin/upgrade-test` has loads of 90 s again, and [kills no node as they end](release-checks.md#the-upgrade). No second reader has checked that.
+
+## For the planted bugs
+
+In `PermitsTest.aStoreWithManyInProgressInAFloodStaysOnTheCoordinatedPath`, transactions think for 6 s and not 3, and it runs 3 s longer. Its assertions are the same. It [had passed with its bug planted](cheap-plants.md).

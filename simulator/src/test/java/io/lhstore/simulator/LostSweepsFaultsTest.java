@@ -172,17 +172,7 @@ class LostSweepsFaultsTest extends SweepScript {
 
     @Test
     void soDoesOneWhoseEndCouldReachNoOtherNode() {
-        loseBucketAfter(
-                        () -> {
-                            Hold<PeerMessage> ends = hold(
-                                    PeerMessage.class,
-                                    message -> message.getDirective().getTable().getJobsList().stream()
-                                            .anyMatch(job -> job.getState() == State.DONE));
-                            end(submit(task(Action.DELETE)));
-                            ends.stopCatching();
-                        },
-                        true)
-                .release();
+        loseBucketAfter(this::deleteWithoutNewsOfItsEnd, true).release();
 
         seconds(10);
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
@@ -217,17 +207,7 @@ class LostSweepsFaultsTest extends SweepScript {
 
     @Test
     void oneThatTheNodesKnowToBeWholeIsNotStoppedByARecoveryOfTheControlGroup() {
-        loseBucketAfter(
-                        () -> {
-                            Hold<PeerMessage> ends = hold(
-                                    PeerMessage.class,
-                                    message -> message.getDirective().getTable().getJobsList().stream()
-                                            .anyMatch(job -> job.getState() == State.DONE));
-                            end(submit(task(Action.DELETE)));
-                            ends.stopCatching();
-                        },
-                        true)
-                .release();
+        loseBucketAfter(this::deleteWithoutNewsOfItsEnd, true).release();
 
         order(JobOrder.newBuilder()).forEach(this::end);
     }
@@ -317,6 +297,15 @@ class LostSweepsFaultsTest extends SweepScript {
         refill(early, before);
         assertThat(values(KEYS)).containsOnly(ABSENT);
         assertThat(values(List.of("other/"))).containsExactly("old");
+    }
+
+    private void deleteWithoutNewsOfItsEnd() {
+        Hold<PeerMessage> ends = hold(
+                PeerMessage.class,
+                message -> message.getDirective().getTable().getJobsList().stream()
+                        .anyMatch(job -> job.getState() == State.DONE));
+        end(submit(task(Action.DELETE)));
+        ends.stopCatching();
     }
 
     private void pushOutOfTable() {
