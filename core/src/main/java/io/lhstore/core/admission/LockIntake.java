@@ -55,11 +55,17 @@ public final class LockIntake {
         return reserved.values().stream().mapToLong(Long::longValue).sum();
     }
 
-    /** The one with the most locks has the least to go until they end. It waits only for the locks of current work. */
     void review(long lockBytes, long heldBytes) {
         this.heldBytes = heldBytes;
         crowded = lockBytes > limit;
-        lags.values().removeIf(lag -> context.now() - lag.at > forgetMillis);
+        // A leader sends again after two answers: a refusal, and that to its probe.
+        long forgotten = context.now() - forgetMillis - 2 * context.pace.answerAllowance();
+        lags.values().removeIf(lag -> lag.at < forgotten);
+        choose();
+    }
+
+    /** The one with the most locks has the least to go until they end. It waits only for the locks of current work. */
+    private void choose() {
         long current =
                 heldBytes - lags.keySet().stream().mapToLong(this::lockBytes).sum();
         boolean isFull = heldBytes > most && current > limit / 2;
@@ -77,6 +83,9 @@ public final class LockIntake {
                 && Groups.isBucket(message.getGroup());
         if (behind) {
             lags.put(message.getGroup(), new Lag(context.now(), message.getMissed()));
+            if (crowded && goesOn < 0) {
+                choose();
+            }
         }
         return behind && crowded && message.getGroup() != goesOn;
     }

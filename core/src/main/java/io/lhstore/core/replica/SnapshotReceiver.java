@@ -32,6 +32,7 @@ final class SnapshotReceiver {
         final SnapshotPart offer;
         ByteString state = ByteString.EMPTY;
         int received;
+        long rowBytes;
         long heardAt;
 
         Install(SnapshotPart offer) {
@@ -95,15 +96,29 @@ final class SnapshotReceiver {
                 .build();
         // Waiting for the rows, and not only the log, keeps a transfer from outrunning a slow disk.
         Receipt receipt = new Receipt(from, ack, part.getRows().size(), context.now());
-        context.rows.afterWritten(() -> {
+        Runnable answer = () -> {
             if (receipt.bytes == 0) {
                 context.outbox.send(from, ack);
             } else {
                 receipts.add(receipt);
                 acknowledge();
             }
-        });
+        };
+        if (accepted && mayRunAhead(part)) {
+            answer.run();
+        } else {
+            context.rows.afterWritten(answer);
+        }
         context.rows.writeSoon();
+    }
+
+    /** On a slow disk, a small bucket's parts share their syncs. The last one has ended its install, and so always waits. */
+    private boolean mayRunAhead(SnapshotPart part) {
+        Install install = installs.get(part.getGroup());
+        return install != null
+                && install.rowBytes < context.settings.get(Setting.BATCH_BYTES)
+                && context.pace.diskAllowance() > 0
+                && !context.disk.isFull();
     }
 
     /** Each answer brings the next part, so this sets the pace of all senders together. None waits until its part is repeated. */
@@ -218,6 +233,7 @@ final class SnapshotReceiver {
 
     private void store(Replica replica, Install install, SnapshotPart part) {
         install.received++;
+        install.rowBytes += part.getRows().size();
         install.state = install.state.concat(part.getState());
         context.raiseSafePoint(part.getSafePoint(), part.getDeletionsFrom());
         if (!part.getRows().isEmpty()) {
