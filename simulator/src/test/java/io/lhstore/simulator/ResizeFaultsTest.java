@@ -7,6 +7,7 @@ import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.AdminRequest.Configure;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -15,6 +16,8 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of the number of replicas, and of settings, on a running cluster. */
 class ResizeFaultsTest extends Script {
@@ -69,6 +72,30 @@ class ResizeFaultsTest extends Script {
         assertValueOrRetry(await(ask(sole, getAt("a/", now))), "new");
         repair.run();
         assertThat(get("a/")).isEqualTo("new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aPowerLossAsALoneNodeGrowsNeedsNoOperator(int wanted) {
+        replicas = 1;
+        controlNodes = 0;
+        start(1, 1);
+        put("a/", "old");
+        Hold<?> copies = hold(PeerMessage.class, PeerMessage::hasSnapshotPart);
+        for (int nodes = 1; nodes < wanted; nodes++) {
+            cluster.add(Member.Role.ANY);
+        }
+        seconds(2);
+        Code early = order(Configure.newBuilder().setReplicas(wanted)).getCode();
+        seconds(1);
+        cluster.hosts().forEach(Host::crash);
+        copies.stopCatching();
+        cluster.hosts().forEach(Host::start);
+
+        assertThat(get("a/")).isEqualTo("old");
+        assertThat(early).isEqualTo(wanted == 2 ? Code.OK : Code.RETRY);
+        awaitRest();
+        configure(Configure.newBuilder().setReplicas(wanted));
     }
 
     @Test

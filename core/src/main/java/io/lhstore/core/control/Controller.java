@@ -166,7 +166,11 @@ public final class Controller {
         if (!plan.ready()) {
             return Response.newBuilder().setCode(Response.Code.RETRY).setDetail("the control group has a new leader");
         }
-        if (request.hasConfigure()) {
+        if (plan.isEarlyFor(request.getConfigure().getReplicas())) {
+            return Response.newBuilder()
+                    .setCode(Response.Code.RETRY)
+                    .setDetail("the control group has yet to grow to three nodes");
+        } else if (request.hasConfigure()) {
             String objection = reconfiguration.change(request.getConfigure(), now);
             domainRepair.survey();
             return Receipts.answer(objection);

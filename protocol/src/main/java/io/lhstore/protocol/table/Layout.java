@@ -314,8 +314,12 @@ public final class Layout {
      * an operator may raise the number of replicas wherever there are nodes for a control group of three.
      */
     public boolean areTooFew(int group, int voters) {
+        // A step from one replica to two promises nothing more of old disks, so it must not cost an unaided restart.
+        int due = group == Groups.CONTROL && replicaCount() < 3
+                ? Math.min(replicaCount(), parameters().getReplicas())
+                : replicaCount();
         return voters < 3
-                && (voters < replicaCount()
+                && (voters < due
                         || (Groups.isBucket(group) && replicas(Groups.CONTROL).size() >= 3));
     }
 

@@ -93,8 +93,7 @@ public final class Plan {
 
     /** Returns why the buckets can't have so many replicas, or null once that is the aim. */
     public @Nullable String resize(int wanted) {
-        int nodes = NodeLoad.onePerProcess(roster.all().stream().filter(host -> host.live && host.keepsBuckets()))
-                .size();
+        int nodes = liveStorageNodes();
         if (wanted > replicas && wanted > nodes) {
             return "%d replicas need as many live storage nodes, but there are %d; add nodes first"
                     .formatted(wanted, nodes);
@@ -106,6 +105,19 @@ public final class Plan {
             miscounted.set(bucket, hostCounts.getInt(bucket) != 0 && hostCounts.getInt(bucket) != wanted);
         }
         return null;
+    }
+
+    /** With three replicas or more, a control group of fewer waits for an operator after each restart. So it grows first. */
+    public boolean isEarlyFor(int wanted) {
+        return replicas < 3
+                && wanted >= 3
+                && wanted <= liveStorageNodes()
+                && get(Groups.CONTROL).getReplicasCount() < 3;
+    }
+
+    private int liveStorageNodes() {
+        return NodeLoad.onePerProcess(roster.all().stream().filter(host -> host.live && host.keepsBuckets()))
+                .size();
     }
 
     public long now() {
