@@ -84,7 +84,11 @@ It held where it was written, and not where a second mechanism met it.
 
 A shared queue, lock or limit let some work hold up the rest.
 
-- [Work that needs no permit starves its name's transactions](unrationed-work-starves-transactions.md)
+- [Work that needs no permit starved its name's transactions](unrationed-work-starves-transactions.md)
+- [A recovery revived an imported page beneath earlier reads](recovery-revives-page.md)
+- [A power loss as one replica grew needed an operator](growth-needs-trust.md)
+- [Buckets that need a very slow disk for a quorum](quorum-needs-slow-disk.md)
+- [Seeds that fail and have no fix](unfixed-seeds.md)
 - [A Java store hung for good after its nodes were killed](failed-write-strands-a-store.md)
 - [Each listing and each recheck passed all locks of a large commit](listings-pass-all-locks.md)
 - [A node that was behind spent its time looking at what waited](waiting-calls-fill-the-loop.md)

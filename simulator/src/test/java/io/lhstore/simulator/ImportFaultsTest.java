@@ -9,12 +9,14 @@ import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -54,6 +56,30 @@ class ImportFaultsTest extends Script {
             valueOf(A);
             world.run(100 * MILLI);
         }
+    }
+
+    @Test
+    void aRecoveryRevivesNoPageThatReadersHaveGoneWithout() {
+        Host survivor = leader(0);
+        var others = followers(0);
+        takeLease();
+        var near = List.of(survivor.port());
+        var far = others.stream().map(Host::port).toList();
+        cluster.wires.cut(near, far, false);
+        cluster.wires.cut(far, near, false);
+        var _ = ask(survivor, page("never committed", A));
+        eventually(
+                "another leads",
+                () -> others.stream()
+                        .anyMatch(host -> host.inspect().getLeadsList().contains(0)));
+        assertThat(valueOf(A)).as("before the loss").isEmpty();
+        others.forEach(Host::destroy);
+        others.forEach(_ -> cluster.add(Member.Role.ANY));
+        seconds(5);
+
+        new Rescuer(cluster).recover();
+
+        assertThat(valueOf(A)).as("after the recovery").isEmpty();
     }
 
     @Test

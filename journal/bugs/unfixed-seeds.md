@@ -1,0 +1,14 @@
+# Seeds that fail and have no fix
+
+**Open.** None of these shows a loss or a wrong answer. A change of the code can change what a seed does. The first two ran just before 2a61d92d, with its fix, and the others about half an hour of commits later.
+
+| seed | what happens |
+|---|---|
+| 78102 | With no fault, a node takes a leader for silent and goes round it, which uses both forwards. The leader hands over just then, so a third is refused. |
+| 90547 | One node has a full disk and a clock that jumps, and a feed ends as too old. By reading, its ten minutes of notice go by the time of day. |
+| 110605 | A bucket is still changing after 60 s. Not traced. |
+| 123189 | A bucket of four voters waits under the restart rule. Not traced. |
+| 137499 | A call fails with "node 4 has yet to get the newest table". Not traced. |
+| 137877 | A pre-vote is granted in a run without faults. Not traced. |
+
+See also [slow disks](quorum-needs-slow-disk.md).
