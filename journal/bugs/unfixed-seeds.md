@@ -1,6 +1,6 @@
 # Seeds that fail and have no fix
 
-**Open.** None of these shows a loss or a wrong answer. A change of the code can change what a seed does. The first two ran just before 2a61d92d, with its fix, and the others about half an hour of commits later.
+**Open.** None of these shows a loss or a wrong answer. A change of the code can change what a seed does. The first two ran just before 2a61d92d, with its fix, the next four between that and 2264f4c9, and the last two at 2264f4c9.
 
 | seed | what happens |
 |---|---|
@@ -10,5 +10,7 @@
 | 123189 | A bucket of four voters waits under the restart rule. Not traced. |
 | 137499 | A call fails with "node 4 has yet to get the newest table". Not traced. |
 | 137877 | A pre-vote is granted in a run without faults. Not traced. |
+| 7519 | A third forward is refused in a run without faults. Not traced. |
+| 8058 | A recovery stands still while it ends the transactions that began before it. Not traced. |
 
 See also [slow disks](quorum-needs-slow-disk.md).
