@@ -162,6 +162,7 @@ the [manual](../README.md#manual) describes the product. A *design study* is a p
 - [The independent check of links, relays and benches](independent-check-0.5.0.md)
 - [The independent check of feeds, the standby and resumed imports](independent-check-standby.md)
 - [The independent check of sharing, live changes and copies](independent-check-sharing.md)
+- [The promises of 0.5.0, checked on real processes](promises-0.5.0.md)
 - [The independent check](independent-check.md), and [the five before it](earlier-checks.md)
 - [Checks before 0.5.0](release-checks.md)
 - [Fault tests that were changed for 0.3.0](changed-tests.md)

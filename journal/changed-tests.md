@@ -322,3 +322,21 @@ Three tests held [the regulator's old constants](bugs/new-node-triples-p99.md), 
 ## For the planted bugs
 
 In `PermitsTest.aStoreWithManyInProgressInAFloodStaysOnTheCoordinatedPath`, transactions think for 6 s and not 3, and it runs 3 s longer. Its assertions are the same. It [had passed with its bug planted](cheap-plants.md).
+
+## The last reading for 0.5.0
+
+A model that had written none of them read the open cases above, and each change from 30fd3a53 to 2264f4c9. Its own three repairs had no second reader.
+
+| test | verdict |
+|---|---|
+| `Durability` | Was weaker. It now also goes by the members in each node's log. The plant `grown-group-needs-two` passed `ResizeFaultsTest`'s growth before, and fails it now. A split's child is held only to the old limit until its members change. |
+| `LoopsTest` | Was weaker. The supposed cause is real: in such a cluster the balancer moved three of eight buckets between loops. The test now holds the balancer off, and demands the figures at once again. |
+| `CulpritTest` | Its wait for `top` forgave a wrong listing that later went away. It now waits only for the name to appear. |
+| `HoldingBackTest` | As strict. With forty transactions always under way, the mean time is the inverse of the rate. |
+| `test_observers.py` | It demands the same messages, and only waits for them. |
+| `SharesTest` | As strict as at 30fd3a53. The bound on a burst at rest has no test, since a node at rest no longer rations. |
+| `ThriftTest` | **Still covers less:** nothing shows that urgent work syncs at once. `NodeLoop` would first need a clock that a test can set. |
+| `CopyPaceTest`, `CopyPaceFaultsTest` | Their ranges follow the lower least rate and tolerance, and are as narrow. |
+| `ReserveTest` | The full follower's case is as strict, and those of `damaged/` forbid more. **None has hung writes any more.** |
+| `VigilTest` | Gone with the polling. |
+| `bin/upgrade-test`, `PointFaultsTest`, `AgentFaultsTest`, `ManualTest` | As strict, or stricter. |

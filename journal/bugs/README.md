@@ -79,6 +79,7 @@ It held where it was written, and not where a second mechanism met it.
 - [`import --resume` skipped lines that a recovery may have lost](resumed-import-skips-lost-keys.md)
 - [A clean restart just after a death stopped every commit](clean-stop-before-the-bench.md)
 - [A move stopped its bucket when a node restarted beside a dead one](move-meets-restart-beside-dead.md)
+- [Beside a bench, an old disk from before a move stops that bucket (open)](old-disk-from-before-a-move.md)
 
 ## Work starved, or waited in a circle
 

@@ -81,6 +81,46 @@ class LostNodesIssuesTest extends Script {
         assertThat(served).as("they serve with no operator").isTrue();
     }
 
+    @KnownIssue("the pair serves")
+    void aBenchedBucketServesWithADiskFromBeforeItMovedThere() {
+        assertThat(servesWithAnOldDiskOfItsNewestReplica(true))
+                .as("the pair serves")
+                .isTrue();
+    }
+
+    @Test
+    void aBenchedBucketServesWithADiskFromAfterItMovedThere() {
+        assertThat(servesWithAnOldDiskOfItsNewestReplica(false)).isTrue();
+    }
+
+    private boolean servesWithAnOldDiskOfItsNewestReplica(boolean fromBeforeTheMove) {
+        controlNodes = 3;
+        start(3, 1);
+        Host dead = followers(0).getFirst();
+        Host leaving = followers(0).getLast();
+        Host newest = cluster.add(Member.Role.ANY);
+        seconds(5);
+        Disk before = newest.disk().copy();
+        drain(leaving);
+        eventually("it has moved", () -> cluster.layout.replicas(0).contains(id(newest)));
+        seconds(5);
+        Disk after = newest.disk().copy();
+        dead.kill();
+        seconds(5);
+        put(KEY, "value");
+
+        newest.crash();
+        newest.replaceDisk(fromBeforeTheMove ? before : after);
+        newest.start();
+        seconds(60);
+        CompletableFuture<String> read = read(someone, KEY);
+        boolean served = world.runUntil(read::isDone, 20 * SECOND);
+        dead.start();
+
+        assertThat(await(read)).isEqualTo("value");
+        return served;
+    }
+
     @KnownIssue("the value that is read")
     void twoOldDisksOfThreeLoseNoCommitUnnoticed() {
         controlNodes = 3;
