@@ -309,7 +309,7 @@ They are replaced by two tests that forbid it, and that demand it once the bucke
 
 ## A lower pace of copies
 
-Three tests held [the regulator's old constants](bugs/new-node-triples-p99.md), and now hold the new ones. No second reader has checked them.
+Three tests held [the regulator's old constants](bugs/new-node-triples-p99.md), and now hold the new ones.
 
 | test | before | now |
 |---|---|---|
@@ -317,7 +317,7 @@ Three tests held [the regulator's old constants](bugs/new-node-triples-p99.md), 
 | `CopyPaceTest`, the least rate of one loop in four | 8 | 1, and still so 30 s later |
 | `CopyPaceFaultsTest`, the first 20 MB beside a writer | 25 to 50 MB/s | 5 to 10 |
 
-`bin/upgrade-test` has loads of 90 s again, and [kills no node as they end](release-checks.md#the-upgrade). No second reader has checked that.
+`bin/upgrade-test` has loads of 90 s again, and [kills no node as they end](release-checks.md#the-upgrade).
 
 ## For the planted bugs
 
@@ -325,7 +325,7 @@ In `PermitsTest.aStoreWithManyInProgressInAFloodStaysOnTheCoordinatedPath`, tran
 
 ## The last reading for 0.5.0
 
-A model that had written none of them read the open cases above, and each change from 30fd3a53 to 2264f4c9. Its own three repairs had no second reader.
+A model that had written none of them read the open cases above, and each change from 30fd3a53 to 26a9081b. Its own three repairs had no second reader.
 
 | test | verdict |
 |---|---|

@@ -76,4 +76,4 @@ With `trust-disk=1`, which turns the restart rule off, one old disk gave 140 los
 
 - Power losses, since a killed process keeps its unsynced writes. Full or stuck disks, and so this release's fixes for those. Wrong clocks, small heaps and overload.
 - Recovery, upgrades, sweeps, expiry, erasure, holds, imports, combiners, `Index`, relays, S3, and five replicas.
-- Any time or rate, and the brief's scale: all processes shared four busy cores. Nodes ran without the optimizing compiler.
+- Whether each "too old" was justified. Any time or rate, and the brief's scale: all processes shared four busy cores. Nodes ran without the optimizing compiler.
