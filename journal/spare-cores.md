@@ -48,6 +48,22 @@ At first a single short look did that. But a drain was then enough, and one node
 - A starved compaction may hold one of RocksDB's locks for the 0.8 s until it is noticed. That was not seen.
 - The simulator has no cores, and runs none of this.
 
+## Its own gain
+
+One build ran at 10,000 a second for 90 s, with and without the privilege, in this order. Other work used the disk and the rest of the machine.
+
+| | p50, ms | p99, ms | seconds over 50 ms | seconds that the host took from the six cores | closed loop just before, a second |
+|---|--:|--:|--:|--:|--:|
+| With | 21.9 | 48.9 | 15 | 34 | 15,358 |
+| Without | 22.5 | 3,719 | 41 | 60 | 15,109 |
+| With | 17.4 | 39.7 | 3 | 6 | 14,734 |
+| Without | 32.6 | 72.2 | 59 | 4 | 11,143 |
+
+Both pairs flatter it: the second run began with a backlog, and the machine was slower in the fourth. Alone on a machine, the code before had a p99 of 432 ms at 15,000 a second and 165 at 18,000, for 40 s each.
+It now has [77 at 15,400 and 1,004 at 16,800](held-rates.md), for 180 s, in which the compactions grow.
+
+Drains and the cleaner still raise the tail. Two loops for each process were not timed: that run, and one at 12,000, passed our time limit.
+
 ## The probe
 
 ```python
