@@ -39,6 +39,8 @@ The main figure and the client's are from above. The others ran once for each bu
 | `scan`; `export` | 2 times | 10.4; 7.7 s | 7.3; 5.5 s | Missed: 1.4. The servers used twice the CPU, perhaps on the import's compactions. | Not known | [Reading ahead](scan-ahead.md) |
 | `index` | 1.5 times | 1,981 | 2,235 | Missed: 1.13 | That of its 69 prewrites | [Gathered folds](rows-again.md#observers) |
 
+`queue` with 200 workers made 791 claims of ten items a second, alone and with 18 server cores, against an aim of 10,000 items. With six cores it made 773, so cores are not its limit.
+
 The script for those, but for [the run beyond memory](own-lookups.sh):
 
 ```python
