@@ -8,3 +8,6 @@ It already distrusted a primary's commit there. A page is its own decision too, 
 **Fix.** A recovery leaves out the pages that the survivor does not know to be committed. One that was in fact acknowledged is then lost, within the period in doubt. Giving it a later timestamp would wrong those who had read it.
 
 **Test.** `ImportFaultsTest.aRecoveryRevivesNoPageThatReadersHaveGoneWithout`.
+
+**Seed 17826** failed at bebfdbd7 with "invented", for the same cause. The client had sent the page again, and the successor acknowledged it with a later timestamp. The recovery revived the first copy, at a timestamp that no client was told.
+The checker was right. With this fix alone on bebfdbd7, the seed passes.

@@ -1,6 +1,6 @@
 # Seeds that fail and have no fix
 
-**Open.** None of these shows a loss or a wrong answer. A change of the code can change what a seed does. The first two ran just before 2a61d92d, with its fix, the next four between that and 2264f4c9, and the last two at 2264f4c9.
+**Open.** None of these shows a loss or a wrong answer. A change of the code can change what a seed does. The first two ran just before 2a61d92d, with its fix, the next four between that and 2264f4c9, and 7519 and 8058 at 2264f4c9.
 
 | seed | what happens |
 |---|---|
@@ -12,5 +12,7 @@
 | 137877 | A pre-vote is granted in a run without faults. Not traced. |
 | 7519 | A third forward is refused in a run without faults. Not traced. |
 | 8058 | A recovery stands still while it ends the transactions that began before it. Not traced. |
+| 15903 | At bebfdbd7, a feed ends as too old after 14 s, among full disks and clocks that jump. It looks like 90547. Not traced. |
+| 26858, 57724 | At bebfdbd7, a third forward is refused in a run without faults. Not traced. |
 
 See also [slow disks](quorum-needs-slow-disk.md).
