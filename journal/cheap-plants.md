@@ -2,6 +2,8 @@
 
 `bin/plants` had 246 plants and had not been run whole since 0.4.0. It took them one at a time, with a Maven build for each. Two thirds named no test, and so met up to 1,500 seeds before any script.
 
+On the product code of 9d063ddd it caught 248 of 248, ten of them by seeds. That took 12 minutes with 8 threads, on a machine with a load of 60 on 32 cores. The old script was not timed.
+
 ## What changed
 
 - It builds once. For each plant, `javac` compiles only the patched files, which go in front of the class path. A constant that other files have inlined stays as it was there: that could cause a miss, but no false catch.
