@@ -209,6 +209,15 @@ That is 10,100 for each storage machine, where 20 did 12,500. Offered 500,000, i
 No, so **the permits were the wrong suspect.** With 15 workers' machines and 36,000 at once, the default did about 162,000 a second in the second minute, and `queue-millis=75` did 167,000, one run each. The busiest loops set the pace, and pauses
 for garbage collection took up to a tenth of a second on some machine in nearly every second. These hosts were quieter, and gave 16,000 for each storage machine. The run also found [the cause of the third forwards](bugs/cleared-node-passes-buckets-on.md).
 
+## A million
+
+*Do 130 storage machines carry a million a second for three minutes, with every answer checked?* The peaks at 8, 10, 20 and 48 machines were 10,000 to 16,000 for each, and this needs 7,700.
+We expect the hottest policy to fall behind, since it needs about 21 commits a second and took 14.
+
+## The whole, on the released code
+
+*With the third forwards' cause fixed, one relay for each agent, and compactions that yield, does the whole scenario pass?*
+
 ## What is left
 
 - **A pass needs a median of about 30 round trips.** A commit has seven on the network. Our estimate of the rest is 45 ms of gaps and bars, and as much of waking threads and of waiting for the slowest of five.
