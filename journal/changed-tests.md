@@ -340,3 +340,5 @@ A model that had written none of them read the open cases above, and each change
 | `ReserveTest` | The full follower's case is as strict, and those of `damaged/` forbid more. **None has hung writes any more.** |
 | `VigilTest` | Gone with the polling. |
 | `bin/upgrade-test`, `PointFaultsTest`, `AgentFaultsTest`, `ManualTest` | As strict, or stricter. |
+
+`OwnSyncWaitTest` replaces `VigilTest`, without its two tests of polling, which was deleted.

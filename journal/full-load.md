@@ -214,15 +214,29 @@ for garbage collection took up to a tenth of a second on some machine in nearly 
 *Do 130 storage machines carry a million a second for three minutes, with every answer checked?* The peaks at 8, 10, 20 and 48 machines were 10,000 to 16,000 for each, and this needs 7,700.
 We expect the hottest policy to fall behind, since it needs about 21 commits a second and took 14.
 
-## The whole, on the released code
+**No: about 620,000 a second.** That was one run at 2264f4c9, on 128 storage machines of three loops and 117 for workers, all of 8 cores, with three control nodes and eight relays. Each workers' machine had an agent and 18 clients.
+There were 30 million pages and 500 billion scores, and no fault but dying workers.
 
-*With the third forwards' cause fixed, one relay for each agent, and compactions that yield, does the whole scenario pass?*
+| | |
+|---|--:|
+| Closed loop of 240,000, a second | 514,160 |
+| Offered a million for 180 s: every tenth second's commits | 542,000 to 748,000; mean 617,000 |
+| Failed; the rest of the million was dropped | about 3,700 |
+| Third forwards refused | 0 |
+| Busy cores of a storage machine, and of a workers' | 3.6; 3.4 |
+| Cores that their hosts took from them | 1.0; 1.1 |
+
+**It is not a checked figure.** Our time limit ended the run 110 s into its closing audit, so there is no verdict, and no cost for a commit. We did not look at which transactions failed.
+
+The limit that we had expected did not decide the rate. Fifteen storage machines lost over two cores to their hosts, and 18% were set aside on average. In all, 26 gave permits only after waits of half a second or more, and a transaction
+needs about six machines, so most needed one of those. The three that we looked at had queues of only 3 to 5 ms, and a socket thread that was 75% busy and waited for a core the rest of the time. The oracle's and the relays' loops were under a third busy.
+So we suspect that one thread, and a ration's aim of 3 ms, which [cost little on ten quiet machines](#who-holds-the-rate-down). Neither was tested at this size. **It was a mistake to plan from the mean machine:** the rate for each had already fallen at 48.
 
 ## What is left
 
+- The whole scenario has not been run since [the third forwards' cause](bugs/cleared-node-passes-buckets-on.md) was fixed. An election, as on a cold machine, can still cause one.
 - **A pass needs a median of about 30 round trips.** A commit has seven on the network. Our estimate of the rest is 45 ms of gaps and bars, and as much of waking threads and of waiting for the slowest of five.
   Shorter gaps lost on busy hosts and won on quiet ones, so the gap would have to follow the measured round trip.
 - **One starved workers' machine in forty decides p99,** and the cluster can do nothing for it. Each whole run had one, whose own p99 was over 400 ms.
-- **The hottest score bounds the crawl at about 170,000 a second there.** A million needs about a hundred times the scores, which `--scores` can't hold. In step with the last two runs, it would take 80 storage machines and 120 for workers.
-- Third forwards are still refused when leaders change without the fence: after a cold machine's elections, and probably when machines are set aside.
+- The hottest score bounds the crawl at about 170,000 a second with 2 billion scores. The hottest policy would bound it at about 650,000.
 - 600 loops on one machine were not run.

@@ -16,3 +16,16 @@
 | 26858, 57724 | At bebfdbd7, a third forward is refused in a run without faults. Not traced. |
 
 See also [slow disks](quorum-needs-slow-disk.md).
+
+## Seeds 0 to 99,999
+
+At bebfdbd7, 29 failed. Three were one wrong answer (2776, 17826, 66556), which 0307e829 fixed. Four more have been fixed since (30778, 43664, 45803, 61049). Beyond those in the table, these made no progress:
+
+| seeds | what did not happen |
+|---|---|
+| 6258, 26985, 27422, 29133, 48265, 96626 | Some groups had no leader for 300 s. |
+| 11026, 15916, 25746, 36705, 97169 | A client was still waiting after 60 s. |
+| 15608, 96218 | A node did not join. |
+| 15318; 16403 | Observers did not finish; a sweep did not end. |
+
+Tests for eight known issues were written too late for a whole run of CI. They are in [two](../known-issues-damage.patch) [patches](../known-issues-memory-standby.patch).
