@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 /** The file that names a folder's format and its log's salt. An older lhstore stops at a version that it does not know. */
 record FormatFile(int version, long salt) {
     static final String NAME = "FORMAT";
-    static final int VERSION = 5;
+    static final int VERSION = 6;
 
     private static final Pattern ANY = Pattern.compile("lhstore data format (\\d{1,9})\n(.*)", Pattern.DOTALL);
     private static final Pattern SALT = Pattern.compile("salt (\\p{XDigit}{16}) \\1\n");
