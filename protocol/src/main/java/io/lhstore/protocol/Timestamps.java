@@ -2,6 +2,9 @@ package io.lhstore.protocol;
 
 /** A timestamp is Unix milliseconds above a 20-bit counter. Only its order is promised, not its time of day. */
 public final class Timestamps {
+    /** From this level on, the oracle tells the times of timestamps, and what is stored with one has its time too. */
+    public static final int DATED_FEATURE_LEVEL = 6;
+
     private static final int COUNTER_BITS = 20;
 
     /** Two spans of this size still add up in a long. */
@@ -24,6 +27,12 @@ public final class Timestamps {
         return Math.max(-MOST_MILLIS, Math.min(millis, MOST_MILLIS)) << COUNTER_BITS;
     }
 
+    /** The Unix time that was recorded with a timestamp. If that is 0, as from earlier releases, it is a guess. */
+    public static long timeOf(long timestamp, long recordedMillis) {
+        return recordedMillis != 0 ? recordedMillis : millis(timestamp);
+    }
+
+    /** Not its time of day, but that or any later one. */
     public static long millis(long timestamp) {
         return timestamp >>> COUNTER_BITS;
     }

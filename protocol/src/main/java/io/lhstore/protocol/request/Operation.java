@@ -2,6 +2,7 @@ package io.lhstore.protocol.request;
 
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
@@ -34,6 +35,7 @@ public enum Operation {
     ASK_BACKLOG(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askBacklog),
 
     TIMESTAMPS(Target.ORACLE, Stage.OTHER, Access.CLIENT, Validation::timestamps),
+    TELL_TIME(Target.ORACLE, Stage.OTHER, Access.CLIENT, Timestamps.DATED_FEATURE_LEVEL, Validation::tellTime),
     ADVANCE_ORACLE(Target.ORACLE, Stage.OTHER, Access.ADMIN, Validation::advanceOracle),
 
     DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
@@ -144,6 +146,7 @@ public enum Operation {
             case TURN -> TURN;
             case ASK_ROOM -> ASK_ROOM;
             case TIMESTAMPS -> TIMESTAMPS;
+            case TELL_TIME -> TELL_TIME;
             case FETCH_TABLE -> request.getFetchTable().getConfirmed() ? CONFIRM_TABLE : FETCH_TABLE;
             case INSPECT -> request.getInspect().getLocksOf() == 0 ? INSPECT : FIND_TO_ABORT;
             case ASK_PERMITS -> ASK_PERMITS;

@@ -108,6 +108,13 @@ public final class Validation {
                 : null;
     }
 
+    static @Nullable String tellTime(RequestOrBuilder request) {
+        Request.TellTime asked = request.getTellTime();
+        return asked.getAt() > 0 || asked.getAgoMillis() > 0 || Timestamps.isValid(asked.getTimestamp())
+                ? null
+                : "not a time after 1970, an age or a timestamp";
+    }
+
     static @Nullable String fetchTable(RequestOrBuilder request) {
         return request.getFetchTable().getSince() < 0 || request.getFetchTable().getPage() < 0
                 ? "the table's version or page is out of range"

@@ -55,7 +55,7 @@ public final class RequestGuard {
     private boolean allows(Operation operation, Request request) {
         ByteString key = request.getKey();
         return switch (operation) {
-            case PING, TIMESTAMPS, FETCH_TABLE, CONFIRM_TABLE, INSPECT, LIST_HOLDS, ASK_PERMITS -> true;
+            case PING, TIMESTAMPS, TELL_TIME, FETCH_TABLE, CONFIRM_TABLE, INSPECT, LIST_HOLDS, ASK_PERMITS -> true;
             case GET, RECHECK -> rights.mayRead(key);
             case SCAN, LIST_SPAN, CHANGES -> mayScan(ScanFilters.scanOf(request));
             case PREWRITE ->

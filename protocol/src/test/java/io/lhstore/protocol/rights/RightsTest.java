@@ -93,6 +93,7 @@ class RightsTest {
             case CONFIRM_TABLE -> passFor(ALL, "fetch_table { confirmed: true }");
             case FETCH_TABLE -> passFor(ALL, "fetch_table {}");
             case INSPECT -> passFor(ALL, "inspect { locks: 9 }");
+            case TELL_TIME -> passFor(ALL, "tell_time {}");
             case ASK_PERMITS -> passFor(ALL, "ask_permits {}");
             case PING -> passFor(ALL, "");
             case COORDINATE ->
