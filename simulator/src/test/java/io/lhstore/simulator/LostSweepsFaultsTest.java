@@ -716,6 +716,24 @@ class LostSweepsFaultsTest extends SweepScript {
         assertThat(values(KEYS)).containsOnly(ABSENT);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soTheyDoBeforeTheNextPassOfARuleInForce(boolean withControl) {
+        ageSeconds = 91;
+        Hold<Request> starts = loseBucketAfter(
+                () -> {
+                    expireOnce(90_000);
+                    seconds(2);
+                },
+                withControl);
+
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        starts.release();
+        seconds(10);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        assertThat(values(List.of("other/"))).containsExactly("old");
+    }
+
     private ClusterJob expireOnce(long afterMillis) {
         ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(afterMillis));
         return reach(rule, now -> now.getSweep().getStage() == SweepPlan.Stage.RESTING);

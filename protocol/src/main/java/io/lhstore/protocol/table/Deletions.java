@@ -1,6 +1,7 @@
 package io.lhstore.protocol.table;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.RecoveryPlan;
@@ -10,7 +11,9 @@ import io.lhstore.protocol.wire.SweepPlan.Stage;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Which deletions among a cluster's jobs must outlast the loss of a bucket's writes. */
@@ -18,28 +21,46 @@ public final class Deletions {
 
     private Deletions() {}
 
-    /** The plan, with those that had ended and that a survivor may lack. */
+    /** The plan, with all that had ended. No clock can tell which of them a survivor lacks. */
     public static RecoveryPlan listedIn(RecoveryPlan plan, List<ClusterJob> jobs) {
         Stream<SweepPlan> deleted = standing(jobs)
-                .filter(job -> (job.getState() == State.DONE || job.getSweep().getEnded() != 0)
-                        && RecoveryPlans.mayLack(plan, job.getSweep()))
+                .filter(job -> job.getState() == State.DONE || job.getSweep().getEnded() != 0)
+                .filter(job -> outlasts(job.getSweep(), jobs))
                 .map(Deletions::reach);
-        // A rule that is still in force makes a new pass.
-        Stream<SweepPlan> expired = rules(jobs, 0)
-                .filter(rule -> rule.getStage() == Stage.STOPPING
-                        && rule.getExpiredBefore() != 0
-                        && RecoveryPlans.mayLack(plan, rule))
-                .map(Deletions::ofWholePasses);
-        List<SweepPlan> lost = Stream.concat(deleted, expired).distinct().toList();
+        Stream<SweepPlan> expired =
+                rules(jobs, 0).filter(rule -> rule.getExpiredBefore() != 0).map(Deletions::ofWholePasses);
+        List<SweepPlan> lost = merged(Stream.concat(deleted, expired));
+        boolean hasSurvivor = plan.getGroupsList().stream()
+                .anyMatch(group -> Groups.isBucket(group.getGroup()) && group.getSurvivor() != 0);
         List<SweepTask> undone = plan.getUndoneList().stream()
                 .filter(task ->
                         lost.stream().noneMatch(deletion -> deletion.getTask().equals(task)))
                 .toList();
         return plan.toBuilder()
                 .clearDeletions()
-                .addAllDeletions(lost)
+                .addAllDeletions(hasSurvivor ? lost : List.of())
                 .clearUndone()
                 .addAllUndone(undone)
+                .build();
+    }
+
+    /** One for each pair of prefixes, which takes all that they took. */
+    private static List<SweepPlan> merged(Stream<SweepPlan> deletions) {
+        return List.copyOf(deletions
+                .collect(Collectors.toMap(SweepPlan::getTask, one -> one, Deletions::both, LinkedHashMap::new))
+                .values());
+    }
+
+    private static SweepPlan both(SweepPlan one, SweepPlan other) {
+        long timestamp = Math.max(one.getTimestamp(), other.getTimestamp());
+        List<Long> refills = Stream.concat(one.getRefillsList().stream(), other.getRefillsList().stream())
+                .filter(commit -> commit >= timestamp)
+                .distinct()
+                .toList();
+        return one.toBuilder()
+                .setTimestamp(timestamp)
+                .clearRefills()
+                .addAllRefills(refills)
                 .build();
     }
 

@@ -2,9 +2,13 @@ package io.lhstore.protocol.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.LostGroup;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +36,44 @@ class DeletionsTest {
     void aRestoreThatALaterOneHasUndoneDoesNotCount() {
         assertThat(outlasts(restore(10, 50, true), restore(40, 70, true))).isTrue();
         assertThat(outlasts(restore(10, 50, true), restore(60, 70, true))).isFalse();
+    }
+
+    @Test
+    void aRecoveryRepeatsADeletionWhateverTheSurvivorsClockSaid() {
+        assertThat(listed(deletion("a", 20)))
+                .extracting(SweepPlan::getTimestamp)
+                .containsExactly(20L);
+    }
+
+    @Test
+    void itRepeatsOnlyTheLastOfEachPrefix() {
+        assertThat(listed(deletion("a", 20, 35L, 95L), deletion("b", 40), deletion("a", 60)))
+                .containsExactly(Deletions.reach(deletion("a", 60, 95L)), Deletions.reach(deletion("b", 40)));
+    }
+
+    @Test
+    void itRepeatsNoneThatMadeRoomForARestore() {
+        assertThat(listed(deletion("a", 20), restore(10, 50, true))).isEmpty();
+    }
+
+    private static List<SweepPlan> listed(ClusterJob... jobs) {
+        RecoveryPlan plan = RecoveryPlan.newBuilder()
+                .addGroups(LostGroup.newBuilder().setSurvivor(1).setSinceMillis(600_000))
+                .build();
+        return Deletions.listedIn(plan, List.of(jobs)).getDeletionsList();
+    }
+
+    private static ClusterJob deletion(String prefix, long timestamp, Long... refills) {
+        return ClusterJob.newBuilder()
+                .setState(ClusterJob.State.DONE)
+                .setSweep(SweepPlan.newBuilder()
+                        .setTask(SweepTask.newBuilder()
+                                .setAction(SweepTask.Action.DELETE)
+                                .setRowPrefix(ByteString.copyFromUtf8(prefix)))
+                        .setTimestamp(timestamp)
+                        .setEnded(timestamp + 10)
+                        .addAllRefills(List.of(refills)))
+                .build();
     }
 
     private static boolean outlasts(ClusterJob... restores) {

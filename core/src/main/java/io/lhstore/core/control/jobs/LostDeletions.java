@@ -206,7 +206,7 @@ public final class LostDeletions {
 
     private boolean isRepeated(SweepPlan deletion, RecoveryPlan recovery) {
         return all().anyMatch(job -> job.getSweep().getTask().getAgain()
-                && job.getSweep().getTimestamp() == deletion.getTimestamp()
+                && Deletions.reach(job).equals(deletion)
                 && (job.getState() == State.RUNNING || job.getSweep().getLease() >= recovery.getTimestamp()));
     }
 
