@@ -2,6 +2,7 @@ package io.lhstore.backup;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.archive.Digests;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.Strays;
@@ -17,12 +18,14 @@ import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.RestoreCheckpoint;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The work of a restore whose ranges are closed: every file is checked before any is loaded. */
 final class RestoreWork implements Carrier.Work {
@@ -53,32 +56,42 @@ final class RestoreWork implements Carrier.Work {
         }
     }
 
-    /** What is left of a checkpoint if the parts are that link's files. To load a part again does no harm. */
-    private static RestoreCheckpoint forLink(RestoreCheckpoint checkpoint, long link) {
-        return checkpoint.getLink() == 0 || checkpoint.getLink() == link
-                ? checkpoint
-                : RestoreCheckpoint.getDefaultInstance();
+    /** What is left of a checkpoint if the work is divided so. To load a part again does no harm. */
+    private static RestoreCheckpoint under(ByteString division, RestoreCheckpoint checkpoint) {
+        return checkpoint.getDivision().equals(division) ? checkpoint : RestoreCheckpoint.getDefaultInstance();
+    }
+
+    /** The link's id is too little, since a merge gives its result the id of the last point in it. */
+    private static ByteString division(long link, List<Contents.Part> parts, List<Contents.Part> strays) {
+        ByteBuffer all = ByteBuffer.allocate(2 * Long.BYTES * (1 + parts.size() + strays.size()));
+        all.putLong(link).putLong(parts.size());
+        Stream.concat(parts.stream(), strays.stream())
+                .forEach(part ->
+                        all.putLong(part.range().first()).putLong(part.range().last()));
+        return ByteString.copyFrom(Digests.of("SHA-256").digest(all.array()));
     }
 
     private void load(Chain chain, ClusterJob job, Tally tally) throws IOException {
-        long link = chain.largest().contents().backup();
-        inherited = forLink(reached, link);
-        reached = inherited;
         RestorePlan plan = job.getRestore();
         Errand place = Errand.newBuilder().setUrl(plan.getUrl()).build();
         List<Range> ranges = Restorations.ranges(plan);
         List<Contents.Part> parts = chain.largest().contents().partsIn(ranges);
+        Strays strays = new Strays(chain.links().getFirst(), ranges);
+        long link = chain.largest().contents().backup();
+        ByteString division = division(link, parts, strays.otherFiles());
+        inherited = under(division, reached);
+        reached = inherited;
         if (!inherited.getChecked().equals(plan.getUrl())) {
             BackupCheck.run(chain, ranges, crew, place, tally);
-            reached = inherited.toBuilder()
+            inherited = inherited.toBuilder()
                     .setChecked(plan.getUrl())
                     .setLink(link)
+                    .setDivision(division)
                     .build();
+            reached = inherited;
         }
         tally.update(state -> state.clear());
-
         BitSet done = BitSet.valueOf(inherited.getDone().asReadOnlyByteBuffer());
-        Strays strays = new Strays(chain.links().getFirst(), ranges);
         List<Dispatcher.Part> all = new ArrayList<>();
         parts.forEach(part -> all.add(errand(part, job, () -> loading(chain, part, ranges, strays))));
         strays.otherFiles().forEach(file -> all.add(errand(file, job, () -> strays.loading(file))));
@@ -105,7 +118,7 @@ final class RestoreWork implements Carrier.Work {
 
     private void reach(List<Integer> left, Map<Integer, Dispatcher.Result> results) {
         BitSet done = BitSet.valueOf(inherited.getDone().asReadOnlyByteBuffer());
-        RestoreCheckpoint.Builder next = inherited.toBuilder().setChecked(reached.getChecked());
+        RestoreCheckpoint.Builder next = inherited.toBuilder();
         results.forEach((index, result) -> {
             done.set(left.get(index));
             next.setParts(next.getParts() + 1)

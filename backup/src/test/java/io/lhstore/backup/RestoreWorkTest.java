@@ -29,36 +29,60 @@ class RestoreWorkTest implements Crew {
 
     @Test
     void partsCountAsLoadedOnlyIfNoMergeHasReplacedTheirLink() throws IOException {
-        GeneratedBackup.main(new String[] {folder.toString(), "10", "4"});
-        long link = Contents.read(new FolderArchive(folder)).backup();
+        Path first = backup("first", 4);
+        RestoreCheckpoint saved = threeParts(restore(first, RestoreCheckpoint.getDefaultInstance()));
 
-        assertThat(loadsAfterThreePartsOf(link)).isEqualTo(1);
-        assertThat(loadsAfterThreePartsOf(link + 1)).isEqualTo(4);
+        RestoreCheckpoint again = threeParts(restore(first, saved));
+        assertThat(loads).hasSize(1);
+        restore(backup("merged", 8), again);
+        assertThat(loads).hasSize(8);
     }
 
-    private int loadsAfterThreePartsOf(long link) throws IOException {
-        Archive archive = new FolderArchive(folder);
+    @Test
+    void norIfTheLinkHasKeptItsIdAndGotOtherParts() throws IOException {
+        RestoreCheckpoint saved = threeParts(restore(backup("first", 4), RestoreCheckpoint.getDefaultInstance()));
+        Path merged = backup("merged", 8);
+        long link = Contents.read(new FolderArchive(merged)).backup();
+
+        restore(merged, saved.toBuilder().setLink(link).build());
+        assertThat(loads).hasSize(8);
+    }
+
+    @Test
+    void aPositionThatDoesNotSayWhatItBelongsToCountsForNothing() throws IOException {
+        Path first = backup("first", 4);
+        RestoreCheckpoint saved = threeParts(restore(first, RestoreCheckpoint.getDefaultInstance()));
+
+        restore(first, saved.toBuilder().clearLink().clearDivision().build());
+        assertThat(loads).hasSize(4);
+    }
+
+    private Path backup(String name, int parts) throws IOException {
+        Path place = folder.resolve(name);
+        GeneratedBackup.main(new String[] {place.toString(), "10", Integer.toString(parts)});
+        return place;
+    }
+
+    private static RestoreCheckpoint threeParts(RestoreCheckpoint whole) {
+        return whole.toBuilder().setDone(ByteString.fromHex("07")).build();
+    }
+
+    private RestoreCheckpoint restore(Path place, RestoreCheckpoint from) throws IOException {
+        Archive archive = new FolderArchive(place);
         Contents contents = Contents.read(archive);
         ClusterJob.Builder job = ClusterJob.newBuilder()
                 .setRestore(RestorePlan.newBuilder()
                         .setUrl(archive.url())
                         .setBackup(contents.identity())
                         .setBackupTimestamp(contents.timestamp()));
-        job.getProgressBuilder()
-                .setCheckpoint(RestoreCheckpoint.newBuilder()
-                        .setChecked(archive.url())
-                        .setLink(link)
-                        .setDone(ByteString.fromHex("07"))
-                        .build()
-                        .toByteString());
+        job.getProgressBuilder().setCheckpoint(from.toByteString());
         loads.clear();
         RestoreWork work = new RestoreWork(this);
         work.run(job.build(), new Tally());
-        assertThat(RestoreCheckpoint.parseFrom(
-                                work.progress(ErrandState.getDefaultInstance()).getCheckpoint())
-                        .getLink())
-                .isEqualTo(contents.backup());
-        return loads.size();
+        RestoreCheckpoint end = RestoreCheckpoint.parseFrom(
+                work.progress(ErrandState.getDefaultInstance()).getCheckpoint());
+        assertThat(end.getLink()).isEqualTo(contents.backup());
+        return end;
     }
 
     @Override
