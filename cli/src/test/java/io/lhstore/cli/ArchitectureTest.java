@@ -91,6 +91,20 @@ class ArchitectureTest {
                 .check(PROGRAM);
     }
 
+    /** Any other would have to mind the {@code StampOrder} too. */
+    @Test
+    void onlyOneClassGoesBackwardsThroughRocksDb() {
+        noClasses()
+                .that()
+                .doNotHaveSimpleName("StoredKeys")
+                .should()
+                .accessTargetWhere(DescribedPredicate.describe(
+                        "the target moves an iterator backwards",
+                        access -> access.getTargetOwner().getPackageName().equals("org.rocksdb")
+                                && access.getName().matches("prev|seekForPrev|seekToLast")))
+                .check(PROGRAM);
+    }
+
     @Test
     void packagesFormNoCycle() {
         slices().assignedFrom(new Packages()).should().beFreeOfCycles().check(PROGRAM);

@@ -67,6 +67,7 @@ public final class Database {
     public final Tuning tuning;
     public final JobSizes jobSizes;
     public final TableLookups lookups;
+    public final StampOrder stampOrder = new StampOrder();
 
     /** See {@code Stored}. */
     public final ColumnFamilyHandle versions;
@@ -253,20 +254,25 @@ public final class Database {
         }
     }
 
-    /** For a rare batch, which may change any key. Lookups are slower until the next flush. */
+    /** For a rare batch, which may change any key under any stamp. Lookups are slower until the next flush. */
     public void write(WriteBatch batch, int longestKey) throws RocksDBException {
-        write(batch, longestKey, Unflushed.Keys.NONE, batch.count() == 0 ? List.of() : List.of(Range.ALL));
+        willWrite(longestKey, Unflushed.Keys.NONE, batch.count() == 0 ? List.of() : List.of(Range.ALL));
+        whenThereIsRoom(() -> writes.writeOutOfOrder(batch, stampOrder));
     }
 
-    /** For a batch that changes no versions but of those keys, and in those ranges. */
+    /** For a batch that keeps the {@link StampOrder}, and changes no versions but of those keys, and in those ranges. */
     public void write(WriteBatch batch, int longestKey, Unflushed.Keys keys, List<Range> ranges)
             throws RocksDBException {
+        willWrite(longestKey, keys, ranges);
+        whenThereIsRoom(() -> writes.write(batch));
+    }
+
+    private void willWrite(int longestKey, Unflushed.Keys keys, List<Range> ranges) throws RocksDBException {
         lookups.willWrite(keys, ranges);
         reviewRoom();
         if (BlockSizes.isLong(longestKey)) {
             whenThereIsRoom(blockSizes::review);
         }
-        whenThereIsRoom(() -> writes.write(batch));
     }
 
     /** It has a thread of its own, since every other may be waiting for a compaction that this would let go on. */

@@ -15,6 +15,7 @@ public final class View implements AutoCloseable {
 
     public final ReadOptions options = new ReadOptions();
     private final Slice stamp;
+    private @Nullable Slice start;
     private @Nullable Slice end;
 
     public View(long stamp, @Nullable Snapshot snapshot) {
@@ -34,6 +35,12 @@ public final class View implements AutoCloseable {
         return view;
     }
 
+    /** An iterator that goes backwards passes nothing below this key. */
+    public void downTo(byte[] key) {
+        start = new Slice(key);
+        options.setIterateLowerBound(start);
+    }
+
     /** After each seek, the iterator ends where the first {@link #FILTERED_BYTES} of the keys change. */
     public ReadOptions forRows() {
         return options.setTotalOrderSeek(false).setPrefixSameAsStart(true);
@@ -43,6 +50,9 @@ public final class View implements AutoCloseable {
     public void close() {
         options.close();
         stamp.close();
+        if (start != null) {
+            start.close();
+        }
         if (end != null) {
             end.close();
         }

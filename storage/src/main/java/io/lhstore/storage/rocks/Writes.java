@@ -27,8 +27,17 @@ final class Writes implements AutoCloseable {
     }
 
     void write(WriteBatch batch) throws RocksDBException {
+        write(batch, () -> rocks.write(options, batch));
+    }
+
+    /** No read waits for it during a stall. */
+    void writeOutOfOrder(WriteBatch batch, StampOrder order) throws RocksDBException {
+        write(batch, () -> order.breakWith(() -> rocks.write(options, batch)));
+    }
+
+    private void write(WriteBatch batch, Database.Action write) throws RocksDBException {
         // RocksDB charges a slowed writer also for a try that it refuses, so each wait earns more than the last.
-        for (long tries = 2; !tryToWrite(batch); ) {
+        for (long tries = 2; !tryToWrite(write); ) {
             long began = System.nanoTime();
             LockSupport.parkNanos(POLL_NANOS);
             if (slowedBytesPerSecond() > 0) {
@@ -37,9 +46,9 @@ final class Writes implements AutoCloseable {
         }
     }
 
-    private boolean tryToWrite(WriteBatch batch) throws RocksDBException {
+    private static boolean tryToWrite(Database.Action write) throws RocksDBException {
         try {
-            rocks.write(options, batch);
+            write.run();
             return true;
         } catch (RocksDBException e) {
             if (Database.is(e, Status.Code.Incomplete)) {

@@ -2,6 +2,7 @@ package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
@@ -186,8 +187,7 @@ public final class FarCommits {
 
     /** The key's newest entry that is not far. Commits rise with the stamps, so all after it are. */
     private @Nullable Entry entryBefore(ByteString key, long farFrom) throws RocksDBException {
-        try (StoredVersions stored = new StoredVersions(database, View.NEWEST, Keys.position(key))) {
-            stored.seek(key);
+        try (StoredVersions stored = StoredVersions.in(database, Span.of(key), View.NEWEST)) {
             for (Entry entry; (entry = stored.next(key)) != null; ) {
                 if (entry.version() == null || entry.version().commit() < farFrom) {
                     return entry;

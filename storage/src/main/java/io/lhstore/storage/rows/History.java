@@ -1,7 +1,7 @@
 package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.protocol.Keys;
+import io.lhstore.core.io.Span;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.NativeLibrary;
 import io.lhstore.storage.rows.StoredVersions.Entry;
@@ -77,13 +77,6 @@ final class History {
 
     /** It may begin higher, since RocksDB refuses a view below the floor. */
     private StoredVersions downFrom(long stamp) throws RocksDBException {
-        StoredVersions stored = new StoredVersions(database, Math.max(stamp, floor), Keys.position(key));
-        try {
-            stored.seek(key);
-            return stored;
-        } catch (RocksDBException e) {
-            stored.close();
-            throw e;
-        }
+        return StoredVersions.in(database, Span.of(key), Math.max(stamp, floor));
     }
 }

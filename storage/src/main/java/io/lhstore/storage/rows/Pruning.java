@@ -1,6 +1,7 @@
 package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.Stored;
@@ -152,13 +153,12 @@ public final class Pruning {
     /** Takes some keys from the front, for one batch. */
     private void bury(Deque<Dead> keys, List<Dead> tooLong) throws RocksDBException {
         List<Clears.Clear> drained = clears.through(writer.drainedStamp());
-        try (StoredVersions stored = new StoredVersions(database, View.NEWEST, Range.ALL.last());
-                WriteBatch batch = new WriteBatch()) {
+        try (WriteBatch batch = new WriteBatch()) {
             int longestKey = 0;
             while (!keys.isEmpty() && batch.getDataSize() < BYTES_PER_BATCH) {
                 Dead dead = keys.removeFirst();
                 long cleared = Clears.stampAt(drained, Keys.position(dead.key));
-                List<Entry> later = entriesAfter(stored, dead.key, Math.max(cleared, dead.stamps.getLong(0)));
+                List<Entry> later = entriesAfter(dead.key, Math.max(cleared, dead.stamps.getLong(0)));
                 if (later == null) {
                     tooLong.add(dead);
                     break;
@@ -171,16 +171,16 @@ public final class Pruning {
     }
 
     /** Newest first, or null if they are too many. */
-    private @Nullable List<Entry> entriesAfter(StoredVersions stored, ByteString key, long stamp)
-            throws RocksDBException {
+    private @Nullable List<Entry> entriesAfter(ByteString key, long stamp) throws RocksDBException {
         List<Entry> later = new ArrayList<>();
         long bytes = 0;
-        stored.seek(key);
-        for (Entry entry; (entry = stored.next(key)) != null && entry.stamp() > stamp; ) {
-            later.add(entry);
-            bytes += entry.bytes();
-            if (bytes > keyBytes) {
-                return null;
+        try (StoredVersions stored = StoredVersions.in(database, Span.of(key), View.NEWEST)) {
+            for (Entry entry; (entry = stored.next(key)) != null && entry.stamp() > stamp; ) {
+                later.add(entry);
+                bytes += entry.bytes();
+                if (bytes > keyBytes) {
+                    return null;
+                }
             }
         }
         return later;

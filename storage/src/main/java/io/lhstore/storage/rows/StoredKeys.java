@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.Keys;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.StampOrder;
 import io.lhstore.storage.rocks.View;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
@@ -14,48 +15,73 @@ import org.rocksdb.RocksIterator;
 
 /** The newest versions in RocksDB between two keys: all of them, or those in some slots of the {@link ChangeIndex}. */
 final class StoredKeys implements AutoCloseable {
+    private final Database database;
     private final @Nullable LongList slots;
     final DeadSpans.@Nullable Jumps skipped;
 
     // Absent if there are no slots, as for most of a follower's reads.
     private final @Nullable View view;
-    private final @Nullable RocksIterator iterator;
+    private @Nullable RocksIterator iterator;
 
     private @Nullable ByteString key;
     private int slot;
     private final byte[] end;
-    /** Present while it goes backwards. */
-    private @Nullable ByteString lowest;
+    private boolean goesBackwards;
+
+    /** Those of the {@link StampOrder} when the iterator was opened, if it goes backwards. */
+    private long breaksAtOpening;
 
     /** With slots, the iterator ends before this one, where the filtered part of its last target changes. */
     private long unreachedSlot;
 
     /** The slots are in order, and null stands for all. Spans are skipped only within one row. */
     StoredKeys(Database database, byte[] end, @Nullable LongList slots, DeadSpans.@Nullable Jumps skipped) {
+        this.database = database;
         this.skipped = skipped;
         this.end = end;
         this.slots = slots;
         view = slots != null && slots.isEmpty() ? null : View.until(end, null);
+    }
+
+    private RocksIterator open(View view) {
+        if (iterator != null) {
+            iterator.close();
+        }
         // Any other scan passes each block once, and would only push those of these out of the cache.
         boolean seeksRows = slots != null || skipped != null;
-        iterator = view == null
-                ? null
-                : database.rocks.newIterator(seeksRows ? view.forRows() : view.options.setFillCache(false));
+        iterator = database.rocks.newIterator(seeksRows ? view.forRows() : view.options.setFillCache(false));
+        return iterator;
     }
 
     void seek(ByteString start) throws RocksDBException {
-        if (iterator != null) {
+        if (view != null) {
+            RocksIterator at = open(view);
             ByteString first = slots == null ? start : startOf(slots.getLong(0));
-            jump(iterator, Keys.ORDER.compare(first, start) > 0 ? first : start);
-            settle(iterator);
+            jump(at, Keys.ORDER.compare(first, start) > 0 ? first : start);
+            settle(at);
         }
     }
 
     /** From now on it goes backwards, down to that key. Only within one row. */
     void seekLast(ByteString downTo) throws RocksDBException {
-        lowest = downTo;
-        seekBelow(Objects.requireNonNull(iterator), end);
-        settleBackwards(iterator, downTo);
+        goesBackwards = true;
+        Objects.requireNonNull(view).downTo(downTo.toByteArray());
+        stepBack();
+    }
+
+    /** Goes to the last key below the present one, or else below the end. */
+    private void stepBack() throws RocksDBException {
+        database.stampOrder.keepDuring(breaks -> {
+            RocksIterator at = iterator;
+            if (at != null && breaks == breaksAtOpening) {
+                at.prev();
+            } else {
+                breaksAtOpening = breaks;
+                at = open(Objects.requireNonNull(view));
+                seekBelow(at, key == null ? end : key.toByteArray());
+            }
+            settleBackwards(at);
+        });
     }
 
     private static void seekBelow(RocksIterator at, byte[] bound) throws RocksDBException {
@@ -65,10 +91,9 @@ final class StoredKeys implements AutoCloseable {
         }
     }
 
-    private void settleBackwards(RocksIterator at, ByteString downTo) throws RocksDBException {
+    private void settleBackwards(RocksIterator at) throws RocksDBException {
         while (true) {
-            ByteString found = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
-            key = found == null || Keys.ORDER.compare(found, downTo) < 0 ? null : found;
+            key = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
             DeadSpans.Span dead = key == null || skipped == null ? null : skipped.around(key.toByteArray());
             if (dead == null) {
                 return;
@@ -88,9 +113,8 @@ final class StoredKeys implements AutoCloseable {
     }
 
     void next() throws RocksDBException {
-        if (lowest != null) {
-            Objects.requireNonNull(iterator).prev();
-            settleBackwards(iterator, lowest);
+        if (goesBackwards) {
+            stepBack();
         } else {
             Objects.requireNonNull(iterator).next();
             settle(iterator);
@@ -140,7 +164,9 @@ final class StoredKeys implements AutoCloseable {
     public void close() {
         if (iterator != null) {
             iterator.close();
-            Objects.requireNonNull(view).close();
+        }
+        if (view != null) {
+            view.close();
         }
     }
 }

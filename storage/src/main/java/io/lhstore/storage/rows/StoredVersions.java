@@ -51,17 +51,32 @@ final class StoredVersions implements AutoCloseable {
     }
 
     StoredVersions(Database database, long stamp, long lastPosition, @Nullable Snapshot snapshot) {
-        view = View.until(Database.after(lastPosition), stamp, snapshot);
+        this(database, View.until(Database.after(lastPosition), stamp, snapshot));
+    }
+
+    private StoredVersions(Database database, View view) {
+        this.view = view;
         entries = database.rocks.newIterator(view.options.setIterStartTs(oldest).setFillCache(false));
+    }
+
+    /** At the span's first entry. It ends with the span, since RocksDB would pass all cleared keys after it in one call. */
+    static StoredVersions in(Database database, Span span, long stamp) throws RocksDBException {
+        StoredVersions stored =
+                new StoredVersions(database, View.until(span.to().toByteArray(), stamp, null));
+        try {
+            stored.seek(span.from());
+            return stored;
+        } catch (RocksDBException e) {
+            stored.close();
+            throw e;
+        }
     }
 
     /** Also those that end in a tombstone, which only a cache may still have of a block that was blanked. */
     static Set<ByteString> keysIn(Database database, Span span) throws RocksDBException {
         Set<ByteString> keys = new TreeSet<>(Keys.ORDER);
-        try (StoredVersions stored =
-                new StoredVersions(database, View.NEWEST, span.positions().last())) {
-            stored.seek(span.from());
-            for (ByteString key; (key = stored.key()) != null && span.contains(key); stored.next(key)) {
+        try (StoredVersions stored = in(database, span, View.NEWEST)) {
+            for (ByteString key; (key = stored.key()) != null; stored.next(key)) {
                 keys.add(key);
             }
         }
