@@ -25,7 +25,7 @@ _PREAMBLE = b"LHST\0\0\0\1"
 _HEADER = struct.Struct(">II")
 _FRAME_BYTES = 32 << 20
 _FRAME_TARGET_BYTES = 1 << 20
-_OLDEST_LEVEL = 4
+_OLDEST_LEVEL = 5
 _PING_TICKS = 3
 _IDLE_TICKS = 50
 #: Of a request's time. The rest is for another node, in case only the way to this one is slow.

@@ -22,8 +22,6 @@ import java.util.function.ToLongBiFunction;
  * one string of bytes from the loader to every replica's log, and what is read from it shares its memory.
  */
 public final class LoadPage {
-    public static final int PUT_FEATURE_LEVEL = 5;
-
     private final CodedInputStream in;
     private ByteString key = ByteString.EMPTY;
     private ByteString value = ByteString.EMPTY;

@@ -12,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param end the first key beyond them, or empty for the row's end, or null for one key
  */
 public record RowSpan(ByteString from, @Nullable ByteString end) {
-    /** From this level on, nodes list and recheck spans. */
-    public static final int FEATURE_LEVEL = 5;
-
     /** Turns are only advice, so a user's column of this name comes to no harm. */
     private static final ByteString WHOLE_ROW = ByteString.copyFrom("\377lhrow\377", ISO_8859_1);
 

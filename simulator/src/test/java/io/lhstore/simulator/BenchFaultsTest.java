@@ -487,16 +487,6 @@ class BenchFaultsTest extends Script {
         cluster.hosts().forEach(Host::start);
     }
 
-    @Test
-    void nothingIsBenchedWhileAnOlderProgramMayRun() {
-        featureLevel = 4;
-        start(3, 1);
-        cluster.host(3).kill();
-        seconds(10);
-        assertThat(counter("benches")).isZero();
-        cluster.host(3).start();
-    }
-
     private static List<Host> in(String zone, List<Host> hosts) {
         return hosts.stream().filter(host -> host.self().getZone().equals(zone)).toList();
     }

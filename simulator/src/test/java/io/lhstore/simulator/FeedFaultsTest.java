@@ -8,7 +8,6 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.FeedOrder;
@@ -124,13 +123,6 @@ class FeedFaultsTest extends Script {
         ids.forEach(_ -> cluster.add(Member.Role.ANY));
 
         assertThat(read().getDetail()).contains("too old", "recovered");
-    }
-
-    @Test
-    void noneIsCreatedWhileAnOlderNodeWouldCleanUpItsDeletions() {
-        featureLevel = FeedStates.FEATURE_LEVEL - 1;
-        start(3, 1);
-        assertThatThrownBy(() -> create(timestamp(), HOUR, false)).hasMessageContaining("finish upgrading");
     }
 
     private void pass(long millis) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Client;
@@ -87,14 +86,6 @@ class HotReadsTest extends Script {
             victim.start();
             seconds(1);
         }
-    }
-
-    @Test
-    void nobodyIsSentToRelaysThatMayNotUnderstand() {
-        featureLevel = FeatureLevel.OLDEST;
-        startCrowd(40, Options.Path.DIRECT);
-        world.run(300 * MILLI);
-        assertThat(await(ask(leader(0), getAt(KEY, timestamp()))).getRelays()).isZero();
     }
 
     private List<CompletableFuture<Response>> relayTogether(long... snapshots) {

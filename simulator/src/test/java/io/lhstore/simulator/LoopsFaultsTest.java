@@ -10,7 +10,6 @@ import io.lhstore.client.admin.Status;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -173,30 +172,6 @@ class LoopsFaultsTest extends Script {
                 .allMatch(loop -> loop.inspect().getCountersOrThrow("observer_tickets") > 2, "has been served");
         until("all is done", () -> handled.size() >= 300);
         assertThat(handled).doesNotHaveDuplicates();
-    }
-
-    @Test
-    void laterLoopsWaitForTheEndOfAnUpgrade() {
-        loopsEach = 1;
-        featureLevel = FeatureLevel.OLDEST;
-        start(3, BUCKETS);
-        List<Host> old = cluster.hosts();
-        cluster.loops = 3;
-        Host added = cluster.add(Member.Role.ANY);
-        seconds(10);
-        assertThat(cluster.layout.members()).hasSize(4);
-        writeEverywhere(client().ignoringLoops());
-
-        for (Host host : old) {
-            host.crash();
-            host.install(FeatureLevel.SUPPORTED);
-            host.start();
-            seconds(5);
-        }
-
-        eventually(
-                "all hold buckets",
-                () -> added.loops().stream().allMatch(loop -> loop.inspect().getReplicaCount() > 0));
     }
 
     @Test

@@ -89,15 +89,15 @@ class MeetingFaultsTest extends Script {
 
     @Test
     void anUpgradedClusterBenchesItsDead() {
-        featureLevel = 4;
+        featureLevel = 5;
         start(3, 2);
         for (Host host : cluster.hosts()) {
             host.crash();
-            host.install(5);
+            host.install(6);
             host.start();
             seconds(3);
         }
-        until("the level rises", () -> cluster.layout.featureLevel() == 5);
+        until("the level rises", () -> cluster.layout.featureLevel() == 6);
         cluster.host(1).kill();
         seconds(5);
         cluster.host(2).crash();

@@ -12,7 +12,6 @@ import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.NodeInfo.Replica;
@@ -464,23 +463,6 @@ class MendFaultsTest extends Script {
         return cluster.running().stream()
                 .filter(host -> host.disk().rows().keys().contains(Recorded.encode(key)))
                 .toList();
-    }
-
-    /** Nodes of the previous release give no answer to a request for rows. */
-    @Test
-    void aDamagedLeaderGivesWayToSoundReplicasThatCannotMendIt() {
-        featureLevel = FeatureLevel.OLDEST;
-        startWith(3, "a/");
-        Hold<PeerMessage> requests = hold(PeerMessage.class, PeerMessage::hasMendRequest);
-        rot(leader(0), "a/");
-        boolean isServed = await(read(client(impatient(30_000)), "a/").handle((_, failure) -> failure == null));
-        long transfers = counter("leader_transfers");
-        seconds(30);
-        assertThat(counter("leader_transfers")).as("it is not handed back").isEqualTo(transfers);
-
-        requests.release();
-        assertThat(get("a/")).isEqualTo("kept");
-        assertThat(isServed).as("the key is served").isTrue();
     }
 
     private Host leaveOneBehind(String key) {

@@ -3,7 +3,6 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.AdminRequest.Configure;
 import io.lhstore.protocol.wire.Member;
@@ -121,18 +120,5 @@ class ResizeFaultsTest extends Script {
                 .isEqualTo(Code.OK);
         world.run(5 * World.SECOND);
         assertThat(locks()).isZero();
-    }
-
-    @Test
-    void nothingChangesBeforeTheUpgradeHasEnded() {
-        featureLevel = FeatureLevel.OLDEST;
-        start(5, 1);
-
-        assertThat(order(Configure.newBuilder().setReplicas(5)).getCode()).isEqualTo(Code.UNSUPPORTED);
-        assertThat(order(Configure.newBuilder().putSet("bulk-percent", 5)).getCode())
-                .isEqualTo(Code.UNSUPPORTED);
-        assertThat(order(Configure.newBuilder().addRevoke("1f")).getCode()).isEqualTo(Code.UNSUPPORTED);
-        assertThat(order(Configure.newBuilder().setRetentionMillis(9000)).getCode())
-                .isEqualTo(Code.OK);
     }
 }

@@ -5,7 +5,6 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.reads.Spans;
@@ -214,24 +213,6 @@ class SerializableFaultsTest extends Script {
         writers.forEach(this::await);
         assertThat(runs).hasValueBetween(4, 5);
         assertThat(world.now() - ended).as("its turn ends with it").isLessThan(700 * MILLI);
-    }
-
-    @Test
-    void beforeTheUpgradeHasEndedNothingGoesUnchecked() {
-        featureLevel = 4;
-        start(3, 2);
-        Client thin = client(Options.DEFAULT.with(Options.Path.COORDINATED));
-        Hold<Request> orders =
-                hold(Request.class, request -> request.getCoordinate().hasCommit());
-        Recorded txn = begin(thin).serializable();
-        await(on(thin, () -> txn.get(List.of(X, Y))));
-        assertThatThrownBy(() ->
-                        await(on(thin, () -> txn.page(new RowSpan(Recorded.encode(X), ByteString.EMPTY), true, 1))))
-                .hasMessageContaining("finish upgrading");
-        assertThatThrownBy(() -> await(on(thin, txn.write(Y, "unchecked")::commit)))
-                .hasMessageContaining("finish upgrading");
-        assertThat(orders.caught).isEmpty();
-        assertThat(get(Y)).isNull();
     }
 
     private CompletableFuture<Void> keepWriting(Worker worker, String key, CompletableFuture<?> until) {

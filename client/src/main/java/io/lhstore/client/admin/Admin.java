@@ -19,8 +19,6 @@ import io.lhstore.client.feed.Feeds;
 import io.lhstore.client.standby.Standby;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
-import io.lhstore.protocol.request.LiveChanges;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -402,10 +400,6 @@ public final class Admin {
     }
 
     private Configuration configure(AdminRequest.Configure.Builder change) {
-        if (LiveChanges.areIn(change)
-                && !FeatureLevel.isSupportedByAll(LiveChanges.FEATURE_LEVEL, cluster.confirmedLayout())) {
-            throw new RefusedException(FeatureLevel.advice(LiveChanges.FEATURE_LEVEL));
-        }
         record(AdminRequest.newBuilder().setConfigure(change));
         return configuration();
     }

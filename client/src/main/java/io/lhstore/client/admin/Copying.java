@@ -14,8 +14,6 @@ import io.lhstore.client.driver.ScanPages;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.table.ContinuousPlans;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -181,11 +179,6 @@ public final class Copying {
 
     /** Has any node direct the errand. If that one falls silent or is unfit, another goes on from what is done. */
     ErrandState direct(Errand errand, Consumer<ErrandState> progress) {
-        // An older node would pass over the time, and restore the newest link.
-        if ((errand.hasContinuous() || errand.getRestore().getTo() != 0)
-                && newestLayout().featureLevel() < ContinuousPlans.FEATURE_LEVEL) {
-            throw new RefusedException("for restore points, " + FeatureLevel.advice(ContinuousPlans.FEATURE_LEVEL));
-        }
         Errand timed = errand.hasBackup()
                 ? errand.toBuilder().setTimeoutMillis(driver.timeoutMillis()).build()
                 : errand;

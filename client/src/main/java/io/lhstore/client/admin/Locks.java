@@ -66,7 +66,6 @@ record Locks(Cluster cluster, Driver driver) {
         return outcome;
     }
 
-    /** A node of 0.4.0 gives its oldest locks, whoever holds them. */
     private Survey search(long start) {
         return cluster.survey(
                 Request.Inspect.newBuilder().setLocks(100).setLocksOf(start).build());

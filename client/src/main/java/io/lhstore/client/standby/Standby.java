@@ -5,7 +5,6 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
 import io.lhstore.client.driver.Driver;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -81,8 +80,6 @@ public final class Standby {
                     == cluster.layout().parameters().getCluster()) {
                 throw new RefusedException(
                         "a cluster can't be its own standby: give this command to the standby, with --of the source");
-            } else if (answer.getTable().getFeatureLevel() < StandbyPlans.FEATURE_LEVEL) {
-                throw new RefusedException("at the source, " + FeatureLevel.advice(StandbyPlans.FEATURE_LEVEL));
             } else if (Restorations.running(answer.getTable().getJobsList()) != null) {
                 throw new RefusedException("the source is being restored, or is a standby itself");
             }

@@ -63,7 +63,7 @@ class OldNodesTest {
 
     @Test
     void anOrderReachesNoNodeThatIsTooOld() {
-        try (Store store = cluster(3)) {
+        try (Store store = cluster(4)) {
             assertThatThrownBy(() -> store.admin().holds().keepDeletions("h", 2, Duration.ofHours(1)))
                     .isInstanceOf(RefusedException.class)
                     .hasMessageContaining(ADVICE);
@@ -76,11 +76,11 @@ class OldNodesTest {
 
     @Test
     void onlyTheNewestNodesDirectABackup() {
-        try (Store store = cluster(4, 4, 5)) {
+        try (Store store = cluster(5, 5, 6)) {
             for (int i = 0; i < 20; i++) {
                 store.admin().backups().resuming(i % 2 == 0).save(PLACE);
             }
-            assertThat(ordered).containsOnly(5);
+            assertThat(ordered).containsOnly(6);
         }
     }
 

@@ -118,7 +118,6 @@ public final class Admission {
                 .setDiskAtFloor(reserve.isAtFloor())
                 .setLockFavoured(rule.favoured())
                 .setLockCutoff(rule.cutoff())
-                .setStartDelayMillis(shares.startDelay.millis())
                 .setRationed(shares.rationed())
                 .setPressure(shares.pressure());
     }

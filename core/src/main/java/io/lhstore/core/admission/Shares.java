@@ -36,8 +36,6 @@ public final class Shares {
 
     private static final int LONGEST_BELIEVED_MILLIS = 60_000;
 
-    final StartDelay startDelay = new StartDelay();
-
     private final Settings settings;
     private final Counters counters;
     private final LongSupplier clock;
@@ -194,7 +192,6 @@ public final class Shares {
             Account account = accounts.all().get(i);
             holdTo(account, yields(account) ? forBatch * mostOfBatch / allOfBatch : share, now, millis);
         }
-        startDelay.tick(millis, queue.length(), (rationed & ~ClientTag.BATCH_MARK) != 0);
     }
 
     private boolean yields(Account account) {

@@ -13,7 +13,6 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.table.Layout;
-import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
@@ -125,10 +124,6 @@ public final class Genesis {
             require(member.getId() == addresses.size(), "nodes must be numbered from 1, in order");
             require(member.getState() == Member.State.UP, "every node must start as up");
         }
-        require(
-                Roster.commonLevel(init.getMembersList().stream()) >= Loops.FEATURE_LEVEL
-                        || addresses.stream().allMatch(address -> Loops.index(address) == 0),
-                "some nodes run several loops, which others are too old to reach: upgrade them first");
         require(
                 init.getMembers(0).getRole() != Member.Role.RELAY,
                 "the first node hosts the control group, so it cannot be a relay");

@@ -6,9 +6,6 @@ import java.util.List;
 
 /** What the parts of a node that read its rows need to know of the mending of {@link Holes}. */
 public interface Mending {
-    /** From this feature level on, a snapshot may have holes, and all nodes answer questions about their rows. */
-    int LEVEL = 5;
-
     /** Nothing is ever mended, and nothing is given up. */
     Mending NONE = new Mending() {};
 
@@ -41,11 +38,6 @@ public interface Mending {
 
     /** Whether these keys have a hole that another replica may yet mend. */
     default boolean awaitsMend(Span span) {
-        return false;
-    }
-
-    /** Whether these keys have a hole that the others were asked for in vain, while some may run a release that can't mend. */
-    default boolean awaitsUpgrade(Range range) {
         return false;
     }
 

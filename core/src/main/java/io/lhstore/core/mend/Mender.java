@@ -128,19 +128,12 @@ public final class Mender implements Mending {
 
     @Override
     public boolean isLost(Span span) {
-        return context.layout.featureLevel() >= LEVEL && firstBeyond(lost.within(span), span) == null;
+        return firstBeyond(lost.within(span), span) == null;
     }
 
     @Override
     public boolean awaitsMend(Span span) {
         return !context.rows.holes().within(span).stream().allMatch(hole -> isLost(hole.span()));
-    }
-
-    @Override
-    public boolean awaitsUpgrade(Range range) {
-        return !resting.isEmpty()
-                && context.layout.featureLevel() < LEVEL
-                && !resting.within(Span.of(range)).isEmpty();
     }
 
     @Override
@@ -150,7 +143,7 @@ public final class Mender implements Mending {
 
     @Override
     public boolean mayGiveUp(Range range, long applied) {
-        return context.layout.featureLevel() < LEVEL || oldRows.areSpare(range, applied);
+        return oldRows.areSpare(range, applied);
     }
 
     @Override

@@ -271,7 +271,7 @@ final class Membership {
             send(joiner.getAddress(), tables.forNode(context.layout, context.layout.version(), 0));
         } else if (listed(context.layout.members(), joiner.getAddress()) != null) {
             welcome(joiner.getAddress(), 0, tablePage);
-        } else if (Loops.index(joiner.getAddress()) == 0 || context.layout.featureLevel() >= Loops.FEATURE_LEVEL) {
+        } else {
             admit.accept(joiner);
         }
     }

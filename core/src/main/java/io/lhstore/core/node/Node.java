@@ -26,7 +26,6 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.core.sweep.Sweeper;
 import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.BucketState;
@@ -281,7 +280,7 @@ public final class Node {
                 .setBuckets(context.layout.buckets())
                 .setTableVersion(context.layout.version())
                 .setInvitesCoordination(coordination.invites())
-                .setStrained(context.fitness.of(context.self()) != Health.SOUND || mender.awaitsUpgrade(Range.ALL))
+                .setStrained(context.fitness.of(context.self()) != Health.SOUND)
                 .setLeaving(context.peers.isGone(context.self()));
     }
 

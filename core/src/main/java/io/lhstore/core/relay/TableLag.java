@@ -18,7 +18,7 @@ public final class TableLag {
     }
 
     public void heard(int node, long version) {
-        if (version > context.layout.version() && context.layout.featureLevel() >= Uplinks.FEATURE_LEVEL) {
+        if (version > context.layout.version()) {
             informant = node;
             informedAt = context.now();
             forAsking.note(version, informedAt);

@@ -11,8 +11,6 @@ import java.util.function.IntPredicate;
 
 /** The relays through which this node reaches the oracle and the control group, and which of them to use now. */
 public final class Uplinks {
-    public static final int FEATURE_LEVEL = 5;
-
     /** The oracle may not be asked just now. */
     public static final int NOBODY = -1;
 
@@ -82,7 +80,7 @@ public final class Uplinks {
                 context.layout.membersVersion(),
                 List.copyOf(context.layout.replicas(Groups.ORACLE)),
                 List.copyOf(context.layout.replicas(Groups.CONTROL)));
-        if (self != null && context.layout.featureLevel() >= FEATURE_LEVEL && !inputs.equals(drawnFrom)) {
+        if (self != null && !inputs.equals(drawnFrom)) {
             drawnFrom = inputs;
             relays = RelayTree.uplinks(self, context.layout, context.settings.getInt(Setting.NODES_PER_RELAY));
             failedUntil.keySet().retainAll(relays);

@@ -18,8 +18,6 @@ import org.jspecify.annotations.NullMarked;
 /** Which nodes this one's groups should bench, and which they should wait for no longer. */
 @NullMarked
 final class Absentees {
-    private static final int FEATURE_LEVEL = 5;
-
     /**
      * In times that it takes to count as down. A process that has ended returns unproven, and so is of no use without both
      * of the pair anyway. One that is only silent could stand in for either at once, were it not benched.
@@ -129,7 +127,7 @@ final class Absentees {
 
     /** Where all disks are trusted, no restart stops a group, and a bench has only its price. */
     private boolean benchesAnybody() {
-        return context.layout.featureLevel() >= FEATURE_LEVEL && !context.settings.isOn(Setting.TRUST_DISK);
+        return !context.settings.isOn(Setting.TRUST_DISK);
     }
 
     private boolean isDown(int node) {

@@ -16,7 +16,6 @@ import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Configuration;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.SharedVote;
 import io.lhstore.raft.Leader;
@@ -83,7 +82,7 @@ final class Mover {
             return;
         } else if (isRemoved(replica.group(), standingConfigurationIndex(raft, placement))) {
             leave(replica);
-        } else if (leader != null && (escapes(replica, leader, placement) || givesWayToSoundRows(replica, leader))) {
+        } else if (leader != null && escapes(replica, leader, placement)) {
             return;
         } else if (leader != null
                 && replica.service() != null
@@ -173,28 +172,6 @@ final class Mover {
             transfer(replica, leader, successor.get());
         }
         return successor.isPresent();
-    }
-
-    /** A node of the last release mends nobody, but can serve the keys. This node's frames ask it not to hand back. */
-    private boolean givesWayToSoundRows(Replica replica, Leader leader) {
-        Range range = replica.range();
-        if (range == null || !context.rows.mending().awaitsUpgrade(range)) {
-            return false;
-        }
-        for (int voter : replica.raft().configuration().getVotersList()) {
-            Member member = context.layout.member(voter);
-            if (voter != context.self()
-                    && member != null
-                    && member.getFeatureLevel() < Mending.LEVEL
-                    && leader.isHealthy(voter)
-                    && context.fitness.isFit(voter)) {
-                if (!leader.isHandingOver() && isRested(replica)) {
-                    transfer(replica, leader, voter);
-                }
-                return true;
-            }
-        }
-        return false;
     }
 
     /**

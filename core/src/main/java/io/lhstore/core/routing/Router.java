@@ -293,9 +293,8 @@ public final class Router {
     void route(RoutedCall call) {
         call.group = directory.groupOf(call.request());
         Replica replica = directory.replica(call.group);
-        if (call.request().getGet().getRelays() != 0
-                && (replica == null || replica.service() == null)
-                && relays(call)) {
+        if (call.request().getGet().getRelays() != 0 && (replica == null || replica.service() == null)) {
+            relay(call);
             return;
         }
         call.via = replica;
@@ -333,11 +332,8 @@ public final class Router {
         }
     }
 
-    /** For the read of a hot key. Returns false if this node has yet to learn that leaders understand a relay. */
-    private boolean relays(RoutedCall call) {
-        if (context.layout.featureLevel() < ReadRelays.FEATURE_LEVEL) {
-            return false;
-        }
+    /** For the read of a hot key. */
+    private void relay(RoutedCall call) {
         ByteString key = call.request().getKey();
         int wanted = call.request().getGet().getRelays();
         int self = context.self();
@@ -349,7 +345,6 @@ public final class Router {
         } else {
             forward(call, other, call.request());
         }
-        return true;
     }
 
     /** Returns false if the oracle itself is to be asked. */

@@ -63,6 +63,6 @@ final class ReadRates {
     private boolean relaysWouldHelp() {
         long senders =
                 (long) context.surroundings.clients() + context.layout.members().size();
-        return context.layout.featureLevel() >= ReadRelays.FEATURE_LEVEL && senders * READS_PER_SENDER >= hotPerSecond;
+        return senders * READS_PER_SENDER >= hotPerSecond;
     }
 }

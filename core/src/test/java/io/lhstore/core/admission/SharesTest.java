@@ -148,16 +148,6 @@ class SharesTest {
     }
 
     @Test
-    void clientsThatKnowNoPermitsAreDelayedOnlyWhileAFloodLasts() {
-        turns(200, 60, 100);
-        assertThat(shares.startDelay.millis()).isZero();
-        turns(500, 30, 2000);
-        assertThat(shares.startDelay.millis()).isBetween(9000, 11_000);
-        turns(300, 0, 500);
-        assertThat(shares.startDelay.millis()).isZero();
-    }
-
-    @Test
     void theLineIsBoundedAndKeepsNobodyBeyondItsPatience() {
         turns(20, 30, 2000);
         int wishes = 200_000;

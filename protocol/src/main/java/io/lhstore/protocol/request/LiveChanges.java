@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Orders that change the number of replicas, the nodes' settings, or the certificates that they refuse. */
 public final class LiveChanges {
-    public static final int FEATURE_LEVEL = 5;
     public static final int MOST_REPLICAS = 7;
 
     private LiveChanges() {}

@@ -1,12 +1,9 @@
 package io.lhstore.protocol.request;
 
-import io.lhstore.protocol.LoadPage;
-import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
-import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.util.function.Function;
@@ -19,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 public enum Operation {
     GET(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::keyed),
     SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::scan),
-    LIST_SPAN(Target.BUCKET, Stage.READ, Access.CLIENT, RowSpan.FEATURE_LEVEL, Validation::listSpan),
-    RECHECK(Target.BUCKET, Stage.READ, Access.CLIENT, RowSpan.FEATURE_LEVEL, Validation::recheck),
+    LIST_SPAN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::listSpan),
+    RECHECK(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::recheck),
     CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::changes),
     TURN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::keyed),
     ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askRoom),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::prewrite),
     LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, Validation::load),
-    PUT_PAGE(Target.BUCKET, Stage.LOCK, Access.CLIENT, LoadPage.PUT_FEATURE_LEVEL, Validation::putPage),
+    PUT_PAGE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::putPage),
     COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::commit),
     ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::keyed),
     CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, Validation::keyed),
@@ -42,8 +39,8 @@ public enum Operation {
     HOLD(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::hold),
     HOLD_DELETIONS(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::hold),
     LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::none),
-    DEFINE_FEED(Target.CONTROL, Stage.OTHER, Access.ADMIN, FeedStates.FEATURE_LEVEL, Validation::feed),
-    USE_FEED(Target.CONTROL, Stage.OTHER, Access.CLIENT, FeedStates.FEATURE_LEVEL, Validation::feed),
+    DEFINE_FEED(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::feed),
+    USE_FEED(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::feed),
     UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
     DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::defineObserver),
     DROP_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
@@ -51,11 +48,11 @@ public enum Operation {
     REMOVE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
 
     JOB(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::job),
-    STANDBY(Target.CONTROL, Stage.OTHER, Access.ADMIN, StandbyPlans.FEATURE_LEVEL, Validation::job),
-    CONTINUOUS_BACKUP(Target.CONTROL, Stage.OTHER, Access.ADMIN, ContinuousPlans.FEATURE_LEVEL, Validation::job),
+    STANDBY(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::job),
+    CONTINUOUS_BACKUP(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::job),
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
     /** The same with the number of replicas, settings or certificates. */
-    RECONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, LiveChanges.FEATURE_LEVEL, Validation::configure),
+    RECONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
     CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, Validation::none),

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What nodes and commands alike read from the record of a continuous backup. */
 public final class ContinuousPlans {
-    public static final int FEATURE_LEVEL = 5;
     public static final Duration DEFAULT_EVERY = Duration.ofMinutes(1);
     public static final Duration DEFAULT_KEEP = Duration.ofDays(7);
 

@@ -14,7 +14,7 @@ public final class FeatureLevel {
     public static final int SUPPORTED = 6;
 
     /** The lowest that another program must support to be worked with. All of it is in use, whatever a stored table says. */
-    public static final int OLDEST = 4;
+    public static final int OLDEST = 5;
 
     private FeatureLevel() {}
 

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What the table's feeds mean, for nodes and clients alike. Times are Unix times. */
 public final class FeedStates {
-    public static final int FEATURE_LEVEL = 5;
     public static final Duration DEFAULT_LIMIT = Duration.ofDays(7);
 
     private static final long LONGEST_LIMIT_MILLIS = TimeUnit.DAYS.toMillis(365);

@@ -12,9 +12,6 @@ import java.util.function.IntPredicate;
 public final class Loops {
     public static final int MOST = 64;
 
-    /** No earlier node can reach any loop of a process but its first. */
-    public static final int FEATURE_LEVEL = 5;
-
     private Loops() {}
 
     public static String address(String process, int index) {

@@ -11,7 +11,6 @@ import org.jspecify.annotations.NullMarked;
 /** The nodes at which the reads of a hot key meet. Readers whose tables differ share less, but any node will do. */
 @NullMarked
 public final class ReadRelays {
-    public static final int FEATURE_LEVEL = 5;
     /** Of one key. With more, each would have to gather its reads for too long. */
     public static final int MOST = 64;
     /** A prime above any number of members, so that a key's relays are distinct, and seldom loops of one process. */

@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * from S until the next snapshot shows exactly S.
  */
 public final class StandbyPlans {
-    public static final int FEATURE_LEVEL = 5;
-
     /** Readers of a snapshot are given so many timestamps from it on. */
     public static final long SPAN = Limits.TIMESTAMP_BATCH;
 

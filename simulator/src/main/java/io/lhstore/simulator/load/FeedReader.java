@@ -11,8 +11,6 @@ import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.table.FeedStates;
-import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
@@ -36,7 +34,6 @@ import java.util.function.Function;
 final class FeedReader {
     private static final String NAME = "copy";
 
-    private final Layout layout;
     private final Worker worker;
     private final Client client;
     private final World world;
@@ -50,8 +47,7 @@ final class FeedReader {
     private final List<FeedPart> acknowledged = new ArrayList<>();
     private boolean exists;
 
-    FeedReader(Layout layout, Worker worker, boolean mayEnd, long duration) {
-        this.layout = layout;
+    FeedReader(Worker worker, boolean mayEnd, long duration) {
         this.worker = worker;
         this.mayEnd = mayEnd;
         client = worker.client;
@@ -65,11 +61,7 @@ final class FeedReader {
             if (stopped.getAsBoolean()) {
                 return;
             }
-            if (layout.featureLevel() < FeedStates.FEATURE_LEVEL) {
-                start(stopped);
-            } else {
-                worker.launch(() -> exists ? round() : create(), _ -> start(stopped));
-            }
+            worker.launch(() -> exists ? round() : create(), _ -> start(stopped));
         });
     }
 

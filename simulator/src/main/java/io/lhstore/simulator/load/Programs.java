@@ -78,11 +78,7 @@ public final class Programs {
     Program writer() {
         Program program = dice.pick(writers);
         boolean serializable = dice.chance(serializableShare);
-        return (client, txn) -> program.run(client, serializable && hasSpans(client) ? txn.serializable() : txn);
-    }
-
-    static boolean hasSpans(Client client) {
-        return client.engine.featureLevel() >= RowSpan.FEATURE_LEVEL;
+        return (client, txn) -> program.run(client, serializable ? txn.serializable() : txn);
     }
 
     Program reader() {
@@ -137,9 +133,7 @@ public final class Programs {
     private CompletableFuture<?> span(Client client, Recorded txn) {
         ByteString from = Recorded.encode(key());
         RowSpan span = new RowSpan(from, RowSpan.endAt(from, ByteString.copyFromUtf8(dice.pick(COLUMNS))));
-        return hasSpans(client)
-                ? txn.serializable().page(span, dice.nextBoolean(), pageSize()).thenCompose(page -> txn.get(HOT))
-                : txn.start();
+        return txn.serializable().page(span, dice.nextBoolean(), pageSize()).thenCompose(page -> txn.get(HOT));
     }
 
     /** Keeps its snapshot while others write, and perhaps while the safe point passes it. */

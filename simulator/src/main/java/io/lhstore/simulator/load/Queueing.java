@@ -51,7 +51,7 @@ public final class Queueing {
     }
 
     public CompletableFuture<?> job(Worker worker) {
-        if (!Programs.hasSpans(worker.client) || dice.chance(0.3)) {
+        if (dice.chance(0.3)) {
             return worker.transact((client, txn) -> add(txn), true);
         } else if (dice.chance(0.2)) {
             return worker.transact((client, txn) -> audit(txn), false);
@@ -72,9 +72,7 @@ public final class Queueing {
 
     /** For a worker that dies in its commit. */
     CompletableFuture<?> claimAndAdd(Client client, Recorded txn) {
-        return Programs.hasSpans(client)
-                ? claim(client, txn, new ArrayList<>()).thenCompose(claimed -> add(txn))
-                : add(txn);
+        return claim(client, txn, new ArrayList<>()).thenCompose(claimed -> add(txn));
     }
 
     private CompletableFuture<Void> add(Recorded txn) {

@@ -8,7 +8,6 @@ import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
@@ -93,8 +92,7 @@ public final class Workload {
                 new Client(cluster, history, "mirror", Options.DEFAULT),
                 !scenario.faults().isEmpty());
         new Mirror(cluster, follower, upheaval, scenario.duration()).start(() -> stopped);
-        new FeedReader(cluster.layout, follower, upheaval != Mirror.Upheaval.NONE, scenario.duration())
-                .start(() -> stopped);
+        new FeedReader(follower, upheaval != Mirror.Upheaval.NONE, scenario.duration()).start(() -> stopped);
     }
 
     private Worker hire() {
@@ -153,7 +151,7 @@ public final class Workload {
         if (dice.chance(abandonShare)) {
             return worker.abandon(programs.writer(), dice.pick(List.of(CommitStage.values())));
         }
-        if (dice.chance(importShare) && worker.client.engine.featureLevel() >= LoadPage.PUT_FEATURE_LEVEL) {
+        if (dice.chance(importShare)) {
             return programs.importOne(Recorded.begin(worker.client, false));
         }
         if (!dice.chance(readShare)) {

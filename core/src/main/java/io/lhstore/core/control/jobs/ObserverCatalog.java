@@ -10,15 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The observers as they will be in the next change of the table. */
 public final class ObserverCatalog {
-    private static final int LAST_DROP_LEVEL = 5;
-
-    private final Layout layout;
-
     private ObserverSet observers;
 
     public ObserverCatalog(Layout layout) {
         observers = layout.observers();
-        this.layout = layout;
     }
 
     public ObserverSet observers() {
@@ -55,10 +50,7 @@ public final class ObserverCatalog {
 
     public void drop(String name) {
         // Even of a name that is not here: a bucket may still have one that a recovery has forgotten.
-        if (layout.featureLevel() >= LAST_DROP_LEVEL) {
-            observers =
-                    observers.toBuilder().setLastDrop(observers.getVersion()).build();
-        }
+        observers = observers.toBuilder().setLastDrop(observers.getVersion()).build();
         List<ObserverDefinition> rest = without(name);
         if (rest.size() < observers.getObserversCount()) {
             observers = next().clearObservers()

@@ -1,6 +1,5 @@
 package io.lhstore.core.control.members;
 
-import io.lhstore.core.relay.Uplinks;
 import io.lhstore.core.relay.VersionAges;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.table.Layout;
@@ -29,7 +28,7 @@ public final class ViewBarrier {
         ages.note(layout.version(), now);
         long due = ages.asOf(now - 2 * (lateMillis + allowance));
         long[] views = live.stream().mapToLong(host -> host.oldestView).sorted().toArray();
-        int excused = layout.featureLevel() >= Uplinks.FEATURE_LEVEL ? views.length / NODES_PER_LATE_ONE : 0;
+        int excused = views.length / NODES_PER_LATE_ONE;
         version = views.length == 0 ? Long.MAX_VALUE : Math.clamp(due, views[0], views[excused]);
     }
 

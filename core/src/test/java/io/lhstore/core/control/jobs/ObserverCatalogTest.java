@@ -20,13 +20,13 @@ class ObserverCatalogTest {
     }
 
     @Test
-    void aDropOfAnyNameIsRecordedOnceEveryReplicaGoesByIt() {
+    void aDropOfAnyNameIsRecorded() {
         Layout layout = new Layout();
         layout.apply(Table.newBuilder().setVersion(1).setFeatureLevel(4).build());
         ObserverCatalog catalog = new ObserverCatalog(layout);
         catalog.define(ObserverDefinition.newBuilder().setName("known").build());
         catalog.drop("known");
-        assertThat(catalog.observers().getLastDrop()).isZero();
+        assertThat(catalog.observers().getLastDrop()).isEqualTo(1);
 
         layout.apply(
                 layout.since(1).toBuilder().setVersion(2).setFeatureLevel(5).build());
