@@ -80,6 +80,29 @@ def test_no_commit_fails_while_the_agent_hangs_dies_and_returns(secured: LocalCl
         assert int(store.transact(lambda tx: tx.get(row, ""))) == commits
 
 
+def test_a_worker_keeps_to_its_own_cluster_if_the_name_leads_the_agent_to_another(
+    secured: LocalCluster, tmp_path: Path, row: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    certs, port = secured.folder / "certs", secured.addresses.rpartition(":")[2]
+    own = f"127.0.0.2:{port}"
+    look_up = socket.getaddrinfo
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda host, *a, **k: look_up("127.0.0.2" if host == "localhost" else host, *a, **k)
+    )
+    options = ["--data", tmp_path, "--listen", own, "--join", own, "--memory", "512MiB", "--tls", certs / "node"]
+    with Agent(certs / "client") as agent, subprocess.Popen([ROOT / "bin/lhstore", "node", *map(str, options)]) as node:
+        try:
+            secured.run("init", "--cluster", own, "--replicas", "1", "--timeout", "2m", "--tls", certs / "admin")
+            with lhstore.connect(secured.addresses, tls=agent.tls, link=agent.address) as other:
+                agent.await_use(lambda: other.transact(lambda tx: tx.get(row, "")))
+                with lhstore.connect(f"localhost:{port}", tls=agent.tls, link=agent.address) as store:
+                    store.transact(lambda tx: tx.put(row, "", b"mine"))
+                assert other.transact(lambda tx: tx.get(row, "")) is None
+            assert secured.run("get", row, "--raw", "--cluster", own, "--tls", certs / "admin") == b"mine"
+        finally:
+            node.terminate()
+
+
 def test_it_carries_long_values_for_programs_and_commands_but_not_for_an_admin(
     secured: LocalCluster, row: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -254,7 +254,8 @@ class Cluster:
         return self._way_to(self._in_use, request)
 
     def _way_to(self, address: str, request: Message) -> Connection:
-        if self._agent and request.ByteSize() <= LINKED_BYTES:
+        # An address may lead the agent to another cluster, which would serve a frame that names none.
+        if self._agent and self.generation and request.ByteSize() <= LINKED_BYTES:
             linked = self._through(self._agent, address)
             if linked and (linked.opened or not self._agent.doubted):
                 return linked
@@ -265,7 +266,7 @@ class Cluster:
         if linked is None or linked.closed:
             if self.now() < agent.retry_at:
                 return None
-            linked = LinkedConnection(agent, address, self._names, self._believe, self._leave_if_failed)
+            linked = LinkedConnection(agent, address, self._names, self._believe_agent, self._leave_if_failed)
             self._linked[address] = linked
         return linked
 
@@ -302,6 +303,12 @@ class Cluster:
             self.buckets = frame.buckets or self.buckets
             self._level = max(self._level, frame.cluster_level)
         return believed
+
+    def _believe_agent(self, frame: Message) -> bool:
+        """A generation is learned of only directly. What a node's sockets answer by themselves names none."""
+        if frame.cluster:
+            return frame.cluster == self.generation and self._believe(frame)
+        return all(response.code != response.NOT_INITIALIZED for response in frame.responses)
 
     def _is_of_this_history(self, frame: Message) -> bool:
         if frame.cluster in (self.generation, 0):

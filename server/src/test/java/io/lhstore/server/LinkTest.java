@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.rights.Rights;
 import io.lhstore.server.link.LinkAgent;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
+import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -144,6 +148,53 @@ class LinkTest {
                         cluster.builder().link("localhost:" + address.port()).connect()) {
             awaitUse(agent, worker);
             assertThat(worker.admin().status().nodes()).allMatch(node -> node.linkAgents() > 0);
+        }
+    }
+
+    @Test
+    void anAgentDropsAWorkerWhoseAuthorityHasLeftItsFolder(@TempDir Path folder) throws IOException {
+        Certificates.create(folder, List.of(), Duration.ofDays(365));
+        Path file = folder.resolve("client").resolve(Tls.AUTHORITY_FILE);
+        String next = Files.readString(file);
+        copyIdentity(cluster.tlsFolder("client").orElseThrow(), file.getParent());
+        try (LinkAgent agent = LinkAgent.start(address, Tls.load(file.getParent()));
+                Store worker = worker("client")) {
+            awaitUse(agent, worker);
+            Files.writeString(file, next);
+            await().atMost(PATIENCE).until(() -> figure(agent, "workers") == 0);
+        }
+    }
+
+    @Test
+    void aWorkerShowsItsAgentItsNewCertificateOnceTheOldIsRevoked(@TempDir Path folder) throws IOException {
+        Path certs = cluster.tlsFolder("admin").orElseThrow().getParent();
+        Rights rights = new Rights("renewed", List.of(ByteString.EMPTY), List.of());
+        Path issued = Certificates.createClient(certs, rights, Duration.ofDays(365));
+        copyIdentity(issued, folder);
+        try (LinkAgent agent = agent("client");
+                Store worker = cluster.builder()
+                        .tls(folder)
+                        .link(address.toString())
+                        .timeout(PATIENCE)
+                        .connect();
+                Store admin = worker("admin")) {
+            awaitUse(agent, worker);
+            Path old = Files.move(issued, certs.resolve("old"));
+            copyIdentity(Certificates.createClient(certs, rights, Duration.ofDays(365)), folder);
+            admin.admin().revoke(Certificates.serialNumber(old));
+
+            // Only a worker that the node accepts joins a batch.
+            long before = figure(agent, "timestamp_batches_total");
+            await().atMost(PATIENCE).until(() -> {
+                worker.snapshot().close();
+                return figure(agent, "timestamp_batches_total") > before + 5;
+            });
+        }
+    }
+
+    private static void copyIdentity(Path from, Path to) throws IOException {
+        for (String name : List.of(Tls.AUTHORITY_FILE, Tls.CERTIFICATE_FILE, Tls.KEY_FILE)) {
+            Files.write(to.resolve(name), Files.readAllBytes(from.resolve(name)));
         }
     }
 

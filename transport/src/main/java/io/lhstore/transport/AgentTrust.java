@@ -1,13 +1,12 @@
 package io.lhstore.transport;
 
 import java.io.IOException;
-import java.io.InputStream;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.function.Predicate;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -18,10 +17,11 @@ final class AgentTrust implements X509TrustManager {
     private final X509TrustManager authority;
     private final Predicate<X500Principal> trusted;
 
-    AgentTrust(InputStream authorities, Predicate<X500Principal> trusted) throws GeneralSecurityException, IOException {
+    AgentTrust(List<X509Certificate> authorities, Predicate<X500Principal> trusted)
+            throws GeneralSecurityException, IOException {
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
-        for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(authorities)) {
+        for (Certificate each : authorities) {
             store.setCertificateEntry(String.valueOf(store.size()), each);
         }
         TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());

@@ -15,6 +15,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.Signature;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** What a TLS folder held at one moment. Every failure is an {@link IllegalArgumentException} for the user. */
 record Credentials(
         X509Certificate certificate,
+        AgentTrust authorities,
         SslContext connecting,
         SslContext accepting,
         Supplier<SslContext> toAgent,
@@ -63,6 +65,7 @@ record Credentials(
             Predicate<X500Principal> agents = agent -> Subjects.includes(agent, certificate.getSubjectX500Principal());
             return new Credentials(
                     certificate,
+                    new AgentTrust(PemReader.certificates(texts.authority), anybody -> true),
                     build(SslContextBuilder.forClient().keyManager(pem(texts.certificate), pem(texts.key)), texts),
                     build(
                             SslContextBuilder.forServer(pem(texts.certificate), pem(texts.key))
@@ -70,7 +73,7 @@ record Credentials(
                             texts),
                     new Linking(texts, agents),
                     new Linking(texts, worker -> true));
-        } catch (SSLException | GeneralSecurityException | IllegalArgumentException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw unusable(folder, String.valueOf(e.getMessage()));
         }
     }
@@ -92,7 +95,7 @@ record Credentials(
                 if (context == null) {
                     context = restricted(SslContextBuilder.forClient())
                             .keyManager(pem(texts.certificate), pem(texts.key))
-                            .trustManager(new AgentTrust(pem(texts.authority), trusted))
+                            .trustManager(new AgentTrust(PemReader.certificates(texts.authority), trusted))
                             .build();
                 }
                 return context;
@@ -108,6 +111,18 @@ record Credentials(
         int last = pem.lastIndexOf(BEGIN);
         return (!lastLine.isEmpty() && BEGIN.startsWith(lastLine))
                 || (last >= 0 && !pem.substring(last).matches("(?s).*-----END [^-]*-----.*"));
+    }
+
+    /** Whether one of its authorities vouches for the chain. */
+    boolean accepts(List<Certificate> chain) {
+        try {
+            authorities.checkClientTrusted(
+                    chain.stream().map(X509Certificate.class::cast).toArray(X509Certificate[]::new),
+                    chain.get(0).getPublicKey().getAlgorithm());
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
     }
 
     Credentials renewed(Texts texts, Path folder) {
@@ -132,7 +147,7 @@ record Credentials(
                         default -> algorithm;
                     });
             // The JDK does not sign with a key object of Bouncy Castle, which Netty reads with if it is there.
-            var encoded = new PKCS8EncodedKeySpec(KeyReader.read(key).getEncoded());
+            var encoded = new PKCS8EncodedKeySpec(PemReader.key(key).getEncoded());
             signature.initSign(KeyFactory.getInstance(algorithm).generatePrivate(encoded));
             byte[] signed = signature.sign();
             signature.initVerify(certificate.getPublicKey());
@@ -142,9 +157,13 @@ record Credentials(
         }
     }
 
-    /** Netty's own, so that a renewal takes every form of key that a start does. It is open only to subclasses. */
-    private abstract static class KeyReader extends SslContext {
-        static PrivateKey read(String key) throws GeneralSecurityException, IOException {
+    /** Netty's own, so that every use takes the forms of file that a start does. It is open only to subclasses. */
+    private abstract static class PemReader extends SslContext {
+        static List<X509Certificate> certificates(String text) throws GeneralSecurityException {
+            return List.of(toX509Certificates(pem(text)));
+        }
+
+        static PrivateKey key(String key) throws GeneralSecurityException, IOException {
             return toPrivateKey(pem(key), null);
         }
     }

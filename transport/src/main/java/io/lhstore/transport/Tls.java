@@ -10,12 +10,18 @@ import io.netty.util.concurrent.FastThreadLocal;
 import io.netty.util.internal.logging.InternalLogger;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
 
@@ -32,7 +38,8 @@ public final class Tls {
 
     private final Path folder;
     private final Callers callers = new Callers(InstantSource.system());
-    private Credentials credentials;
+    private final Map<Channel, List<Certificate>> open = new ConcurrentHashMap<>();
+    private volatile Credentials credentials;
     private Credentials.Texts lastRead;
 
     private Tls(Path folder) {
@@ -75,21 +82,21 @@ public final class Tls {
     }
 
     public SslHandler connecting(Channel channel) {
-        return secure(channel, current().connecting());
+        return secure(channel, Credentials::connecting);
     }
 
     /** The agent needs a certificate with the worker's own subject, or one that may do anything. */
     public SslHandler connectingToAgent(Channel channel) {
-        return secure(channel, current().toAgent().get());
+        return secure(channel, own -> own.toAgent().get());
     }
 
     /** For an agent whose worker has asked it to begin the handshake. */
     public SslHandler greetingWorker(Channel channel) {
-        return secure(channel, current().toWorker().get());
+        return secure(channel, own -> own.toWorker().get());
     }
 
     public SslHandler accepting(Channel channel) {
-        SslHandler handler = secure(channel, current().accepting());
+        SslHandler handler = secure(channel, Credentials::accepting);
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
                 Runnable closed = callers.connected(expiry(handler));
@@ -99,19 +106,43 @@ public final class Tls {
         return handler;
     }
 
-    /** The connection ends when the other side's certificate does. */
+    /** Reads the files, so that a change takes effect though no connection opens. Whoever accepts any calls it every second. */
+    public void review() {
+        var unused = current();
+    }
+
+    /** The connection ends when the other side's certificate does, or its authority leaves the folder. */
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
-    private static SslHandler secure(Channel channel, SslContext context) {
-        SslHandler handler = context.newHandler(channel.alloc(), HandshakeThreads.of(channel));
+    private SslHandler secure(Channel channel, Function<Credentials, SslContext> context) {
+        Credentials used = current();
+        SslHandler handler = context.apply(used).newHandler(channel.alloc(), HandshakeThreads.of(channel));
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
                 Duration left = Duration.between(Instant.now(), expiry(handler));
                 Runnable close = channel::close;
                 Future<?> end = channel.eventLoop().schedule(close, left.toMillis(), MILLISECONDS);
-                channel.closeFuture().addListener(closed -> end.cancel(false));
+                List<Certificate> chain = List.of(handler.engine().getSession().getPeerCertificates());
+                open.put(channel, chain);
+                channel.closeFuture().addListener(closed -> {
+                    end.cancel(false);
+                    open.remove(channel);
+                });
+                if (!used.equals(credentials) && !credentials.accepts(chain)) {
+                    close.run();
+                }
             }
         });
         return handler;
+    }
+
+    private void endDisowned() {
+        // Thousands of connections share a few certificates.
+        Map<List<Certificate>, Boolean> accepted = new HashMap<>();
+        open.forEach((channel, chain) -> {
+            if (!accepted.computeIfAbsent(chain, credentials::accepts)) {
+                var unused = channel.close();
+            }
+        });
     }
 
     /** Of the other side's certificate. A handshake that resumes an earlier session has not looked at it. */
@@ -135,6 +166,7 @@ public final class Tls {
             lastRead = texts;
             try {
                 credentials = credentials.renewed(texts, folder);
+                endDisowned();
                 LOG.info("using the renewed TLS files in {}", folder);
             } catch (IllegalArgumentException e) {
                 LOG.warn("keeping the earlier TLS files: {}", e.getMessage());

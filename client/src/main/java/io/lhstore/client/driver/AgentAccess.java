@@ -6,6 +6,7 @@ import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import io.lhstore.transport.link.Trunk;
 import io.lhstore.transport.link.TrunkChannel;
+import java.security.cert.X509Certificate;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -27,6 +28,11 @@ record AgentAccess(Address agent, ClientLoop loop, @Nullable Tls tls, Consumer<C
     @Override
     public void tell(Consumer<Engine> event) {
         events.accept(event);
+    }
+
+    @Override
+    public @Nullable X509Certificate certificate() {
+        return tls == null ? null : tls.certificate();
     }
 
     @Override

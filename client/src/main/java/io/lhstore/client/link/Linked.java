@@ -7,6 +7,7 @@ import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.link.Kind;
 import io.lhstore.transport.link.Switchboard;
@@ -14,9 +15,11 @@ import io.lhstore.transport.link.Trunk;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
+import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends an engine's frames through the link agent, and directly whenever that does not serve. Every request may be sent
  * again, so a change of way costs only time. Everything here runs on the engine's thread.
+ *
+ * <p>An address may lead the agent elsewhere than this process. So only frames that name their cluster go through it,
+ * which other clusters refuse, and the engine learns of a cluster or a generation only directly.
  */
 public final class Linked implements Transport {
     /** In ticks, so that a pause of this process is not blamed on the agent. */
@@ -58,6 +64,11 @@ public final class Linked implements Transport {
             tell(engine -> engine.receive(address, frame));
         }
 
+        /** The certificate that a new trunk would show the agent, or null without TLS. */
+        default @Nullable X509Certificate certificate() {
+            return null;
+        }
+
         /** Gives the trunk a socket, greets, and connects later. */
         <T extends Trunk> T dial(Function<Trunk.Socket, T> trunk);
     }
@@ -70,6 +81,9 @@ public final class Linked implements Transport {
 
     /** The last trunk failed, so frames don't wait for the next. */
     private boolean doubted;
+
+    /** As the last frame named it. */
+    private long cluster;
 
     private long dialAt = Long.MIN_VALUE;
     private long lastConnectAt = Long.MIN_VALUE;
@@ -85,6 +99,11 @@ public final class Linked implements Transport {
         long now = around.millis();
         Way way = wayTo(address);
         way.usedAt = now;
+        cluster = frame.getCluster();
+        if (cluster == 0) {
+            sendDirectly(way, frame);
+            return;
+        }
         if (frame.getSerializedSize() > Trunk.RECORD_BYTES) {
             way.directUntil = now + FOLLOW_MILLIS;
         }
@@ -149,8 +168,7 @@ public final class Linked implements Transport {
         Way way = wayTo(address);
         direct.passOver(address);
         if (agent != null && way.route != 0 && !Address.parse(way.process).isNumeric()) {
-            agent.leave(way);
-            way.askAt = around.millis() + AVOID_MILLIS;
+            agent.avoid(way);
         }
     }
 
@@ -193,6 +211,7 @@ public final class Linked implements Transport {
     /** This end of the trunk to the agent. */
     private final class Agent extends Trunk {
         private final IntObjectMap<Way> routes = new IntObjectHashMap<>();
+        private final @Nullable X509Certificate shown = around.certificate();
         private int lastRoute;
         private boolean expecting;
         private boolean ticking;
@@ -212,6 +231,11 @@ public final class Linked implements Transport {
         void leave(Way way) {
             send(Kind.CLOSE, way.route, "");
             goRound(way);
+        }
+
+        void avoid(Way way) {
+            leave(way);
+            way.askAt = around.millis() + AVOID_MILLIS;
         }
 
         void pass(Way way, Frame frame, long now) {
@@ -295,9 +319,17 @@ public final class Linked implements Transport {
                     way.held.forEach(frame -> pass(way, frame, around.millis()));
                     way.held.clear();
                 }
-                case CLOSE -> goRound(way);
+                case CLOSE -> turnedAway(way);
                 case BROKEN -> broken(way, text());
                 default -> throw unexpected(kind);
+            }
+        }
+
+        /** Nodes judge every route by the certificate of the trunk's handshake, which may have been revoked since. */
+        private void turnedAway(Way way) {
+            goRound(way);
+            if (!Objects.equals(shown, around.certificate())) {
+                close("the certificate has been renewed");
             }
         }
 
@@ -325,8 +357,20 @@ public final class Linked implements Transport {
         }
 
         private void deliver(Way way, Frame frame) {
-            way.answered = true;
-            around.deliver(way.address(frame.getFromLoop()), frame);
+            if (isForeign(frame)) {
+                avoid(way);
+            } else {
+                way.answered = true;
+                around.deliver(way.address(frame.getFromLoop()), frame);
+            }
+        }
+
+        /** What a node's sockets answer by themselves names no cluster either. */
+        private boolean isForeign(Frame frame) {
+            return frame.getCluster() == 0
+                    ? frame.getResponsesList().stream()
+                            .anyMatch(answer -> answer.getCode() == Response.Code.NOT_INITIALIZED)
+                    : frame.getCluster() != cluster;
         }
 
         /** The node is not to blame. */

@@ -136,6 +136,9 @@ public final class LinkAgent implements AutoCloseable {
     }
 
     private void tick() {
+        if (tls != null) {
+            tls.review();
+        }
         threadsInUse = (int) loops.stream().filter(loop -> loop.clients() > 0).count();
         synchronized (board) {
             board.tick();

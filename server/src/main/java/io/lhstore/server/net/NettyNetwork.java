@@ -332,6 +332,9 @@ public final class NettyNetwork {
     }
 
     private void sweep() {
+        if (config.tls() != null) {
+            config.tls().review();
+        }
         traffic.sweep();
         List.copyOf(connections.values()).forEach(Connection::sweep);
         peers.values().removeIf(Peer::isIdle);

@@ -176,6 +176,26 @@ class TlsTest {
     }
 
     @Test
+    void connectionsEndWhenTheirAuthorityLeavesTheFolder() throws Exception {
+        Path next = folder.resolve("next");
+        Certificates.create(next, List.of(), YEAR);
+        String authority = Files.readString(next.resolve("node/ca.crt"));
+        String both = Files.readString(ours.resolve("node/ca.crt")) + authority;
+        Files.writeString(ours.resolve("node/ca.crt"), both);
+        Files.writeString(next.resolve("client/ca.crt"), both);
+        ask(node.address, ours.resolve("client"), Caller.ping(1)).join();
+        var stays = ask(node.address, next.resolve("client"), Caller.ping(Endpoint.IGNORED));
+        await().forever().until(() -> node.received.size() == 2);
+        var ends = ask(node.address, ours.resolve("client"), Caller.ping(Endpoint.IGNORED));
+        await().forever().until(() -> node.received.size() == 3);
+
+        Files.writeString(ours.resolve("node/ca.crt"), authority);
+
+        assertThatThrownBy(ends::get).hasMessageContaining("closed");
+        assertThat(stays).isNotDone();
+    }
+
+    @Test
     void aFileOfTwoAuthoritiesThatIsHalfCopiedIsNotTaken() throws Exception {
         Path client = ours.resolve("client");
         Path file = client.resolve(Tls.AUTHORITY_FILE);

@@ -22,6 +22,9 @@ final class NodeEnd extends Trunk {
     private final Switchboard board;
     private final String process;
     private final IntObjectMap<Route> routes = new IntObjectHashMap<>();
+    /** The routes on which the node has answered, and whose workers' certificates it has thus accepted. */
+    private final IntObjectMap<Route> accepted = new IntObjectHashMap<>();
+
     private final TimestampBatches batches;
     private int lastRoute = Gateway.AGENT;
     private int ticks;
@@ -50,6 +53,7 @@ final class NodeEnd extends Trunk {
     /** Tells the node, and not the worker. */
     void leave(Route route) {
         routes.remove(route.atNode());
+        accepted.remove(route.atNode());
         send(Kind.CLOSE, route.atNode(), "");
         if (routes.isEmpty() && isGreeted()) {
             close("no worker needs it");
@@ -60,9 +64,14 @@ final class NodeEnd extends Trunk {
         return backlog() <= (bytes <= SHORT_FRAME_BYTES ? FULL_BYTES : CROWDED_BYTES) && !board.isOverShare(backlog());
     }
 
+    /** A batch goes under the agent's own certificate, so only workers that the node has accepted join one. */
     void combine(Route route, Frame requests) throws IOException {
-        batches.add(route, requests);
-        askForWrite(false);
+        if (accepted.containsKey(route.atNode())) {
+            batches.add(route, requests);
+            askForWrite(false);
+        } else {
+            send(Kind.FRAME, route.atNode(), requests);
+        }
     }
 
     @Override
@@ -84,6 +93,7 @@ final class NodeEnd extends Trunk {
         switch (kind) {
             case FRAME, PIECE, LAST_PIECE -> {
                 if (route != null) {
+                    accepted.put(number, route);
                     board.framesPassed += kind == Kind.PIECE ? 0 : 1;
                     passTo(route.worker(), route.atWorker());
                     route.worker().checkShare();

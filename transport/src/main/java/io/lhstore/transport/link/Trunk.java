@@ -3,6 +3,7 @@ package io.lhstore.transport.link;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.WireFormat;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.transport.FlushPolicy;
@@ -217,6 +218,11 @@ public abstract class Trunk {
 
     protected final Frame frame() throws IOException {
         return Frame.parser().parseFrom(body(), 0, length());
+    }
+
+    /** Whether its frame begins with the field {@code cluster}. Parsing every frame would cost an agent too much. */
+    protected final boolean namesCluster() {
+        return length() > 0 && in.getByte(bodyAt) == ((Frame.CLUSTER_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_FIXED64);
     }
 
     protected final String text() throws IOException {

@@ -55,15 +55,22 @@ final class WorkerEnd extends Trunk {
     }
 
     private void pass(Kind kind, Route route) throws IOException {
-        if (!route.node().hasRoomFor(length())) {
-            end(route, Kind.CLOSE, "the agent's connection to that node is full");
-            route.node().leave(route);
+        if (!namesCluster()) {
+            // Any cluster would serve it, and the address may mean another one to the worker.
+            turnAway(route, "a worker must find its cluster directly");
+        } else if (!route.node().hasRoomFor(length())) {
+            turnAway(route, "the agent's connection to that node is full");
         } else if (kind == Kind.FRAME) {
             board.framesPassed++;
             passTo(route.node(), route.atNode());
         } else {
             route.node().combine(route, frame());
         }
+    }
+
+    private void turnAway(Route route, String reason) {
+        end(route, Kind.CLOSE, reason);
+        route.node().leave(route);
     }
 
     private void open(int number, String process) throws IOException {

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** An agent between workers and nodes, any of which may stop reading. */
 class SwitchboardTest {
+    private static final long CLUSTER = 77;
     private static final int MEMORY = 16 << 20;
 
     private static final Trunk.Socket SOCKET = new Trunk.Socket() {
@@ -141,6 +142,8 @@ class SwitchboardTest {
 
     @Test
     void aBatchHasTheOldestSnapshotAndOnlyThoseWhoAskedBeforeItLeft() {
+        answerOnce(one, "one");
+        answerOnce(two, "two");
         stuck.add(a);
         one.send(Kind.TIMESTAMPS, 1, asking(7, 2, 50));
         two.send(Kind.TIMESTAMPS, 1, asking(8, 3, 40));
@@ -158,10 +161,35 @@ class SwitchboardTest {
         assertThat(two.frames).containsExactly(issuing(8, 102));
     }
 
+    @Test
+    void aWorkerThatTheNodeHasYetToAcceptAsksForTimestampsUnderItsOwnCertificate() {
+        one.send(Kind.TIMESTAMPS, 1, asking(7, 2, 50));
+        settle();
+        assertThat(a.frames).containsExactly(asking(7, 2, 50));
+        assertThat(a.ways).containsOnlyKeys("one", "two");
+    }
+
+    @Test
+    void aFrameThatNamesNoClusterReachesNone() {
+        one.send(Kind.FRAME, 1, sized(1).toBuilder().clearCluster().build());
+        two.send(Kind.TIMESTAMPS, 1, asking(8, 3, 0).toBuilder().clearCluster().build());
+        settle();
+        assertThat(a.frames).isEmpty();
+        assertThat(one.kinds).containsExactly(Kind.CLOSE);
+        assertThat(two.kinds).containsExactly(Kind.CLOSE);
+    }
+
+    private void answerOnce(Worker worker, String name) {
+        a.way(name).send(sized(1));
+        settle();
+        worker.frames.clear();
+    }
+
     private static Frame asking(long id, int count, long oldestOpen) {
         Request.Timestamps.Builder wanted =
                 Request.Timestamps.newBuilder().setCount(count).setOldestOpen(oldestOpen);
         return Frame.newBuilder()
+                .setCluster(CLUSTER)
                 .setToLoop(0)
                 .addRequests(Request.newBuilder().setId(id).setTimestamps(wanted))
                 .build();
@@ -176,6 +204,7 @@ class SwitchboardTest {
 
     private static Frame sized(int bytes) {
         return Frame.newBuilder()
+                .setCluster(CLUSTER)
                 .addResponses(Response.newBuilder().setValue(ByteString.copyFrom(new byte[bytes])))
                 .build();
     }
