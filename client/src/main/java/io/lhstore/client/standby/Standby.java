@@ -61,7 +61,7 @@ public final class Standby {
                     || standby.getPromoting()) {
                 throw new RefusedException(
                         now.getFailure().isEmpty() ? "this standby is " + StandbyStatus.of(now) : now.getFailure());
-            } else if (standby.getNewest() == 0) {
+            } else if (standby.getNewest() == 0 || now.getRestore().getPhase() == RestorePlan.Phase.UNDOING) {
                 throw new UnavailableException(
                         "the copying has not begun, and the cluster keeps trying until `lhstore standby abandon`. It is "
                                 + StandbyStatus.of(now));
@@ -134,7 +134,9 @@ public final class Standby {
     }
 
     private Optional<ClusterJob> job() {
-        return Optional.ofNullable(Restorations.newest(cluster.confirmedLayout().jobs()))
+        return Optional.ofNullable(Restorations.newest(cluster.confirmedLayout().jobs().stream()
+                        .filter(job -> !Restorations.wasRefused(job))
+                        .toList()))
                 .filter(job -> job.getRestore().hasStandby());
     }
 }

@@ -5,6 +5,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestorePlanOrBuilder;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,22 @@ public final class Restorations {
                 .mapToLong(job -> job.getRestore().getTimestamp())
                 .max()
                 .orElse(0);
+    }
+
+    /** The last whole restore, from which the cluster's keys descend. */
+    public static @Nullable RestorePlan origin(List<ClusterJob> jobs) {
+        return jobs.stream()
+                .filter(Restorations::hasOpenedWhole)
+                .map(ClusterJob::getRestore)
+                .max(Comparator.comparingLong(RestorePlan::getTimestamp))
+                .orElse(null);
+    }
+
+    /** Whether it has failed before it could load anything, as in a cluster that is not empty. */
+    public static boolean wasRefused(ClusterJob job) {
+        return !job.getFailure().isEmpty()
+                && job.getRound() == job.getId()
+                && job.getRestore().getTimestamp() == 0;
     }
 
     /** Whether it is a whole restore whose keys are served. So are those of one that then fails for a lost bucket. */
