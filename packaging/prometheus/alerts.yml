@@ -74,12 +74,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "feed {{ $labels.feed }} will soon be too old, or is: see lhstore feed list"}
       - alert: LhstoreStandbyBehind
-        expr: min by (job) (lhstore_standby_lag_seconds) > 60
+        expr: quantile by (job) (0.5, lhstore_standby_lag_seconds) > 60
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "the standby is behind its source: see lhstore standby status"}
       - alert: LhstoreBackupBehind
-        expr: min by (job) (lhstore_backup_lag_seconds - 2 * lhstore_backup_interval_seconds) > 600
+        expr: quantile by (job) (0.5, lhstore_backup_lag_seconds - 2 * lhstore_backup_interval_seconds) > 600
         labels: {severity: warning}
         annotations: {summary: "the continuous backup has no recent restore point: see lhstore status"}
       - alert: LhstoreBackupFailing

@@ -11,6 +11,18 @@ import lhstore
 from lhstore.recipes import Combiner, Counter, DueQueue, Index
 
 
+@pytest.mark.parametrize("error", [0, 0.1, 600, -600])
+def test_an_item_that_is_due_now_is_claimed_at_once_whatever_this_clock_says(store, row, monkeypatch, error):
+    right = time.time_ns
+    monkeypatch.setattr(time, "time_ns", lambda: right() + int(error * 1e9))
+    monkeypatch.setattr(time, "time", lambda: time.time_ns() / 1e9)
+    queue = DueQueue(store, row, 1)
+    store.transact(lambda tx: queue.add(tx, b"later", right() / 1e9 + 300))
+    for _ in range(20):
+        store.transact(lambda tx: queue.add(tx, b"now"))
+        assert [claim.item for claim in queue.claim(10, 3600)] == [b"now"]
+
+
 def test_an_item_is_held_by_one_claim_until_it_is_finished(store, row):
     queue = DueQueue(store, row, 4)
     items = {

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from lhstore._encoding import decode, millis_of
+from lhstore._encoding import decode
 from lhstore._errors import UnavailableError
 from lhstore._net._cluster import Cluster
 from lhstore._notices import is_page, subject
@@ -82,7 +82,10 @@ class Survey:
     def backlog(self, name: str) -> int:
         return sum(part.pending for part in self._parts if part.definition.name == name)
 
-    def status(self, name: str, workers: int, now: int) -> ObserverStatus:
+    def oldest(self, name: str, now: int) -> int:
+        return min(part.oldest or now for part in self._parts if part.definition.name == name)
+
+    def status(self, name: str, workers: int, age: float) -> ObserverStatus:
         parts = [part for part in self._parts if part.definition.name == name]
         failures = [
             ObserverFailure(decode(key[0]), decode(key[1]), each.failures, each.message)
@@ -94,7 +97,7 @@ class Survey:
             name=name,
             column_prefix=prefix_of(parts[0].definition),
             backlog=self.backlog(name),
-            age=millis_of(now - min(part.oldest or now for part in parts)) / 1000,
+            age=age,
             runs=sum(part.runs for part in parts),
             workers=workers,
             failing=sum(part.failing for part in parts),

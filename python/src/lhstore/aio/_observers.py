@@ -14,6 +14,7 @@ from lhstore._net._cluster import Cluster, failure
 from lhstore._notices import checked_name
 from lhstore._runs import DEADLINE_SECONDS, Function, Runs
 from lhstore._schema import CONFLICT, OK, TOO_OLD, Message, Request
+from lhstore._times import Times
 from lhstore.aio._transactions import Resource, Transaction
 
 _PREFIX_BYTES = 256
@@ -126,7 +127,13 @@ class Observers:
         """Every observer, in the order of their names. It asks every bucket."""
         survey = await self._counted()
         now = (await self._cluster.ask(Request(coordinate={"read": {}}))).timestamp
-        return [survey.status(name, (await self._crew(name)).size, now) for name in survey.names]
+        times = Times(self._cluster)
+
+        async def age(name: str) -> float:
+            oldest = survey.oldest(name, now)
+            return (await times.of(now) - await times.of(oldest)) / 1000 if oldest < now else 0.0
+
+        return [survey.status(name, (await self._crew(name)).size, await age(name)) for name in survey.names]
 
     async def workers(self, name: str) -> int:
         """How many have been heard from in the last few seconds. A new control leader first has to listen that long."""

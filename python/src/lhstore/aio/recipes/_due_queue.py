@@ -3,15 +3,16 @@
 import functools
 import math
 import operator
-import time
-from collections.abc import Iterable
+from collections.abc import Generator, Iterable
 from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta
+from typing import Any, Self
 
 from lhstore._attempt import Attempt
 from lhstore._columns import Columns, MergedRows
-from lhstore._encoding import Key, decode, encode, millis_of
+from lhstore._encoding import Key, decode, encode
 from lhstore._errors import Error, LeaseLostError, LimitError
+from lhstore._times import Times
 from lhstore.aio._store import Store
 from lhstore.aio._transactions import Transaction
 from lhstore.aio.recipes._claim_spread import ClaimSpread, share
@@ -57,13 +58,18 @@ class DueQueue(SpreadOverRows):
 
     def __init__(self, store: Store, name: str, rows: int | None = None) -> None:
         super().__init__(store, name + "#queue", rows)
+        self._times = Times(store._cluster)
+
+    def __await__(self) -> Generator[Any, None, Self]:
+        yield from self._times.now().__await__()
+        return (yield from super().__await__())
 
     def add(self, tx: Writer, item: bytes, due: float | datetime | None = None) -> None:
         """Adds up to 32 KiB if the transaction commits. It is due at that Unix time, or now. Equal items stay apart."""
         if (size := memoryview(item).nbytes) > _ITEM_BYTES:
             raise LimitError(f"an item has {size} bytes, and the limit is {_ITEM_BYTES}")
         name = unique()
-        column = _waiting(_due_millis(due), name.hex(".", 8).encode(), 0)
+        column = _waiting(self._due_millis(due), name.hex(".", 8).encode(), 0)
         tx.put(self._row_names[int.from_bytes(name) % self._rows], column, item)
 
     async def claim(self, most: int, lease: float | timedelta) -> list[Claim]:
@@ -79,7 +85,7 @@ class DueQueue(SpreadOverRows):
         async def take(attempt: Attempt) -> list[Claim]:
             nonlocal has_run
             window, has_run = self._spread.window(most, has_run), True
-            now = millis_of(await attempt.start())
+            now = await self._times.now()
             claims = []
             for row, column, item in share(await self._claimable(attempt, now, most, window), most):
                 due, name, earlier = _parse(column)
@@ -107,7 +113,7 @@ class DueQueue(SpreadOverRows):
 
     async def put_back(self, tx: Writer, claim: Claim, due: float | datetime | None = None) -> None:
         """As `finish`, but the item falls due again."""
-        column = _waiting(_due_millis(due), claim._id, claim.claims)
+        column = _waiting(self._due_millis(due), claim._id, claim.claims)
         await self.finish(tx, claim)
         try:
             tx.put(claim._row, column, claim.item)
@@ -122,7 +128,7 @@ class DueQueue(SpreadOverRows):
 
         async def renew(tx: Transaction) -> Claim:
             await self.finish(tx, claim)
-            longer = replace(claim, _lease_end=min(millis_of(await tx.timestamp()) + millis, _LAST_MILLI))
+            longer = replace(claim, _lease_end=min(await self._times.now() + millis, _LAST_MILLI))
             tx.put(*longer._key, claim.item)
             return longer
 
@@ -144,6 +150,9 @@ class DueQueue(SpreadOverRows):
             return found
         merged = self._list_all(attempt, columns)
         return [(rows[merged.row], column, item) async for column, item in merged]
+
+    def _due_millis(self, due: float | datetime | None) -> int:
+        return self._times.reached() if due is None else _millis(due)
 
     def _list_all(self, attempt: Attempt, columns: Columns) -> MergedRows:
         return MergedRows([attempt.list_row(row, columns) for row in self._row_names], columns, bytes)
@@ -170,8 +179,8 @@ def _parse(column: bytes) -> tuple[int, bytes, int]:
         raise Error(f"a queue's row has a column that is no item: {column!r}") from None
 
 
-def _due_millis(due: float | datetime | None) -> int:
-    seconds = time.time() if due is None else due.timestamp() if isinstance(due, datetime) else due
+def _millis(due: float | datetime) -> int:
+    seconds = due.timestamp() if isinstance(due, datetime) else due
     if math.isnan(seconds):
         raise ValueError("the due time is not a number")
     # A float may fall just short of the millisecond that it was made from.

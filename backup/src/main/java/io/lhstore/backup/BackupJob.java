@@ -234,6 +234,7 @@ final class BackupJob {
                 .toList();
         BackupHolds holds = new BackupHolds(store.admin().holds(), plan, !isPoint());
         holds.take(snapshot);
+        long millis = store.admin().times().toRecord(plan.timestamp());
         Dispatcher dispatcher = new Dispatcher(crew, job, tally, parts);
         List<Dispatcher.Result> results =
                 (isPoint() ? dispatcher.gently(2) : dispatcher).run(_ -> holds.renewIfDue(snapshot));
@@ -267,7 +268,8 @@ final class BackupJob {
                         state -> state.addWarnings("no hold keeps this backup open to --since: " + e.getMessage()));
             }
         }
-        Contents own = Contents.of(plan, gaps.list().stream().map(Gap::encoded).toList(), written);
+        Contents own =
+                Contents.of(plan, millis, gaps.list().stream().map(Gap::encoded).toList(), written);
         finish(holds, own.seal(archive));
     }
 

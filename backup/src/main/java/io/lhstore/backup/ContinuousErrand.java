@@ -37,6 +37,7 @@ final class ContinuousErrand {
                 .setEveryMillis(errand.getContinuous().getEveryMillis())
                 .setKeepMillis(errand.getContinuous().getKeepMillis())
                 .setBegan(store.timestamp())
+                .setBeganMillis(store.admin().times().toRecord(store.timestamp()))
                 .build());
         refuse(ContinuousPlans.problem(plan.build()));
         points.claim(layout.parameters().getCluster(), plan.getKeepMillis());

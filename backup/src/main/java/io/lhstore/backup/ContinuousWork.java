@@ -117,7 +117,9 @@ final class ContinuousWork implements Carrier.Work {
             shown = PointsProgress.newBuilder()
                     .setCount(points.size())
                     .setOldest(points.getFirst().timestamp())
+                    .setOldestMillis(points.getFirst().millis())
                     .setNewest(points.getLast().timestamp())
+                    .setNewestMillis(points.getLast().millis())
                     .build();
         }
     }

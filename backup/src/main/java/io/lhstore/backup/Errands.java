@@ -5,6 +5,7 @@ import io.lhstore.backup.format.PartFile;
 import io.lhstore.backup.format.PartReader;
 import io.lhstore.backup.format.Tally;
 import io.lhstore.backup.points.PartMerger;
+import io.lhstore.backup.points.Reading;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
@@ -13,6 +14,7 @@ import io.lhstore.protocol.wire.ErrandState;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 
@@ -26,7 +28,7 @@ final class Errands {
         Archive archive = Archive.at(errand.getUrl());
         switch (errand.getKindCase()) {
             case BACKUP -> new BackupJob(store, archive, crew, errand, tally).run();
-            case RESTORE -> RestoreErrand.run(store, archive, crew, errand, tally);
+            case RESTORE -> RestoreErrand.run(store, archive, crew, byTimestamp(errand, archive), tally);
             case CONTINUOUS -> ContinuousErrand.run(store, archive, errand);
             case MERGE -> {
                 use(errand.getMerge().getLinksList(), tally);
@@ -75,6 +77,15 @@ final class Errands {
         return failure instanceof FileSystemException || failure.getMessage() == null
                 ? failure.toString()
                 : failure.getMessage();
+    }
+
+    private static Errand byTimestamp(Errand restore, Archive archive) throws IOException {
+        Errand.Builder exact = restore.toBuilder();
+        long millis = restore.getRestore().getToMillis();
+        if (millis != 0) {
+            exact.getRestoreBuilder().setTo(Reading.timestampAt(archive, Instant.ofEpochMilli(millis)));
+        }
+        return exact.build();
     }
 
     private static void use(List<Errand.Read.Link> links, Tally tally) {

@@ -128,6 +128,7 @@ final class PointTaker {
                 sealed.backup(),
                 sealed.since(),
                 sealed.timestamp(),
+                sealed.millis(),
                 0,
                 sealed.keys(),
                 tally.state().getBytes());

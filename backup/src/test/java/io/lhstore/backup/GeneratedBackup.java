@@ -57,7 +57,7 @@ final class GeneratedBackup {
         List<Contents.Part> parts =
                 IntStream.range(0, files).parallel().mapToObj(backup::write).toList();
         System.out.println(
-                Contents.of(backup.plan, List.of(), parts).seal(archive).identity());
+                Contents.of(backup.plan, 0, List.of(), parts).seal(archive).identity());
     }
 
     private Contents.Part write(int bucket) {

@@ -17,6 +17,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -99,6 +100,27 @@ class FeedFaultsTest extends Script {
     }
 
     @Test
+    void clocksThatJumpEndNone() {
+        start(3, 1);
+        long since = timestamp();
+        create(since, 60_000, false);
+        for (long jump : new long[] {-2 * HOUR, 2 * HOUR, 2 * HOUR}) {
+            cluster.hosts().forEach(host -> host.clock().shiftWall(jump));
+            seconds(5);
+            assertThat(positions()).containsExactly(since);
+        }
+        Host control = leader(Groups.CONTROL);
+        control.crash();
+        cluster.hosts().forEach(host -> host.clock().shiftWall(HOUR));
+        control.start();
+        seconds(30);
+        assertThat(positions()).containsExactly(since);
+
+        seconds(30);
+        assertThat(read().getDetail()).contains("too old", "limit");
+    }
+
+    @Test
     void aLateAcknowledgementSkipsNothingOfANewFeedWithThatName() {
         start(3, 1);
         long since = timestamp();
@@ -126,7 +148,7 @@ class FeedFaultsTest extends Script {
     }
 
     private void pass(long millis) {
-        cluster.hosts().forEach(host -> host.clock().shiftWall(millis));
+        world.run(millis * World.MILLI);
         seconds(10);
     }
 

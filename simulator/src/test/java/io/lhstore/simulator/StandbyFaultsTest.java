@@ -28,6 +28,7 @@ import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.standby.Sites;
+import io.lhstore.simulator.world.Clock;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
@@ -97,6 +98,56 @@ class StandbyFaultsTest extends Script {
         await(write(someone, "from the old source", LOW, HIGH));
         seconds(15);
         assertThat(List.of(await(read(reader, LOW)), await(read(reader, HIGH)))).containsExactly("old", "mine");
+    }
+
+    @Test
+    void itsSnapshotHasTheTrueTimeThoughTimestampsAreAheadAndAClockIsSlow() {
+        send(anHourAhead());
+        follow();
+        sites.cut = _ -> true;
+        seconds(1);
+        long cut = Clock.trueMillis(world);
+        standby.hosts().getFirst().clock().shiftWall(-3_600_000);
+        seconds(70);
+
+        assertThat(status().takenMillis()).isBetween(cut - 10_000, cut);
+        assertThat(status().problem()).isPresent();
+        assertThat(standby.hosts())
+                .allSatisfy(host -> assertThat(host.inspect().getCondition().getStandbyLagMillis())
+                        .isBetween(70_000L, 80_000L));
+    }
+
+    @Test
+    void itsRetentionTimeCountsBackFromItsSnapshotThoughItsOwnTimestampsAreAhead() {
+        await(on(
+                reader,
+                () -> reader.engine.call(
+                        null,
+                        Request.newBuilder()
+                                .setAdmin(AdminRequest.newBuilder()
+                                        .setConfigure(AdminRequest.Configure.newBuilder()
+                                                .setRetentionMillis(20_000)))
+                                .build(),
+                        30_000)));
+        follow();
+        Request ahead = anHourAhead().build();
+        await(on(reader, () -> reader.engine.call(null, ahead, 30_000)));
+        seconds(30);
+        Request old = getAt(LOW, status().timestamp()).build();
+        seconds(15);
+
+        assertThat(await(on(reader, () -> reader.engine.call(null, old, 30_000)))
+                        .getCode())
+                .isEqualTo(Response.Code.OK);
+        seconds(20);
+        assertThat(await(on(reader, () -> reader.engine.call(null, old, 30_000)))
+                        .getCode())
+                .isEqualTo(Response.Code.TOO_OLD);
+    }
+
+    private Request.Builder anHourAhead() {
+        return Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder().setAdvanceOracle(timestamp() + Timestamps.ofMillis(3_600_000)));
     }
 
     @Test
@@ -336,7 +387,7 @@ class StandbyFaultsTest extends Script {
     }
 
     private StandbyStatus status() {
-        return StandbyStatus.of(sites.job());
+        return StandbyStatus.of(sites.job(), Clock.trueMillis(world));
     }
 
     private static void loseTwoReplicasOf(Cluster site, int bucket) {

@@ -13,9 +13,11 @@ import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.archive.Digests;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.KeyGap;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -39,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param backup its random id; 0 before format 3
  * @param generation as in {@link Plan}
  * @param parent null for a full backup
+ * @param millis the Unix time of its snapshot; 0 before feature level 6
  * @param keys in its own files, deletions among them
  * @param gaps what it left out; it is whole only if there is none
  * @param parts in the order of their names; from format 2 on, their ranges follow one another and cover all positions
@@ -50,6 +53,7 @@ public record Contents(
         long generation,
         @Nullable Parent parent,
         long timestamp,
+        long millis,
         long keys,
         List<KeyGap> gaps,
         List<Observer> observers,
@@ -80,7 +84,7 @@ public record Contents(
     private static final String LATER_MANIFEST = "manifest\\.\\p{XDigit}{16}\\.json";
     private static final HexFormat HEX = HexFormat.of();
 
-    public static Contents of(Plan plan, List<KeyGap> gaps, List<Part> parts) {
+    public static Contents of(Plan plan, long millis, List<KeyGap> gaps, List<Part> parts) {
         return new Contents(
                 FORMAT,
                 plan.cluster(),
@@ -88,6 +92,7 @@ public record Contents(
                 plan.generation(),
                 plan.parent(),
                 plan.timestamp(),
+                millis,
                 parts.stream().mapToLong(Part::keys).sum(),
                 gaps,
                 plan.observers(),
@@ -104,10 +109,15 @@ public record Contents(
                 newest.generation,
                 links.links().getLast().contents().parent,
                 newest.timestamp,
+                newest.millis,
                 parts.stream().mapToLong(Part::keys).sum(),
                 List.of(),
                 List.of(),
                 parts);
+    }
+
+    public Instant time() {
+        return Instant.ofEpochMilli(Timestamps.timeOf(timestamp, millis));
     }
 
     boolean isMerged() {
@@ -196,6 +206,7 @@ public record Contents(
                     hex(manifest, "generation"),
                     manifest.hasNonNull("parent") ? parent(archive, manifest.get("parent")) : null,
                     manifest.path("timestamp").asLong(),
+                    manifest.path("millis").asLong(),
                     manifest.path("keys").asLong(),
                     gaps,
                     list(manifest.path("observers"), Observer.class),
@@ -311,6 +322,9 @@ public record Contents(
                 .put("timestamp", timestamp)
                 .put("keys", keys)
                 .put("parts", parts.size());
+        if (millis != 0) {
+            manifest.put("millis", millis);
+        }
         if (parent != null) {
             manifest.putPOJO("parent", parent);
         }

@@ -1,6 +1,9 @@
 package io.lhstore.backup.points;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.lhstore.backup.format.DamagedBackupException;
+import io.lhstore.protocol.Timestamps;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -29,7 +32,10 @@ public record Catalog(
         List<Link> links,
         List<Draft> drafts,
         List<Retired> retired) {
-    static final int FORMAT = 4;
+    /** Until a link has a time, since nodes of feature level 5 read no other. */
+    static final int UNDATED_FORMAT = 4;
+
+    static final int FORMAT = 5;
 
     /** For readers that can't leave a mark. */
     private static final long LINK_GRACE_MILLIS = TimeUnit.HOURS.toMillis(6);
@@ -41,9 +47,21 @@ public record Catalog(
      * The changes from one snapshot to another.
      *
      * @param since 0 for a full copy
+     * @param millis the Unix time of that timestamp; 0 before feature level 6
      * @param level 0 if it was read from the cluster, and otherwise above that of the links that it was merged from
      */
-    public record Link(long id, long since, long timestamp, int level, long keys, long bytes) {}
+    public record Link(
+            long id,
+            long since,
+            long timestamp,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long millis,
+            int level,
+            long keys,
+            long bytes) {
+        public Instant time() {
+            return Instant.ofEpochMilli(Timestamps.timeOf(timestamp, millis));
+        }
+    }
 
     /** A folder that is being written. Only a full copy of the cluster is worth resuming. */
     public record Draft(long id, boolean resumable) {}
@@ -52,7 +70,7 @@ public record Catalog(
     public record Retired(long id, long version, long untilMillis) {}
 
     static Catalog empty(long cluster, long keepMillis) {
-        return new Catalog(FORMAT, 1, cluster, keepMillis, 0, List.of(), List.of(), List.of());
+        return new Catalog(UNDATED_FORMAT, 1, cluster, keepMillis, 0, List.of(), List.of(), List.of());
     }
 
     /** The oldest first. */
@@ -103,7 +121,7 @@ public record Catalog(
         }
 
         Optional<Link> longest(long timestamp) {
-            int first = -1 - Collections.binarySearch(sorted, new Link(0, -1, timestamp, 0, 0, 0), ORDER);
+            int first = -1 - Collections.binarySearch(sorted, new Link(0, -1, timestamp, 0, 0, 0, 0), ORDER);
             return first < sorted.size() && sorted.get(first).timestamp == timestamp
                     ? Optional.of(sorted.get(first))
                     : Optional.empty();
@@ -123,7 +141,8 @@ public record Catalog(
     }
 
     Catalog next() {
-        return new Catalog(format, version + 1, cluster, keepMillis, oldest, links, drafts, retired);
+        boolean dated = links.stream().anyMatch(link -> link.millis != 0);
+        return new Catalog(dated ? FORMAT : format, version + 1, cluster, keepMillis, oldest, links, drafts, retired);
     }
 
     /** Comes before the folder, so that no crash leaves one that nobody knows of. */

@@ -43,6 +43,7 @@ public final class LinkMerge {
                     id,
                     sealed.since(),
                     sealed.timestamp(),
+                    sealed.millis(),
                     links.getFirst().level() + 1,
                     sealed.keys(),
                     outcomes.stream().mapToLong(ErrandState::getBytes).sum());

@@ -1,9 +1,8 @@
 package io.lhstore.backup.points;
 
 import io.lhstore.backup.points.Catalog.Link;
-import io.lhstore.protocol.Timestamps;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Which links to merge, the newest first. They carry over like the digits of a counter, so a chain's length and the times
@@ -13,7 +12,7 @@ public final class MergePolicy {
     static final int FAN_IN = 16;
 
     /** Deleted keys leave the full copy after this time, however little has changed. */
-    private static final long STALE = Timestamps.ofMillis(TimeUnit.DAYS.toMillis(30));
+    private static final Duration STALE = Duration.ofDays(30);
 
     /** A restore reads a file once for each part of the full copy that it covers. */
     private static final long FILE_BYTES = 16 << 20;
@@ -34,7 +33,7 @@ public final class MergePolicy {
         if (dropped.size() > 1) {
             Link full = dropped.getLast();
             if (2 * (bytes(dropped) - full.bytes()) > full.bytes()
-                    || dropped.getFirst().timestamp() - full.timestamp() > STALE) {
+                    || dropped.getFirst().time().isAfter(full.time().plus(STALE))) {
                 return dropped;
             }
         }

@@ -229,7 +229,9 @@ public final class PointArchive {
             Catalog catalog = Contents.JSON.readValue(in, Catalog.class);
             // To its end, where the checksum is.
             in.transferTo(OutputStream.nullOutputStream());
-            if (catalog.format() == Catalog.FORMAT && catalog.version() == version) {
+            if (catalog.format() >= Catalog.UNDATED_FORMAT
+                    && catalog.format() <= Catalog.FORMAT
+                    && catalog.version() == version) {
                 known = new Known(digest, catalog);
                 return catalog;
             }

@@ -1,6 +1,5 @@
 package io.lhstore.backup.points;
 
-import io.lhstore.protocol.Timestamps;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,10 +39,14 @@ public final class Pruner {
     private Catalog drop(long keepMillis, long nowMillis) throws IOException {
         return archive.change(now -> {
             long read = marks().stream().mapToLong(Mark::point).min().orElse(Long.MAX_VALUE);
-            long newest =
-                    Timestamps.millis(now.newest().map(Catalog.Link::timestamp).orElse(0L));
-            return now.dropBefore(
-                    Math.min(read, Timestamps.ofMillis(Math.min(nowMillis, newest) - keepMillis)), nowMillis);
+            long newest = now.newest().map(point -> point.time().toEpochMilli()).orElse(0L);
+            long from = Math.min(nowMillis, newest) - keepMillis;
+            long first = now.points().stream()
+                    .takeWhile(point -> point.time().toEpochMilli() <= from)
+                    .mapToLong(Catalog.Link::timestamp)
+                    .max()
+                    .orElse(0);
+            return now.dropBefore(Math.min(read, first), nowMillis);
         });
     }
 

@@ -4,7 +4,6 @@ import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.Tally;
-import io.lhstore.protocol.Timestamps;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,7 +19,7 @@ public final class Reading implements AutoCloseable {
     private static final Duration RENEWAL = Mark.LASTS.dividedBy(6);
 
     /** Its keys are those that it has copied, deletions among them. */
-    public record Point(long timestamp, boolean full, long keys) {}
+    public record Point(long timestamp, Instant time, boolean full, long keys) {}
 
     private final Archive archive;
     private final PointArchive points;
@@ -46,12 +45,25 @@ public final class Reading implements AutoCloseable {
         PointArchive points = new PointArchive(archive);
         return points.exists()
                 ? points.read().points().stream()
-                        .map(link -> new Point(link.timestamp(), link.since() == 0, link.keys()))
+                        .map(link -> new Point(link.timestamp(), link.time(), link.since() == 0, link.keys()))
                         .toList()
                 : Chain.read(archive, new Tally()).links().reversed().stream()
                         .map(Chain.Link::contents)
-                        .map(link -> new Point(link.timestamp(), link.since() == 0, link.keys()))
+                        .map(link -> new Point(link.timestamp(), link.time(), link.since() == 0, link.keys()))
                         .toList();
+    }
+
+    /** That of the last point which was taken at or before that time. */
+    public static long timestampAt(Archive archive, Instant time) throws IOException {
+        List<Point> all = list(archive);
+        if (all.isEmpty()) {
+            throw unfinished(archive);
+        }
+        return all.reversed().stream()
+                .filter(point -> !point.time.isAfter(time))
+                .findFirst()
+                .orElseThrow(() -> tooEarly(archive, all.getFirst().timestamp, all.getFirst().time))
+                .timestamp;
     }
 
     public Chain chain() {
@@ -71,7 +83,8 @@ public final class Reading implements AutoCloseable {
                 .dropWhile(link -> link.contents().timestamp() > timestamp)
                 .toList();
         if (links.isEmpty()) {
-            throw tooEarly(whole.links().getLast().contents().timestamp());
+            Contents oldest = whole.links().getLast().contents();
+            throw tooEarly(archive, oldest.timestamp(), oldest.time());
         }
         return new Chain(links);
     }
@@ -91,15 +104,19 @@ public final class Reading implements AutoCloseable {
 
     private Catalog.Link pointAt(Catalog catalog, long timestamp) {
         if (catalog.points().isEmpty()) {
-            throw new IllegalArgumentException(archive + " has no restore point yet: its first copy is unfinished");
+            throw unfinished(archive);
         }
-        return catalog.pointAt(timestamp)
-                .orElseThrow(() -> tooEarly(catalog.points().getFirst().timestamp()));
+        Catalog.Link oldest = catalog.points().getFirst();
+        return catalog.pointAt(timestamp).orElseThrow(() -> tooEarly(archive, oldest.timestamp(), oldest.time()));
     }
 
-    private IllegalArgumentException tooEarly(long oldest) {
+    private static IllegalArgumentException unfinished(Archive archive) {
+        return new IllegalArgumentException(archive + " has no restore point yet: its first copy is unfinished");
+    }
+
+    private static IllegalArgumentException tooEarly(Archive archive, long oldest, Instant time) {
         return new IllegalArgumentException("%s has no restore point that early: its oldest is of %s (timestamp %d)"
-                .formatted(archive, Instant.ofEpochMilli(Timestamps.millis(oldest)), oldest));
+                .formatted(archive, time, oldest));
     }
 
     private boolean leave(Mark mark) {

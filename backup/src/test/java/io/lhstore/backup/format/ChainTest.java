@@ -245,7 +245,7 @@ class ChainTest {
             Files.write(folder.resolve(name, PartFile.name(label, 0)), bytes.toByteArray());
             parts.add(new Contents.Part(PartFile.name(label, 0), Contents.sha256(bytes.toByteArray()), entries.size()));
         }
-        Contents.of(plan, gaps, parts).seal(archive);
+        Contents.of(plan, 0, gaps, parts).seal(archive);
     }
 
     private Map<ByteString, Response.Entry> write(int writes) {

@@ -52,13 +52,14 @@ class LargeCatalogTest {
 
     private static void fill(PointArchive points) throws IOException {
         Random random = new Random(0);
-        List<Catalog.Link> links = new ArrayList<>(List.of(new Catalog.Link(0, 0, timestamp(0), 0, 1, 1)));
+        List<Catalog.Link> links = new ArrayList<>(List.of(new Catalog.Link(0, 0, timestamp(0), 0, 0, 1, 1)));
         for (int point = 1; point < POINTS; point++) {
             for (int level = 0, span = 1; point % span == 0; level++, span *= MergePolicy.FAN_IN) {
                 links.add(new Catalog.Link(
                         random.nextLong(),
                         timestamp(point - span),
                         timestamp(point),
+                        Timestamps.millis(timestamp(point)),
                         level,
                         random.nextInt(100_000),
                         random.nextInt(100_000_000)));

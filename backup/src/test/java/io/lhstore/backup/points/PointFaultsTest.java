@@ -384,12 +384,13 @@ class PointFaultsTest {
             for (int bucket = 0; bucket < plan.buckets(); bucket++) {
                 parts.add(save(plan, Range.of(bucket, Lh.bucketLevel(bucket, plan.buckets()))));
             }
-            long keys =
-                    Contents.of(plan, List.of(), parts).seal(points.folder(id)).keys();
+            long keys = Contents.of(plan, 0, List.of(), parts)
+                    .seal(points.folder(id))
+                    .keys();
             long bytes = changes(since, timestamp).stream()
                     .mapToLong(PartFile::bytesOf)
                     .sum();
-            Catalog.Link link = new Catalog.Link(id, since, timestamp, 0, keys, bytes * SCALE);
+            Catalog.Link link = new Catalog.Link(id, since, timestamp, 0, 0, keys, bytes * SCALE);
             if (points.change(catalog -> catalog.add(link, millis)).links().contains(link)) {
                 Catalog standing = new PointArchive(place.at(URL)).read();
                 assertThat(standing.links().contains(link) || standing.oldest() > timestamp)

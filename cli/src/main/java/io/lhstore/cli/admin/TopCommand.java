@@ -4,13 +4,17 @@ import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Table;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Times;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Top;
-import io.lhstore.protocol.Timestamps;
-import java.time.Instant;
+import java.time.Duration;
 import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -72,16 +76,26 @@ public final class TopCommand extends AdminCommand {
                 new Table("BUCKET", "DATA", "NODE"),
                 top.buckets(),
                 bucket -> List.of(bucket.number(), Table.size(bucket.bytes()), bucket.node()));
+        Map<Long, Object> taken = timesOf(top, admin);
         print(
                 "oldest open snapshots",
                 new Table("TIMESTAMP", "TAKEN", "HOLDER"),
                 top.snapshots(),
-                open -> List.of(
-                        open.timestamp(),
-                        Instant.ofEpochMilli(Timestamps.millis(open.timestamp()))
-                                .truncatedTo(ChronoUnit.SECONDS),
-                        open.holder()));
+                open -> List.of(open.timestamp(), taken.getOrDefault(open.timestamp(), "unknown"), open.holder()));
         return Exit.DONE;
+    }
+
+    private static Map<Long, Object> timesOf(Top top, Admin admin) {
+        Times times = admin.times(Duration.ofSeconds(2));
+        Map<Long, Object> taken = new HashMap<>();
+        try {
+            top.snapshots()
+                    .forEach(open -> taken.put(
+                            open.timestamp(), times.of(open.timestamp()).truncatedTo(ChronoUnit.SECONDS)));
+        } catch (UnavailableException | RefusedException e) {
+            // All the rest needs no oracle, and is wanted most in an outage.
+        }
+        return taken;
     }
 
     private void printRows(String title, String unit, List<Top.Row> rows) {

@@ -7,10 +7,8 @@ import io.lhstore.cli.shared.Stdout;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.backup.BackupStatus;
 import io.lhstore.client.backup.ContinuousBackup;
-import io.lhstore.protocol.Timestamps;
 import java.io.IOException;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -70,10 +68,7 @@ final class ContinuousOptions {
             out.line(columns.formatted("TIME", "TIMESTAMP", "KIND", "KEYS"));
             for (Reading.Point point : points) {
                 out.line(columns.formatted(
-                        Instant.ofEpochMilli(Timestamps.millis(point.timestamp())),
-                        point.timestamp(),
-                        point.full() ? "full" : "changes",
-                        point.keys()));
+                        point.time(), point.timestamp(), point.full() ? "full" : "changes", point.keys()));
             }
         }
     }

@@ -51,7 +51,8 @@ public final class RescueCommand implements Callable<Integer> {
         System.err.println(
                 newest == 0
                         ? "found no keys"
-                        : "the newest key was written at " + Instant.ofEpochMilli(Timestamps.millis(newest)));
+                        : "the newest key was written no later than "
+                                + Instant.ofEpochMilli(Timestamps.millis(newest)));
         return hasLosses ? Exit.CHECK_FAILED : Exit.DONE;
     }
 

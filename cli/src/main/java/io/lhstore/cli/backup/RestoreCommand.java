@@ -7,6 +7,7 @@ import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
 import java.io.IOException;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -91,11 +92,16 @@ public final class RestoreCommand extends CopyCommand {
 
     @Override
     Backups.Progress run(Store store, Backups backups, String url) {
+        Instant time = to == null ? null : to.time();
         if (onlyCheck) {
-            return to == null ? backups.check(url) : backups.check(url, to.limit());
+            return to == null
+                    ? backups.check(url)
+                    : time == null ? backups.check(url, to.limit()) : backups.check(url, time);
         }
         Backups chosen = backups.skippingUnavailable(skipUnavailable);
-        Backups.Progress end = to == null ? chosen.restore(url) : chosen.restore(url, to.limit());
+        Backups.Progress end = to == null
+                ? chosen.restore(url)
+                : time == null ? chosen.restore(url, to.limit()) : chosen.restore(url, time);
         earlier = end.repeated();
         return end;
     }

@@ -24,6 +24,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -94,7 +95,9 @@ public final class BulkCommands {
 
         private void fromBackup(Archive place, Scan scan) throws IOException {
             Tally tally = new Tally();
-            Reading point = new Reading(place, source.at == null ? Reading.NEWEST : source.at.limit(), tally);
+            Instant time = source.at == null ? null : source.at.time();
+            long limit = source.at == null ? Reading.NEWEST : source.at.limit();
+            Reading point = new Reading(place, time == null ? limit : Reading.timestampAt(place, time), tally);
             try (point) {
                 tally.state().getWarningsList().forEach(warning -> System.err.println("warning: " + warning));
                 Progress progress = new Progress(System.err, "exported");

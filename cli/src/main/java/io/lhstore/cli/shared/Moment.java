@@ -1,12 +1,12 @@
 package io.lhstore.cli.shared;
 
 import io.lhstore.bench.ClusterOptions;
-import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
-import io.lhstore.protocol.Timestamps;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
@@ -16,12 +16,24 @@ public interface Moment {
 
     long timestamp(Store store);
 
-    /** The last timestamp that is not after it, for a backup. No cluster is asked, so "ago" goes by this machine's clock. */
+    /** For a backup, unless it is a timestamp. No cluster is asked, so "ago" goes by this machine's clock. */
+    default @Nullable Instant time() {
+        return null;
+    }
+
+    /** For a backup, if it has no {@link #time}. */
     default long limit() {
         return Long.MAX_VALUE;
     }
 
-    record Parsed(Moment inCluster, long limit) implements Moment {
+    record Exact(long limit) implements Moment {
+        @Override
+        public long timestamp(Store store) {
+            return limit;
+        }
+    }
+
+    record Timed(Moment inCluster, Instant time) implements Moment {
         @Override
         public long timestamp(Store store) {
             return inCluster.timestamp(store);
@@ -29,14 +41,11 @@ public interface Moment {
     }
 
     final class Converter implements ITypeConverter<Moment> {
-        private static final Instant LAST = Instant.ofEpochMilli(Timestamps.millis(Long.MAX_VALUE));
-
         @Override
         public Moment convert(String text) {
             try {
                 if (text.matches("-?[0-9]+")) {
-                    long timestamp = Long.parseLong(text);
-                    return new Parsed(_ -> timestamp, timestamp);
+                    return new Exact(Long.parseLong(text));
                 }
                 return text.matches(".*[smhd]")
                         ? ago(text)
@@ -47,33 +56,14 @@ public interface Moment {
         }
 
         private static Moment at(Instant time) {
-            Moment inCluster = store -> {
-                if (time.isAfter(LAST) || time.toEpochMilli() > Timestamps.millis(store.timestamp())) {
-                    throw new BadInputException(time + " is in the future");
-                }
-                return ofMillis(time.toEpochMilli(), time.toString());
-            };
-            return new Parsed(inCluster, time.isAfter(LAST) ? Long.MAX_VALUE : endOf(time.toEpochMilli()));
+            return new Timed(store -> store.admin().times().at(time), time);
         }
 
         /** By the cluster's time, which this machine's clock need not agree with. */
         private static Moment ago(String text) {
-            long millis = new ClusterOptions.Durations().convert(text).toMillis();
-            Moment inCluster = store -> millis == 0
-                    ? store.timestamp()
-                    : ofMillis(Timestamps.millis(store.timestamp()) - millis, text + " ago");
-            return new Parsed(inCluster, endOf(System.currentTimeMillis() - millis));
-        }
-
-        private static long endOf(long millis) {
-            return Timestamps.ofMillis(millis + 1) - 1;
-        }
-
-        private static long ofMillis(long millis, String name) {
-            if (millis <= 0) {
-                throw new BadInputException(name + " is before the first timestamp, which is in 1970");
-            }
-            return Timestamps.ofMillis(millis);
+            Duration age = new ClusterOptions.Durations().convert(text);
+            return new Timed(
+                    store -> store.admin().times().ago(age), Instant.now().minusMillis(age.toMillis()));
         }
     }
 }

@@ -3,9 +3,7 @@ package io.lhstore.cli.shared;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.Sweeps;
-import io.lhstore.protocol.Timestamps;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -65,7 +63,7 @@ public final class SweepOptions {
         if (started.timestamp() != 0 && earlier.stream().anyMatch(sweep -> sweep.id() == started.id())) {
             System.err.printf(
                     "joined sweep %d, which leaves the keys that were written after %s%n",
-                    started.id(), Instant.ofEpochMilli(Timestamps.millis(started.timestamp())));
+                    started.id(), admin.times().of(started.timestamp()));
         }
         long keys = sweeps.await(started.id(), this::report).keys();
         System.out.printf(

@@ -4,6 +4,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.Times;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.ClusterView;
@@ -167,6 +168,15 @@ public final class Admin {
 
     public Holds holds() {
         return new Holds(driver, cluster);
+    }
+
+    public Times times() {
+        return times(Duration.ofMillis(driver.timeoutMillis()));
+    }
+
+    /** With another timeout than the store's. */
+    public Times times(Duration timeout) {
+        return new Times(request -> Driver.join(cluster.ask(null, request.build(), timeout.toMillis())));
     }
 
     public Feeds feeds() {

@@ -2,6 +2,7 @@ package io.lhstore.client.admin;
 
 import io.lhstore.client.Gap;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.KeyGap;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -162,6 +164,24 @@ public final class Backups {
     /** Checks what {@link #restore(String, long)} would read. */
     public Progress check(String url, long timestamp) {
         return run(url, options.toBuilder().setRestore(to(timestamp).setOnlyCheck(true)));
+    }
+
+    /** Restores the last point that was taken at or before that time. */
+    public Progress restore(String url, Instant time) {
+        return run(url, options.toBuilder().setRestore(to(time)));
+    }
+
+    /** Checks what {@link #restore(String, Instant)} would read. */
+    public Progress check(String url, Instant time) {
+        return run(url, options.toBuilder().setRestore(to(time).setOnlyCheck(true)));
+    }
+
+    private static Errand.Restore.Builder to(Instant time) {
+        long millis = TimeUnit.MILLISECONDS.convert(Duration.between(Instant.EPOCH, time));
+        if (millis <= 0) {
+            throw new IllegalArgumentException(time + " is before the first timestamp, which is in 1970");
+        }
+        return to(Timestamps.ofMillis(millis) + Timestamps.ofMillis(1) - 1).setToMillis(millis);
     }
 
     private static Errand.Restore.Builder to(long timestamp) {

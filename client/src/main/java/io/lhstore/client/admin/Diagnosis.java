@@ -123,8 +123,8 @@ final class Diagnosis {
         }
         List<ObserverHealth> observers = ObserverHealth.of(survey.infos(), observerLag);
         observers.stream().filter(ObserverHealth::behind).forEach(observer -> problems.add(observer.problem()));
-        List<FeedHealth> feeds = FeedHealth.of(layout.feeds(), System.currentTimeMillis());
-        Optional<BackupStatus> backup = BackupStatus.of(layout.jobs());
+        List<FeedHealth> feeds = FeedHealth.of(layout.feeds(), survey.nowMillis());
+        Optional<BackupStatus> backup = BackupStatus.of(layout.jobs(), survey.nowMillis());
         backup.flatMap(BackupStatus::problem).ifPresent(problems::add);
         return new Status(
                 nodes.stream().allMatch(Status.Node::up)
@@ -166,7 +166,7 @@ final class Diagnosis {
                         .toList(),
                 feeds,
                 Optional.ofNullable(StandbyPlans.running(layout.jobs()))
-                        .map(StandbyStatus::of)
+                        .map(job -> StandbyStatus.of(job, survey.nowMillis()))
                         .orElse(null),
                 backup.orElse(null),
                 problems,

@@ -23,7 +23,7 @@ final class RestoreReport {
         ClusterJob job = Restorations.running(survey.layout().jobs());
         List<Range> awaiting = Restores.awaiting(survey);
         if (job != null && job.getRestore().hasStandby()) {
-            StandbyStatus.of(job).problem().ifPresent(problems::add);
+            StandbyStatus.of(job, survey.nowMillis()).problem().ifPresent(problems::add);
         } else if (job != null) {
             problems.add(describe(job));
         } else if (!awaiting.isEmpty()) {

@@ -14,7 +14,8 @@ import java.util.Optional;
  * How far the continuous backup is.
  *
  * @param oldest the timestamp of the first restore point that is kept, or 0
- * @param newest that of the last one, or 0
+ * @param oldestMillis its Unix time
+ * @param newest the timestamp of the last one, or 0
  * @param lagMillis the age of the newest point, or of the job if there is none
  * @param parts of the full copy that is under way, or 0
  * @param error the last one, or empty if that is over
@@ -25,13 +26,14 @@ public record BackupStatus(
         long keepMillis,
         int points,
         long oldest,
+        long oldestMillis,
         long newest,
         long lagMillis,
         int partsDone,
         int parts,
         String error) {
     /** Of the one that runs among those jobs. */
-    public static Optional<BackupStatus> of(List<ClusterJob> jobs) {
+    public static Optional<BackupStatus> of(List<ClusterJob> jobs, long nowMillis) {
         return Optional.ofNullable(ContinuousPlans.running(jobs)).map(job -> {
             ContinuousPlan plan = job.getContinuous();
             PointsProgress points = job.getProgress().getPoints();
@@ -41,8 +43,9 @@ public record BackupStatus(
                     plan.getKeepMillis(),
                     points.getCount(),
                     points.getOldest(),
+                    Timestamps.timeOf(points.getOldest(), points.getOldestMillis()),
                     points.getNewest(),
-                    ContinuousPlans.lag(job, System.currentTimeMillis()).getLagMillis(),
+                    ContinuousPlans.lag(job, nowMillis).getLagMillis(),
                     job.getProgress().getPartsDone(),
                     job.getProgress().getParts(),
                     ContinuousPlans.trouble(job));
@@ -63,7 +66,7 @@ public record BackupStatus(
                         .formatted(
                                 points,
                                 points == 1 ? "point" : "points",
-                                Instant.ofEpochMilli(Timestamps.millis(oldest)),
+                                Instant.ofEpochMilli(oldestMillis),
                                 FeedHealth.roughly(lagMillis));
         return "to %s every %s, kept for %s: %s"
                         .formatted(url, FeedHealth.roughly(everyMillis), FeedHealth.roughly(keepMillis), reach)

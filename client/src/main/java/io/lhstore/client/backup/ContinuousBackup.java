@@ -51,7 +51,7 @@ public final class ContinuousBackup {
 
     /** Empty if none runs. */
     public Optional<BackupStatus> status() {
-        return BackupStatus.of(cluster.confirmedLayout().jobs());
+        return BackupStatus.of(cluster.confirmedLayout().jobs(), cluster.nowMillis());
     }
 
     /** Its points stay. Returns false if none runs. */

@@ -9,6 +9,7 @@ import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Observers;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.Times;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Engine;
@@ -19,7 +20,6 @@ import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Enlist;
@@ -240,11 +240,12 @@ public final class ClusterObservers implements Observers {
                 .filter(since -> since > 0)
                 .min()
                 .orElse(now);
+        Times times = new Times(this::ask);
         Response crew = ask(Request.newBuilder().setEnlist(Enlist.newBuilder().setObserver(definition.name())));
         return new Status(
                 definition,
                 parts.stream().mapToLong(BucketBacklog.Observer::getPending).sum(),
-                Duration.ofMillis((now - oldest) / Timestamps.ofMillis(1)),
+                oldest >= now ? Duration.ZERO : Duration.between(times.of(oldest), times.of(now)),
                 parts.stream().mapToLong(BucketBacklog.Observer::getRuns).sum(),
                 crew.getCrew().getSize(),
                 parts.stream().mapToLong(BucketBacklog.Observer::getFailing).sum(),

@@ -76,6 +76,6 @@ public final class Feeds {
     public List<FeedHealth> list() {
         AdminRequest.Builder list = AdminRequest.newBuilder().setFeed(FeedOrder.getDefaultInstance());
         Response answer = Driver.join(cluster.ask(null, Request.newBuilder().setAdmin(list)));
-        return FeedHealth.of(answer.getFeedsList(), System.currentTimeMillis());
+        return FeedHealth.of(answer.getFeedsList(), cluster.nowMillis());
     }
 }

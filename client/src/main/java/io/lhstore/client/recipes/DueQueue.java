@@ -10,7 +10,6 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Timestamps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -138,10 +137,11 @@ public final class DueQueue {
         long leaseMillis = millis(lease);
         AtomicBoolean hasRun = new AtomicBoolean();
         return store.transact(tx -> {
-            List<Entry> found = claimable(tx, most, spread.window(most, hasRun.getAndSet(true)));
+            long now = now();
+            List<Entry> found = claimable(tx, now, most, spread.window(most, hasRun.getAndSet(true)));
             List<Claim> claims = new ArrayList<>();
             for (Entry entry : ClaimSpread.share(found, most)) {
-                QueueColumn column = QueueColumn.parse(columnOf(entry)).claimedUntil(leaseEnd(tx, leaseMillis));
+                QueueColumn column = QueueColumn.parse(columnOf(entry)).claimedUntil(leaseEnd(now, leaseMillis));
                 Claim claim = new Claim(entry.key().row(), column, entry.value());
                 tx.delete(entry.key());
                 tx.put(claim.key(), claim.item);
@@ -152,9 +152,8 @@ public final class DueQueue {
     }
 
     /** The first of one row, or of all if that has too few. */
-    private List<Entry> claimable(Transaction tx, int needed, int window) {
-        Columns range =
-                QueueColumn.claimableAt(Timestamps.millis(tx.timestamp())).limit(window);
+    private List<Entry> claimable(Transaction tx, long now, int needed, int window) {
+        Columns range = QueueColumn.claimableAt(now).limit(window);
         int first = spread.nextRow();
         List<Entry> found = tx.list(rows.get(first), range).toList();
         if (found.size() >= needed) {
@@ -212,7 +211,7 @@ public final class DueQueue {
             finish(tx, claim);
             Claim longer = new Claim(
                     claim.row,
-                    new QueueColumn(old.id(), old.due(), old.claims(), leaseEnd(tx, leaseMillis)),
+                    new QueueColumn(old.id(), old.due(), old.claims(), leaseEnd(now(), leaseMillis)),
                     claim.item);
             tx.put(longer.key(), claim.item);
             return longer;
@@ -235,8 +234,12 @@ public final class DueQueue {
         return new String(entry.key().column(), UTF_8);
     }
 
-    private static long leaseEnd(Transaction tx, long leaseMillis) {
-        return Math.min(Timestamps.millis(tx.timestamp()) + leaseMillis, QueueColumn.LAST_MILLI);
+    private long now() {
+        return store.admin().times().now().toEpochMilli();
+    }
+
+    private static long leaseEnd(long now, long leaseMillis) {
+        return Math.min(now + leaseMillis, QueueColumn.LAST_MILLI);
     }
 
     private static long millis(Duration lease) {

@@ -1,7 +1,6 @@
 package io.lhstore.client.standby;
 
 import io.lhstore.client.feed.FeedHealth;
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.RestorePlan;
@@ -16,24 +15,37 @@ import java.util.stream.Stream;
  *
  * @param state copying (it has no whole snapshot yet), following, stopped, promoting, promoted or abandoned
  * @param timestamp of the source's snapshot that it shows, or kept at its promotion. 0 if there is none
+ * @param takenMillis the Unix time of that snapshot
  * @param lagMillis the age of that snapshot, or of the first copy while that is under way
  * @param trouble why it has stopped or is held up, or empty
  * @param sweeps those that were running at the source at that snapshot, expiry rules included. They are not copied
  */
 public record StandbyStatus(
-        String state, String source, long timestamp, long lagMillis, String trouble, List<String> sweeps) {
+        String state,
+        String source,
+        long timestamp,
+        long takenMillis,
+        long lagMillis,
+        String trouble,
+        List<String> sweeps) {
     private static final long HEALTHY_LAG_MILLIS = 60_000;
 
     public static StandbyStatus of(ClusterJob job) {
+        return of(job, System.currentTimeMillis());
+    }
+
+    public static StandbyStatus of(ClusterJob job, long nowMillis) {
         StandbyPlan plan = job.getRestore().getStandby();
         String state = state(job);
         boolean running = job.getState() == ClusterJob.State.RUNNING;
         String settling = running && plan.getServing() ? "it is still taking back a part of a later snapshot" : "";
+        long timestamp = state.equals("abandoned") ? 0 : StandbyPlans.whole(job);
         return new StandbyStatus(
                 state,
                 plan.getSource().getAddresses(),
-                state.equals("abandoned") ? 0 : StandbyPlans.whole(job),
-                running && !plan.getServing() ? StandbyPlans.lagMillis(job, System.currentTimeMillis()) : 0,
+                timestamp,
+                timestamp == 0 ? 0 : StandbyPlans.millis(job),
+                running && !plan.getServing() ? StandbyPlans.lagMillis(job, nowMillis) : 0,
                 Stream.of(job.getFailure(), settling, plan.getStopped(), job.getTrouble())
                         .filter(text -> !text.isEmpty())
                         .findFirst()
@@ -66,7 +78,7 @@ public record StandbyStatus(
     public String toString() {
         String snapshot = timestamp == 0
                 ? "no whole snapshot"
-                : "snapshot " + timestamp + " (" + Instant.ofEpochMilli(Timestamps.millis(timestamp)) + ")";
+                : "snapshot " + timestamp + " (" + Instant.ofEpochMilli(takenMillis) + ")";
         return state + ", with " + snapshot + " of " + source
                 + (timestamp == 0 || state.equals("promoted") ? "" : ", " + FeedHealth.roughly(lagMillis) + " behind")
                 + (trouble.isEmpty() ? "" : ": " + trouble);

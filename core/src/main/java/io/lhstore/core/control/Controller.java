@@ -233,7 +233,7 @@ public final class Controller {
         safePoint.hearCollectable(collectable.beside(Pins.oldest(holds.all(), jobs.all())));
         safePoint.advance(plan, now);
         feeds.dropIf(jobs::hasLeft);
-        feeds.review(clock.wallMillis(), roster::isShortOfRoom);
+        feeds.review(clock.wallMillis(), clock.steadyMillis(), roster::isShortOfRoom);
         holdups.review(isOracleSilent(), oracleWaits, clock.lacksWitness() && hasAnythingToExpire());
         return delta();
     }

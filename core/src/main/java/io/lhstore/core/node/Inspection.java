@@ -99,13 +99,14 @@ final class Inspection {
                 .row()
                 .ifPresent(row -> info.getConditionBuilder()
                         .addWarnings("most of its requests are for the hot row " + KeyText.quoted(row)));
+        info.setMillis(context.clock.timeOfDay());
         ClusterJob standby = StandbyPlans.running(context.layout.jobs());
         if (standby != null) {
-            info.getConditionBuilder().setStandbyLagMillis(StandbyPlans.lagMillis(standby, context.clock.wall()));
+            info.getConditionBuilder().setStandbyLagMillis(StandbyPlans.lagMillis(standby, context.clock.timeOfDay()));
         }
         ClusterJob backup = ContinuousPlans.running(context.layout.jobs());
         if (backup != null) {
-            info.getConditionBuilder().setBackup(ContinuousPlans.lag(backup, context.clock.wall()));
+            info.getConditionBuilder().setBackup(ContinuousPlans.lag(backup, context.clock.timeOfDay()));
         }
         mender.describe(info.getConditionBuilder());
         describeReplicas(what, info);

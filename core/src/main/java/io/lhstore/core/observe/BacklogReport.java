@@ -7,7 +7,6 @@ import io.lhstore.core.bucket.Shelf;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -89,18 +88,18 @@ final class BacklogReport {
         return null;
     }
 
-    static List<ObserverLoad> loads(List<BucketJobs> buckets, ObserverSet observers, long wallMillis) {
+    static List<ObserverLoad> loads(List<BucketJobs> buckets, ObserverSet observers) {
         List<ObserverLoad> loads = new ArrayList<>();
         for (ObserverDefinition observer : observers.getObserversList()) {
             ObserverLoad.Builder load = ObserverLoad.newBuilder().setName(observer.getName());
-            buckets.stream()
-                    .filter(bucket -> !bucket.isOver())
-                    .map(bucket -> bucket.backlog(observer))
-                    .filter(part -> part.getPending() > 0)
-                    .forEach(part -> load.setBacklog(load.getBacklog() + part.getPending())
+            for (BucketJobs bucket : buckets) {
+                var part = bucket.isOver() ? null : bucket.backlog(observer);
+                if (part != null && part.getPending() > 0) {
+                    load.setBacklog(load.getBacklog() + part.getPending())
                             .setFailing(load.getFailing() + part.getFailing())
-                            .setAgeMillis(
-                                    Math.max(load.getAgeMillis(), wallMillis - Timestamps.millis(part.getOldest()))));
+                            .setAgeMillis(Math.max(load.getAgeMillis(), bucket.oracle.ageMillis(part.getOldest())));
+                }
+            }
             loads.add(load.build());
         }
         return loads;

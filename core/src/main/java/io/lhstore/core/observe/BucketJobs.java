@@ -44,7 +44,7 @@ public final class BucketJobs implements Pending.Watcher {
     private final Tenure tenure;
     private final Dispatcher dispatcher;
     private final Consumer<BucketCommand> propose;
-    private final OracleWatch oracle;
+    final OracleWatch oracle;
     private final QueueSearch search;
     private final Shelver shelver;
     private final List<Listing> listings = new ArrayList<>();

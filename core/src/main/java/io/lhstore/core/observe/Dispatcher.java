@@ -217,7 +217,7 @@ public final class Dispatcher {
     public List<ObserverLoad> loads() {
         if (context.now() >= recountAt) {
             recountAt = context.now() + RECOUNT_MILLIS;
-            loads = BacklogReport.loads(buckets, context.layout.observers(), context.clock.wall());
+            loads = BacklogReport.loads(buckets, context.layout.observers());
         }
         return loads;
     }

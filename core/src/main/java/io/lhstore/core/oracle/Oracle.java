@@ -26,6 +26,10 @@ public final class Oracle implements Machine {
         return ceiling.getSkipsList();
     }
 
+    List<Ceiling.Mark> marks() {
+        return ceiling.getMarksList();
+    }
+
     List<Ceiling.Offer> offers() {
         return ceiling.getOffersList();
     }

@@ -7,9 +7,11 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.SteadyClock;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Ceiling;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
@@ -27,6 +29,9 @@ public final class OracleService implements Service {
     /** A clock that runs fast adds a skip whenever it has gained this part of the retention time. */
     private static final int SKIPS_PER_RETENTION = 64;
 
+    /** A time that is known less exactly is not turned into a timestamp. */
+    private static final long MOST_DOUBT_MILLIS = 1000;
+
     private final Oracle oracle;
     private final Tenure tenure;
     private final Basics context;
@@ -34,6 +39,13 @@ public final class OracleService implements Service {
     private final Skips skips;
     private final Retention retention;
     private final SteadyClock steady;
+    private final Timeline timeline;
+
+    /** Until then it may wait to hear other clocks, so that it does not begin by a wrong one. */
+    private final long comparedBy;
+
+    private boolean begun;
+    private long proposedBend;
 
     private final Queue<Call> waiting = new ArrayDeque<>();
     private long next;
@@ -63,7 +75,10 @@ public final class OracleService implements Service {
             skips.add(oracle.ceiling() - lead, oracle.ceiling());
         }
         steady = new SteadyClock(context.now());
-        retention = new Retention(context, oracle, skips, steady);
+        timeline = new Timeline(oracle.marks());
+        boolean alone = context.layout.replicas(Groups.ORACLE).size() <= 1;
+        comparedBy = context.now() + (alone ? 0 : 3 * context.settings.get(Setting.HEARTBEAT_MILLIS));
+        retention = new Retention(context, oracle, skips, timeline, steady);
         confirmedVersion = context.layout.version();
         tickedAt = context.now();
         expected = next = Math.max(1, oracle.ceiling());
@@ -73,7 +88,7 @@ public final class OracleService implements Service {
     /** Nothing below this need be kept, or 0 while clients may not yet have told this leader of their snapshots. */
     public long collectable() {
         // The next leader starts at the applied ceiling, which must not be too old already.
-        return retention.collectable(Math.min(next, oracle.ceiling()));
+        return begun ? retention.collectable(Math.min(next, oracle.ceiling())) : 0;
     }
 
     /** It still led after it had this table, so no successor can have heard of a snapshot that was opened before. */
@@ -101,9 +116,15 @@ public final class OracleService implements Service {
 
     @Override
     public void tick() {
+        if (!begun && !context.clock.isAgreed() && context.now() < comparedBy) {
+            return;
+        } else if (!begun && StandbyPlans.shown(context.layout.jobs()) == 0) {
+            timeline.resume(oracle.ceiling(), context.clock.timeOfDay());
+        }
+        begun = true;
         // Ahead of the wall clock, time goes on a little slowly: retention still passes, and the two meet again.
         long eighth = Timestamps.ofMillis(context.now() - tickedAt) / 8;
-        long wall = context.clock.wallOrLater();
+        long wall = context.clock.latest();
         next += (wall == 0 ? 8 : 7) * eighth;
         stepsLeft = Math.min(lead, stepsLeft + eighth);
         // A key's age is read from its timestamp, so one that lags would have it expire early.
@@ -114,6 +135,7 @@ public final class OracleService implements Service {
         }
         tickedAt = context.now();
         compareWithTime();
+        noteTime();
         retention.tick();
         waiting.removeIf(Call::isAnswered);
         issue();
@@ -124,6 +146,16 @@ public final class OracleService implements Service {
         long retained = Timestamps.ofMillis(context.layout.parameters().getRetentionMillis());
         skips.gain(next - expected - passed, next, Math.max(lead, retained / SKIPS_PER_RETENTION));
         expected = next;
+    }
+
+    /** A standby's readers get the source's timestamps. */
+    private void noteTime() {
+        ClusterJob standby = StandbyPlans.running(context.layout.jobs());
+        if (standby == null || StandbyPlans.shown(context.layout.jobs()) == 0) {
+            timeline.note(next, context.clock.timeOfDay());
+        } else {
+            timeline.note(StandbyPlans.whole(standby), StandbyPlans.millis(standby));
+        }
     }
 
     private void advanceTo(long timestamp) {
@@ -137,6 +169,9 @@ public final class OracleService implements Service {
     }
 
     private void issue() {
+        if (!begun) {
+            return;
+        }
         while (!waiting.isEmpty()) {
             Request request = waiting.element().request();
             int count = Math.max(1, request.getTimestamps().getCount());
@@ -148,11 +183,14 @@ public final class OracleService implements Service {
             answer(waiting.remove(), next);
             next += count;
         }
-        if (next + margin + lead / 2 > proposedCeiling) {
-            proposedCeiling = next + margin + lead;
+        boolean hasBent = timeline.lastBend() != proposedBend && oracle.ceiling() >= proposedCeiling;
+        if (next + margin + lead / 2 > proposedCeiling || hasBent) {
+            proposedCeiling = Math.max(proposedCeiling + 1, next + margin + lead);
+            proposedBend = timeline.lastBend();
             Ceiling.Builder ceiling = Ceiling.newBuilder()
                     .setTimestamp(proposedCeiling)
                     .addAllSkips(skips.above(context.layout.safePoint(), next, lead))
+                    .addAllMarks(timeline.from(context.layout.deletionsFrom()))
                     .addAllOffers(retention.offers(next));
             if (margin > 0) {
                 // A successor takes only the usual lead for unused.
@@ -173,11 +211,28 @@ public final class OracleService implements Service {
     }
 
     private void answer(Call call, long first) {
-        if (call.request().getTimestamps().getPreview()) {
+        if (call.request().hasTellTime()) {
+            Response.Builder told = tell(call.request().getTellTime());
+            tenure.confirm(() -> call.reply(told));
+            return;
+        } else if (call.request().getTimestamps().getPreview()) {
             call.reply(Response.newBuilder().setCode(Response.Code.PREVIEW).setTimestamp(first));
         }
-        Response.Builder answer =
-                Response.newBuilder().setTimestamp(first).setShown(StandbyPlans.shown(context.layout.jobs()));
+        Response.Builder answer = Response.newBuilder()
+                .setTimestamp(first)
+                .setMillis(context.clock.timeOfDay())
+                .setShown(StandbyPlans.shown(context.layout.jobs()));
         tenure.confirm(() -> call.reply(answer.setFence(context.layout.fence())));
+    }
+
+    private Response.Builder tell(Request.TellTime asked) {
+        long millis = asked.hasAt() ? asked.getAt() : context.clock.timeOfDay() - asked.getAgoMillis();
+        Ceiling.Mark mark = asked.hasTimestamp() ? timeline.of(asked.getTimestamp()) : timeline.at(millis);
+        return asked.hasTimestamp() || mark.getDoubtMillis() <= MOST_DOUBT_MILLIS
+                ? Response.newBuilder().setTimestamp(mark.getTimestamp()).setMillis(mark.getMillis())
+                : Response.newBuilder()
+                        .setCode(Response.Code.INVALID)
+                        .setDetail(
+                                "too many failovers lie between for the cluster to place that time: give a timestamp");
     }
 }

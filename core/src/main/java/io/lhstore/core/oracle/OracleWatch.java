@@ -3,6 +3,7 @@ package io.lhstore.core.oracle;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class OracleWatch {
     private long nextAskAt;
     private boolean wanted;
     private long newest;
+    private long newestAt;
 
     public OracleWatch(PeerContext context) {
         this.context = context;
@@ -34,6 +36,13 @@ public final class OracleWatch {
     /** Every timestamp that is asked for from now on will be above this. */
     public long newest() {
         return newest;
+    }
+
+    /** How long ago that timestamp was issued, roughly. The oracle may be ahead of the time of day, and is then slower. */
+    public long ageMillis(long timestamp) {
+        refresh();
+        long byOracle = Timestamps.millis(newest) + (context.now() - newestAt) * 7 / 8;
+        return Math.max(byOracle, context.clock.timeOfDay()) - Timestamps.millis(timestamp);
     }
 
     /** Gives a timestamp that is asked for after this call. */
@@ -89,7 +98,10 @@ public final class OracleWatch {
 
     private void answered(long question, long timestamp, int count) {
         int given = 1;
-        newest = Math.max(newest, timestamp);
+        if (timestamp > newest) {
+            newest = timestamp;
+            newestAt = context.now();
+        }
         List<Waiter> asked = waiters;
         waiters = new ArrayList<>();
         for (Waiter waiter : asked) {

@@ -5,6 +5,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.SteadyClock;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Ceiling.Offer;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,6 +22,7 @@ final class Retention {
 
     private final Basics context;
     private final Skips skips;
+    private final Timeline timeline;
     private final SteadyClock clock;
     private final long limit;
     private final List<Offer> offers = new ArrayList<>();
@@ -35,7 +37,8 @@ final class Retention {
 
     private long heldBefore = Long.MAX_VALUE;
 
-    Retention(Basics context, Oracle inherited, Skips skips, SteadyClock clock) {
+    Retention(Basics context, Oracle inherited, Skips skips, Timeline timeline, SteadyClock clock) {
+        this.timeline = timeline;
         this.clock = clock;
         this.context = context;
         this.skips = skips;
@@ -89,7 +92,13 @@ final class Retention {
     }
 
     private long retained(long newest) {
-        long retention = Timestamps.ofMillis(context.layout.parameters().getRetentionMillis());
-        return Math.max(0, skips.before(newest, retention));
+        long millis = context.layout.parameters().getRetentionMillis();
+        long oldest = skips.before(newest, Timestamps.ofMillis(millis));
+        if (StandbyPlans.shown(context.layout.jobs()) != 0) {
+            // Its snapshots have the source's timestamps, which may be far below its own.
+            oldest = Math.min(
+                    oldest, timeline.at(timeline.present().getMillis() - millis).getTimestamp());
+        }
+        return Math.max(0, oldest);
     }
 }

@@ -8,6 +8,7 @@ import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Command;
@@ -69,8 +70,8 @@ public final class HighWater {
 
     /** Above all that the node has stored, held, leased or answered, and its clock. */
     long gauge(Replicas replicas) {
-        long highest =
-                Math.max(Math.max(mark, context.layout.fence()), Timestamps.ofMillis(context.clock.wallOrLater()));
+        long clock = Math.max(context.clock.latest(), Clock.believed(context.clock.wall()));
+        long highest = Math.max(Math.max(mark, context.layout.fence()), Timestamps.ofMillis(clock));
         for (NamedHold hold : context.layout.holds()) {
             // A hold may name any timestamp.
             if (hold.getTimestamp() < Timestamps.LATEST_BELIEVED) {

@@ -3,13 +3,16 @@ package io.lhstore.core.replica;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.time.Clock;
+import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.raft.Tuning;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 
 /**
@@ -33,6 +36,9 @@ final class Beats {
         long boot;
         long restartedAt = NEVER;
         long wallMillis;
+        /** The earliest monotonic time at which its clock may have shown that. */
+        long wallAt;
+
         long sentAt;
         boolean beating;
         boolean givenUp;
@@ -86,6 +92,7 @@ final class Beats {
         partner.givenUp = false;
         partner.boot = boot;
         partner.wallMillis = heard.getIndex();
+        partner.wallAt = context.clock.monotonic();
         partner.sentAt = heard.getSentAt();
         partner.heardAt = context.now();
         partner.beating = true;
@@ -93,6 +100,7 @@ final class Beats {
         // One from the future is of an earlier process's clock.
         if (heard.getEcho() > 0 && heard.getEcho() <= context.now()) {
             context.pace.timed(node, context.now() - heard.getEcho());
+            partner.wallAt -= context.now() - heard.getEcho();
         }
     }
 
@@ -128,7 +136,6 @@ final class Beats {
                 .setIndex(context.clock.wall())
                 .setSentAt(context.now())
                 .setSyncMillis((int) context.pace.syncMillis());
-        LongArrayList clocks = LongArrayList.of(context.clock.wall());
         // A candidate waits for this node's vote only while the beats go on.
         long sharedMillis = 2 * tuning.restMillis() + context.pace.diskAllowance();
         for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
@@ -138,12 +145,27 @@ final class Beats {
                         partner.beating && partner.sentAt > 0 ? partner.sentAt + context.now() - partner.heardAt : 0;
                 context.outbox.send(entry.getIntKey(), timed.setEcho(echo).build());
             }
-            if (partner.beating && partner.wallMillis > 0) {
-                clocks.add(partner.wallMillis);
+        }
+        compareClocks();
+    }
+
+    /** The loops of this process read the same clock, so they are no witnesses. */
+    private void compareClocks() {
+        Member self = Objects.requireNonNullElse(context.layout.member(context.self()), Member.getDefaultInstance());
+        List<Clock.Reading> readings = new ArrayList<>();
+        for (Int2ObjectMap.Entry<Partner> entry : partners.int2ObjectEntrySet()) {
+            Partner partner = entry.getValue();
+            Member member = partner.beating && partner.wallMillis > 0 ? context.layout.member(entry.getIntKey()) : null;
+            if (member != null && !Loops.process(member).equals(Loops.process(self))) {
+                readings.add(new Clock.Reading(
+                        member.getMachine(),
+                        Loops.process(member),
+                        partner.wallMillis,
+                        context.now() - partner.heardAt,
+                        context.clock.monotonic() - partner.wallAt));
             }
         }
-        clocks.sort(null);
-        context.clock.compare(clocks);
+        context.clock.compare(self.getMachine(), readings);
     }
 
     /** Call at the ticks between. Every transaction waits for the last node to notice a silence. */

@@ -1,11 +1,30 @@
 package io.lhstore.core.time;
 
 import io.lhstore.protocol.Timestamps;
-import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 
-/** The node's own time. It counts ticks, so a node that was paused does not take the pause for others' silence. */
+/**
+ * The node's own time, and the time of day by the clocks that it hears. The former counts ticks, so a node that was paused
+ * does not take the pause for others' silence.
+ */
 public final class Clock {
     private static final int PAUSE_STEPS = 7;
+
+    /** Clocks that differ by less agree, and this node's own then says it more exactly. */
+    private static final long SLACK_MILLIS = 250;
+
+    /** For so long after the last beat, as during an election, the time goes on from what the others had said. */
+    private static final long MEMORY_MILLIS = 15_000;
+
+    /**
+     * What another process's clock showed.
+     *
+     * @param leastAge how long ago that was at least, and {@code mostAge} at most
+     */
+    public record Reading(String machine, String process, long millis, long leastAge, long mostAge) {}
 
     private final long longestStep;
     private long lastTick = Long.MIN_VALUE;
@@ -14,6 +33,9 @@ public final class Clock {
     private long witnessed;
     private long lowerMiddle;
     private long upperMiddle;
+    private long timeOfDay;
+    private long accompaniedUntil;
+    private boolean agreed;
     private long resumedAt;
 
     public Clock(long longestStep) {
@@ -26,9 +48,15 @@ public final class Clock {
             if (monotonicMillis - lastTick > PAUSE_STEPS * longestStep) {
                 resumedAt = now;
             }
+            timeOfDay += monotonicMillis - lastTick;
+            upperMiddle += monotonicMillis - lastTick;
         }
         lastTick = monotonicMillis;
         wall = wallMillis;
+        if (now >= accompaniedUntil) {
+            timeOfDay = upperMiddle = wall;
+            agreed = false;
+        }
     }
 
     /** Milliseconds since the node started. */
@@ -59,12 +87,23 @@ public final class Clock {
         return witnessed;
     }
 
-    /**
-     * The later of this clock and the middle one of those that it hears, so that one slow clock does not hold it back.
-     * Failing those, the slowest. 0 if all are beyond belief.
-     */
-    public long wallOrLater() {
-        return Math.max(believed(witnessed), Math.max(believed(wall), believed(upperMiddle)));
+    /** Unix milliseconds by most of the clocks that it hears. Of two that differ, it stays with the one that did not jump. */
+    public long timeOfDay() {
+        return ownIfNear(timeOfDay);
+    }
+
+    /** The same, but of two clocks the later, so that no single one holds it back. 0 if all are beyond belief. */
+    public long latest() {
+        return believed(ownIfNear(upperMiddle));
+    }
+
+    /** Whether {@link #timeOfDay} goes on from a time on which several clocks agreed. */
+    public boolean isAgreed() {
+        return agreed;
+    }
+
+    private long ownIfNear(long millis) {
+        return Math.abs(wall - millis) <= SLACK_MILLIS ? wall : millis;
     }
 
     /**
@@ -75,14 +114,49 @@ public final class Clock {
         return lowerMiddle;
     }
 
-    private static long believed(long millis) {
+    /** That time, or 0 if it is beyond belief. */
+    public static long believed(long millis) {
         return Timestamps.ofMillis(millis) < Timestamps.LATEST_BELIEVED ? millis : 0;
     }
 
-    /** Takes the readings of this clock and of the nodes whose beats it hears, in order. */
-    public void compare(LongList sorted) {
-        witnessed = sorted.size() > 1 ? sorted.getLong(0) : 0;
-        lowerMiddle = sorted.getLong((sorted.size() - 1) / 2);
-        upperMiddle = sorted.getLong(sorted.size() / 2);
+    /** Each machine has one vote, and each of its processes has one in that. */
+    public void compare(String ownMachine, List<Reading> others) {
+        witnessed = others.isEmpty()
+                ? 0
+                : others.stream().mapToLong(Reading::millis).reduce(wall, Math::min);
+        Map<String, Map<String, Long>> machines = new HashMap<>();
+        vote(machines, new Reading(ownMachine, "", wall, 0, 0));
+        others.forEach(other -> vote(machines, other));
+        if (others.isEmpty() || machines.isEmpty()) {
+            lowerMiddle = wall;
+            return;
+        }
+        lowerMiddle = middleOfMachines(machines, 1);
+        upperMiddle = middleOfMachines(machines, 0);
+        timeOfDay = Math.clamp(timeOfDay, lowerMiddle, upperMiddle);
+        agreed |= upperMiddle - lowerMiddle <= SLACK_MILLIS;
+        accompaniedUntil = now + MEMORY_MILLIS;
+    }
+
+    private void vote(Map<String, Map<String, Long>> machines, Reading reading) {
+        long least = reading.millis + reading.leastAge;
+        boolean agrees = wall >= least - SLACK_MILLIS && wall <= reading.millis + reading.mostAge + SLACK_MILLIS;
+        if (believed(reading.millis) > 0) {
+            machines.computeIfAbsent(reading.machine, _ -> new HashMap<>())
+                    .merge(reading.process, agrees ? wall : least, Math::max);
+        }
+    }
+
+    private static long middleOfMachines(Map<String, Map<String, Long>> machines, int down) {
+        return middle(
+                machines.values().stream()
+                        .map(processes -> middle(processes.values(), down))
+                        .toList(),
+                down);
+    }
+
+    /** @param down 1 for the earlier of two middle ones, and 0 for the later */
+    private static long middle(Collection<Long> times, int down) {
+        return times.stream().sorted().toList().get((times.size() - down) / 2);
     }
 }

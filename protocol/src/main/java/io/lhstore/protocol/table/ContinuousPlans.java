@@ -6,6 +6,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
 import io.lhstore.protocol.wire.ContinuousPlan;
 import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.PointsProgress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -47,8 +48,11 @@ public final class ContinuousPlans {
     }
 
     public static BackupLag lag(ClusterJob job, long nowMillis) {
-        long newest = job.getProgress().getPoints().getNewest();
-        long from = Timestamps.millis(newest == 0 ? job.getContinuous().getBegan() : newest);
+        PointsProgress points = job.getProgress().getPoints();
+        long from = points.getNewest() == 0
+                ? Timestamps.timeOf(
+                        job.getContinuous().getBegan(), job.getContinuous().getBeganMillis())
+                : Timestamps.timeOf(points.getNewest(), points.getNewestMillis());
         return BackupLag.newBuilder()
                 .setLagMillis(Math.max(0, nowMillis - from))
                 .setEveryMillis(job.getContinuous().getEveryMillis())

@@ -6,6 +6,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +66,17 @@ public final class StandbyPlans {
         return snapshot + 3 * SPAN;
     }
 
+    /** The Unix time of the whole snapshot, or of the first copy while that is under way, or 0. */
+    public static long millis(ClusterJob job) {
+        StandbyPlan plan = job.getRestore().getStandby();
+        StandbyPlan.Snapshot snapshot = plan.hasWhole() ? plan.getWhole() : plan.getNext();
+        return Timestamps.timeOf(plan.hasWhole() ? whole(job) : job.getRestore().getTimestamp(), snapshot.getMillis());
+    }
+
+    /** A whole snapshot that is dated in the future may have any age, so it does not pass for new. */
     public static long lagMillis(ClusterJob job, long nowMillis) {
-        long since = whole(job) != 0 ? whole(job) : job.getRestore().getTimestamp();
-        return since == 0 ? 0 : Math.max(0, nowMillis - Timestamps.millis(since));
+        long lag = millis(job) == 0 ? 0 : nowMillis - millis(job);
+        return whole(job) == 0 ? Math.max(0, lag) : Math.abs(lag);
     }
 
     /** What is submitted to make a cluster a standby. */

@@ -14,7 +14,6 @@ import io.lhstore.client.recipes.DueQueue;
 import io.lhstore.client.recipes.DueQueue.Claim;
 import io.lhstore.client.recipes.Index;
 import io.lhstore.client.recipes.LeaseLostException;
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,8 +80,7 @@ class OrderedRecipesTest {
         List.of(1, 2).forEach(due -> queue.add(bytes(due), Instant.ofEpochSecond(due)));
         Claim first = queue.claim(1, LONG).getFirst();
         Claim dead = queue.extend(first, Duration.ofMillis(1));
-        await().until(() ->
-                Timestamps.millis(store.timestamp()) >= dead.leaseEnd().toEpochMilli());
+        await().until(() -> store.admin().times().of(store.timestamp()).isAfter(dead.leaseEnd()));
 
         Claim heir = queue.claim(1, LONG).getFirst();
         assertThat(number(heir)).isEqualTo(1);

@@ -80,6 +80,12 @@ public final class Cluster {
         });
     }
 
+    /** The Unix time by most of the clocks that some node hears. This machine's may be wrong. */
+    public long nowMillis() {
+        return Survey.nowMillis(List.of(
+                Driver.join(ask(null, Request.newBuilder().setInspect(BRIEF))).getInfo()));
+    }
+
     /** See {@link Orders#give}. */
     public Orders.Answer order(AdminRequest.Builder order) {
         return driver.awaitInTime(

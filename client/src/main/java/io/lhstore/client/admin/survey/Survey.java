@@ -49,6 +49,20 @@ public record Survey(Layout layout, Request.Inspect asked, Cluster.Answers answe
                 .toList();
     }
 
+    /** The Unix time by most nodes. */
+    public long nowMillis() {
+        return nowMillis(infos());
+    }
+
+    static long nowMillis(List<NodeInfo> infos) {
+        long[] times = infos.stream()
+                .mapToLong(NodeInfo::getMillis)
+                .filter(millis -> millis != 0)
+                .sorted()
+                .toArray();
+        return times.length == 0 ? System.currentTimeMillis() : times[times.length / 2];
+    }
+
     public List<NodeInfo> infos() {
         return members(layout).stream()
                 .map(member -> info(member.getId()))

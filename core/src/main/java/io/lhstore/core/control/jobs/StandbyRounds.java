@@ -3,6 +3,7 @@ package io.lhstore.core.control.jobs;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
@@ -50,6 +51,8 @@ final class StandbyRounds {
     private long acknowledged;
     private long held;
     private boolean lostFirst;
+    /** The Unix time of the source's last timestamp. */
+    private long heardMillis;
     /** The source's last table, while the next snapshot may begin without waiting for another. */
     private @Nullable Table recent;
 
@@ -102,7 +105,12 @@ final class StandbyRounds {
             now.getTimestampsBuilder()
                     .setCount(1)
                     .setOldestOpen(plan().getNext().getTimestamp());
-            ask(now, time -> heard(time.getTimestamp()));
+            long askedMillis = context.clock.timeOfDay();
+            ask(now, time -> {
+                // The source's clocks may be wrong, so they only say when it was between the question and the answer.
+                heardMillis = Math.min(Math.max(askedMillis, time.getMillis()), context.clock.timeOfDay());
+                heard(time.getTimestamp());
+            });
         }
         return lostFirst ? "the source no longer has the snapshot of the first copy" : null;
     }
@@ -196,6 +204,9 @@ final class StandbyRounds {
 
     private void begin(StandbyPlan.Snapshot.Builder next) {
         long timestamp = next.getTimestamp();
+        if (layout.featureLevel() >= Timestamps.DATED_FEATURE_LEVEL) {
+            next.setMillis(heardMillis);
+        }
         Request.Builder advance = admin(AdminRequest.newBuilder().setAdvanceOracle(StandbyPlans.endOf(timestamp)));
         context.questions.add(new PeerContext.Question(advance.build(), whenReviewed(answer -> {
             if (answer.getCode() == Response.Code.OK) {

@@ -26,17 +26,23 @@ public final class FeedCatalog {
     private static final int MOST_PARTS = 2048;
     /** Timestamps may be a few seconds ahead of the time of day as a matter of course. */
     private static final long AHEAD_MILLIS = 10_000;
+    /** Once the time of day has gone so much further than the time that has passed, or less far, it has jumped. */
+    private static final long JUMP_MILLIS = 3000;
 
     private final Map<String, FeedState> feeds = new TreeMap<>();
     private final Layout layout;
     private final Holds holds;
     private final LongSupplier horizon;
 
+    /** When the tenure began, by the clocks that the feeds' times go by. 0 if that is not known. */
+    private long origin;
+
     /** @param horizon below it, a restore or a recovery has replaced keys and left no record */
     public FeedCatalog(Layout layout, Holds holds, LongSupplier horizon) {
         this.layout = layout;
         this.holds = holds;
         this.horizon = horizon;
+        origin = layout.writtenMillis();
         layout.feeds().forEach(feed -> feeds.put(feed.getName(), feed));
     }
 
@@ -48,10 +54,24 @@ public final class FeedCatalog {
      * Ends the feeds that are past their limits, or can't be served any more.
      *
      * @param wallMillis by most machines' clocks, or 0 if that is not known
+     * @param passedMillis since the tenure began
      * @param squeezed many disks are nearly full
      */
-    public void review(long wallMillis, BooleanSupplier squeezed) {
+    public void review(long wallMillis, long passedMillis, BooleanSupplier squeezed) {
+        long jump = wallMillis - passedMillis - origin;
+        if (wallMillis != 0 && Math.abs(jump) > JUMP_MILLIS) {
+            feeds.replaceAll((_, feed) -> origin == 0 ? feed : moved(feed, jump));
+            origin += jump;
+        }
         feeds.replaceAll((_, feed) -> FeedStates.isLive(feed) ? reviewed(feed, wallMillis, squeezed) : feed);
+    }
+
+    /** Only time in which a reader could have gone on counts against a feed, so its times jump with the clocks. */
+    private static FeedState moved(FeedState feed, long jump) {
+        return feed.toBuilder()
+                .setKeptMillis(feed.getKeptMillis() + jump)
+                .setSqueezedMillis(feed.getSqueezedMillis() == 0 ? 0 : feed.getSqueezedMillis() + jump)
+                .build();
     }
 
     public void dropIf(Predicate<String> unwanted) {
@@ -180,7 +200,7 @@ public final class FeedCatalog {
         FeedState.Builder next = feed.toBuilder().clearParts().addAllParts(parts);
         long oldest = FeedParts.oldest(parts);
         if (oldest > feed.getKeptFrom()) {
-            next.setKeptFrom(oldest).setKeptMillis(Timestamps.millis(oldest));
+            next.setKeptFrom(oldest).setKeptMillis(Math.max(feed.getKeptMillis(), Timestamps.millis(oldest)));
         }
         feeds.put(feed.getName(), next.build());
         return Response.newBuilder();

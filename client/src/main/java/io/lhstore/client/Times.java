@@ -1,0 +1,102 @@
+package io.lhstore.client;
+
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Request.TellTime;
+import io.lhstore.protocol.wire.Response;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The cluster's time of day, which is that of most of its clocks. A timestamp can be far ahead of it, so only the cluster
+ * can turn one into the other, for as far back as it keeps changes. Until all nodes can do so, that is a guess.
+ */
+public final class Times {
+    /** The cluster reads its clocks once in a tick, so this machine's is more exact if it is only a little ahead. */
+    private static final long SLACK_MILLIS = 250;
+
+    private final Function<Request.Builder, Response> cluster;
+
+    /** Applications call {@code Admin.times}. */
+    public Times(Function<Request.Builder, Response> cluster) {
+        this.cluster = cluster;
+    }
+
+    /** It is not before a time that this machine's clock showed earlier, unless that clock is wrong. */
+    public Instant now() {
+        long own = System.currentTimeMillis();
+        Response present = present();
+        long cluster = Timestamps.timeOf(present.getTimestamp(), present.getMillis());
+        return Instant.ofEpochMilli(own > cluster && own <= cluster + SLACK_MILLIS ? own : cluster);
+    }
+
+    /**
+     * The snapshot with what had committed by then.
+     *
+     * @throws IllegalArgumentException if that is in the future, or before 1970
+     */
+    public long at(Instant time) {
+        if (time.isBefore(Instant.ofEpochMilli(1))) {
+            throw tooEarly(time);
+        }
+        long millis = time.isBefore(Instant.ofEpochMilli(Long.MAX_VALUE)) ? time.toEpochMilli() : Long.MAX_VALUE;
+        Optional<Response> told = tell(TellTime.newBuilder().setAt(millis));
+        if (millis > told.map(Response::getMillis).orElseGet(this::guessedMillis)) {
+            throw new IllegalArgumentException(time + " is in the future");
+        }
+        return told.map(Response::getTimestamp).orElse(Timestamps.ofMillis(millis));
+    }
+
+    /** As {@link #at}, for so long before the cluster's present. */
+    public long ago(Duration age) {
+        if (age.toMillis() == 0) {
+            return present().getTimestamp();
+        }
+        long timestamp = tell(TellTime.newBuilder().setAgoMillis(age.toMillis()))
+                .map(Response::getTimestamp)
+                .orElseGet(() -> Timestamps.ofMillis(guessedMillis() - age.toMillis()));
+        if (timestamp <= 0) {
+            throw tooEarly(age.toDays() + "d ago");
+        }
+        return timestamp;
+    }
+
+    /** When that timestamp was issued. */
+    public Instant of(long timestamp) {
+        return Instant.ofEpochMilli(Timestamps.timeOf(timestamp, toRecord(timestamp)));
+    }
+
+    /** The same in Unix milliseconds, but 0 in place of a guess. */
+    public long toRecord(long timestamp) {
+        return tell(TellTime.newBuilder().setTimestamp(timestamp))
+                .map(Response::getMillis)
+                .orElse(0L);
+    }
+
+    private long guessedMillis() {
+        return Timestamps.millis(present().getTimestamp());
+    }
+
+    private Response present() {
+        return cluster.apply(Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(1)));
+    }
+
+    private Optional<Response> tell(TellTime.Builder moment) {
+        try {
+            return Optional.of(cluster.apply(Request.newBuilder().setTellTime(moment)));
+        } catch (RefusedException e) {
+            if (String.valueOf(e.getMessage()).contains(FeatureLevel.advice(Timestamps.DATED_FEATURE_LEVEL))) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    private static IllegalArgumentException tooEarly(Object time) {
+        return new IllegalArgumentException(time + " is before the first timestamp, which is in 1970");
+    }
+}

@@ -1,0 +1,155 @@
+package io.lhstore.core.oracle;
+
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.Ceiling.Mark;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Which timestamp was the present one at which time of day. It keeps a mark only where the two part or meet. */
+final class Timeline {
+    static final int MOST = 512;
+
+    private static final int PRECISION_MILLIS = 10;
+    private static final double MILLI = (double) Timestamps.ofMillis(1);
+
+    /** Timestamps rise from each to the next. The last is the present, and moves on while its line fits all since. */
+    private final List<Mark> marks;
+
+    /** The slopes of the lines that do, in time for each millisecond of timestamps. */
+    private double flattest = Double.POSITIVE_INFINITY;
+
+    private double steepest;
+
+    Timeline(List<Mark> inherited) {
+        marks = new ArrayList<>(inherited);
+    }
+
+    /** Fills in how the last leader went on after its last record: until now at the latest, and up to its ceiling. */
+    void resume(long ceiling, long nowMillis) {
+        if (marks.isEmpty()) {
+            return;
+        }
+        long from = present().getTimestamp();
+        long began = present().getMillis();
+        long exhausted = Math.min(began + Timestamps.millis(ceiling - from) * 8 / 7, Timestamps.millis(ceiling));
+        long end = Math.min(nowMillis, exhausted) - 1;
+        long met = began + 8 * (Timestamps.millis(from) - began);
+        for (long millis : new long[] {Math.min(met, end), end}) {
+            if (millis > began) {
+                note(Math.max(from + Timestamps.ofMillis(millis - began) / 8 * 7, Timestamps.ofMillis(millis)), millis);
+            }
+        }
+    }
+
+    /** The timestamp may be below earlier ones in a cluster that has become a standby. */
+    void note(long timestamp, long millis) {
+        if (!marks.isEmpty() && present().getTimestamp() == timestamp) {
+            return;
+        }
+        while (!marks.isEmpty() && present().getTimestamp() >= timestamp) {
+            marks.removeLast();
+            flattest = Double.POSITIVE_INFINITY;
+        }
+        Mark mark = Mark.newBuilder().setTimestamp(timestamp).setMillis(millis).build();
+        double slope = marks.size() < 2 ? Double.NaN : slope(marks.get(marks.size() - 2), mark, 0);
+        if (slope >= flattest && slope <= steepest) {
+            marks.removeLast();
+        } else {
+            flattest = Double.NEGATIVE_INFINITY;
+            steepest = Double.POSITIVE_INFINITY;
+        }
+        if (!marks.isEmpty()) {
+            flattest = Math.max(flattest, slope(present(), mark, -PRECISION_MILLIS));
+            steepest = Math.min(steepest, slope(present(), mark, PRECISION_MILLIS));
+        }
+        marks.add(mark);
+        if (marks.size() > MOST) {
+            thin();
+        }
+    }
+
+    private static double slope(Mark from, Mark to, int laterMillis) {
+        return (to.getMillis() + laterMillis - from.getMillis()) * MILLI / (to.getTimestamp() - from.getTimestamp());
+    }
+
+    /** Leaves out the mark of the older half that says least. */
+    private void thin() {
+        int spare = IntStream.range(1, MOST / 2)
+                .boxed()
+                .min(Comparator.comparingLong(this::doubtWithout))
+                .orElseThrow();
+        long doubt = doubtWithout(spare);
+        marks.remove(spare);
+        marks.set(spare, marks.get(spare).toBuilder().setDoubtMillis(doubt).build());
+    }
+
+    private long doubtWithout(int index) {
+        Mark mark = marks.get(index);
+        Mark guess = between(marks.get(index - 1), marks.get(index + 1), mark.getTimestamp());
+        return Math.abs(guess.getMillis() - mark.getMillis()) + Math.max(mark.getDoubtMillis(), guess.getDoubtMillis());
+    }
+
+    Mark present() {
+        return marks.getLast();
+    }
+
+    /** Where the present line began. A successor can't guess a bend that it was not told of. */
+    long lastBend() {
+        return marks.size() < 2 ? 0 : marks.get(marks.size() - 2).getTimestamp();
+    }
+
+    /** Those that still matter, given that nothing below that timestamp does. */
+    List<Mark> from(long oldest) {
+        while (marks.size() > 2 && marks.get(1).getTimestamp() < oldest) {
+            marks.removeFirst();
+        }
+        return marks;
+    }
+
+    /** The last timestamp whose time is not after that. Before the first mark, timestamps are taken for times. */
+    Mark at(long millis) {
+        int index = marks.size() - 1;
+        while (index >= 0 && marks.get(index).getMillis() > millis) {
+            index--;
+        }
+        if (index == marks.size() - 1) {
+            return present();
+        }
+        Mark to = marks.get(index + 1);
+        if (index < 0) {
+            long guess = Math.min(Timestamps.ofMillis(millis), to.getTimestamp());
+            return Mark.newBuilder().setTimestamp(guess).setMillis(millis).build();
+        }
+        Mark from = marks.get(index);
+        double part = (double) (millis - from.getMillis()) / (to.getMillis() - from.getMillis());
+        return to.toBuilder()
+                .setTimestamp(from.getTimestamp() + (long) (part * (to.getTimestamp() - from.getTimestamp())))
+                .setMillis(millis)
+                .build();
+    }
+
+    /** The reverse of {@link #at}. */
+    Mark of(long timestamp) {
+        Mark first = marks.getFirst();
+        if (timestamp < first.getTimestamp()) {
+            long guess = Math.min(Timestamps.millis(timestamp), first.getMillis());
+            return Mark.newBuilder().setTimestamp(timestamp).setMillis(guess).build();
+        }
+        for (int index = 1; index < marks.size(); index++) {
+            if (timestamp <= marks.get(index).getTimestamp()) {
+                return between(marks.get(index - 1), marks.get(index), timestamp);
+            }
+        }
+        return present();
+    }
+
+    private static Mark between(Mark from, Mark to, long timestamp) {
+        double part = (double) (timestamp - from.getTimestamp()) / (to.getTimestamp() - from.getTimestamp());
+        return to.toBuilder()
+                .setTimestamp(timestamp)
+                .setMillis(from.getMillis() + Math.round(part * (to.getMillis() - from.getMillis())))
+                .build();
+    }
+}
