@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.WorkItem;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Takes other rows' names out of what a named client is sent. A field of bytes that is not listed here is left out. */
@@ -23,6 +24,16 @@ public final class AnswerGuard {
 
     private static final ByteString HIDDEN_ROW = ByteString.copyFromUtf8("(hidden)");
     private static final ByteString HIDDEN_KEY = Keys.encode(HIDDEN_ROW.toByteArray(), new byte[0]);
+
+    /** Messages of exceptions, which may name any row in any form, and the places that have copies of all rows. */
+    private static final Set<String> WITHHELD = Set.of(
+            "BucketBacklog.Failing.message",
+            "ClusterJob.failure",
+            "ClusterJob.trouble",
+            "PointsProgress.trouble",
+            "ContinuousPlan.url",
+            "RestorePlan.url",
+            "StandbyPlan.Source.tls");
 
     private final Rights rights;
 
@@ -78,17 +89,17 @@ public final class AnswerGuard {
         } else if (item instanceof WorkItem work) {
             return rights.mayWrite(work.getNotice());
         }
-        // A failure's message may name any row that its worker reaches.
         return !(item instanceof BucketBacklog.Failing failing) || rights.mayWrite(failing.getNotice());
     }
 
     private Object cleaned(FieldDescriptor field, Object value) {
+        String name = field.getFullName().substring("lhstore.".length());
         if (value instanceof Message message) {
             return cleaned(message);
         } else if (value instanceof String text) {
-            return shown(text);
+            return WITHHELD.contains(name) ? HIDDEN_ROW.toStringUtf8() : shown(text);
         } else if (value instanceof ByteString bytes) {
-            return switch (field.getFullName().substring("lhstore.".length())) {
+            return switch (name) {
                 case "Table.packed_placements", "SweepTask.column_prefix", "ObserverDefinition.column_prefix" -> bytes;
                 case "NodeInfo.Lock.key",
                         "NodeInfo.Lock.primary",

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * In requests, ROW stands for the row that is tried, KEY for its key, NOTICE for its notice, OWN for a key that may be
@@ -261,6 +262,21 @@ class RightsTest {
                 assertThat(answers.shown(full.build()).toString()).doesNotContain("secret");
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "backlog { observers { examples { notice: OWN message: 'conflict on (secret, count)' } } }",
+                "table { jobs { failure: 'conflict on (secret, count)' trouble: 'the key (secret, count)' } }",
+                "table { jobs { continuous { url: 's3://secret' } progress { points { trouble: 's3://secret is full' } } } }",
+                "table { jobs { restore { url: 's3://secret' standby { source { tls: '/secret' } } } } }"
+            })
+    void noExceptionsTextAndNoBackupsPlaceIsShown(String text) throws TextFormat.ParseException {
+        Response answer =
+                TextFormat.parse(text.replace("OWN", quoted(Notices.notice("o", key("score:1")))), Response.class);
+
+        assertThat(answers.shown(answer).toString()).doesNotContain("secret").contains("(hidden)");
     }
 
     private static void fill(Message.Builder message, FieldDescriptor field, ByteString bytes, int depth) {
