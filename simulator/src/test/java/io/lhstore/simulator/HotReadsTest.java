@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.request.ClientTag;
+import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Client;
@@ -86,6 +88,34 @@ class HotReadsTest extends Script {
             victim.start();
             seconds(1);
         }
+    }
+
+    @Test
+    void aRelayedReadCountsForItsClientsName() {
+        start(3, 1);
+        put(KEY, "value");
+        for (int i = 0; i < 30; i++) {
+            readAs("direct", leader(0), 0);
+            readAs("relayed", followers(0).getFirst(), 2);
+            world.run(100 * MILLI);
+        }
+        Request.Builder inspect =
+                Request.newBuilder().setInspect(Request.Inspect.newBuilder().setActivity(3));
+        List<String> names = cluster.hosts().stream()
+                .flatMap(host -> await(ask(host, inspect)).getInfo().getActivity().getClientsList().stream())
+                .map(Activity.Client::getName)
+                .toList();
+
+        assertThat(counter("relayed_reads")).isPositive();
+        assertThat(names).contains("direct");
+        assertThat(names).as("the names that have read").contains("relayed");
+    }
+
+    private void readAs(String name, Host node, int relays) {
+        Request.Builder read = request(KEY, timestamp())
+                .setClient(new ClientTag(name, "", false).pack())
+                .setGet(Request.Get.newBuilder().setRelays(relays));
+        assertThat(valueOf(ask(node, read))).isEqualTo("OK value");
     }
 
     private List<CompletableFuture<Response>> relayTogether(long... snapshots) {

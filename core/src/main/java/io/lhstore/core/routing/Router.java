@@ -340,10 +340,11 @@ public final class Router {
         boolean isRelay = call.source != Source.COORDINATOR || readRelays.pick(key, wanted, 0, id -> id == self) != 0;
         int other = isRelay ? 0 : readRelays.pick(key, wanted, self, directory::isUsable);
         call.via = null;
-        if (other == 0) {
-            sharedReads.serve(call);
-        } else {
+        if (other != 0) {
             forward(call, other, call.request());
+        } else if (admission.shares.letsIn(call)) {
+            // The leader sees only the shared question, which has no client's name.
+            sharedReads.serve(call);
         }
     }
 
