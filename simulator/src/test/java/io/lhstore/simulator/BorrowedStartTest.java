@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.world.World;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -33,5 +34,21 @@ class BorrowedStartTest extends Script {
 
         assertThat(theirs.getCode()).isEqualTo(Code.OK);
         assertThat(theirs.hasValue()).isFalse();
+    }
+
+    @Test
+    void itsRenewalsKeepNoLockOfAnotherPrimaryAlive() {
+        start(3, 1);
+        long start = timestamp();
+        assertThat(send(prewrite("theirs/", start, "theirs/", "abandoned")).getCode())
+                .isEqualTo(Code.OK);
+
+        CompletableFuture<String> read = read(client(), "theirs/");
+        for (int i = 0; i < 50; i++) {
+            send(request("own/", start).setRenew(Request.Renew.getDefaultInstance()));
+            world.run(100 * World.MILLI);
+        }
+
+        assertThat(read).isCompleted();
     }
 }

@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
@@ -15,8 +16,8 @@ import io.lhstore.core.txn.view.Waiters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -25,12 +26,19 @@ import java.util.Map;
  * applied, so a deposed leader tells none that is not true.
  */
 final class Primaries {
+    /** Any client may name any start, but only a primary that it may write. */
+    private record Owner(ByteString primary, long start) {
+        static Owner of(Request request) {
+            return new Owner(request.getKey(), request.getTimestamp());
+        }
+    }
+
     private final Context context;
     private final Cells cells;
     private final long servingSince;
 
-    /** By start timestamp. An owner may be heard before its primary lock arrives. */
-    private final Long2LongMap renewedAt = new Long2LongOpenHashMap();
+    /** An owner may be heard before its primary lock arrives. */
+    private final Object2LongMap<Owner> renewedAt = new Object2LongOpenHashMap<>();
 
     /** Checks that wait for a decision, by start timestamp. Each sweep looks at them again. */
     private Map<Long, Waiters> undecided = new LinkedHashMap<>();
@@ -46,7 +54,7 @@ final class Primaries {
         if (cell != null && cell.isLockedBy(call.request().getTimestamp()) && cell.owner.isEmpty()) {
             cell.owner = call.request().getClient();
         }
-        renewedAt.put(call.request().getTimestamp(), context.now());
+        renewedAt.put(Owner.of(call.request()), context.now());
         call.reply(Code.OK);
     }
 
@@ -131,7 +139,7 @@ final class Primaries {
             decided(request.getTimestamp());
         } else if (request.getCheck().getAbort() == Request.Check.Abort.ALWAYS) {
             abort(call, cell);
-        } else if (isSilent(request.getTimestamp(), cell.lockedAt)) {
+        } else if (isSilent(request, cell.lockedAt)) {
             context.count(Counter.LOCKS_EXPIRED);
             abort(call, cell);
         } else if (mayWait) {
@@ -148,8 +156,7 @@ final class Primaries {
                 ? Request.Check.Abort.ALWAYS
                 : request.getCheck().getAbort();
         if (rule == Request.Check.Abort.ALWAYS
-                || (rule == Request.Check.Abort.IF_EXPIRED_OR_ABSENT
-                        && isSilent(request.getTimestamp(), servingSince))) {
+                || (rule == Request.Check.Abort.IF_EXPIRED_OR_ABSENT && isSilent(request, servingSince))) {
             abort(call, cell);
         } else if (mayWait) {
             awaitDecision(call);
@@ -176,8 +183,8 @@ final class Primaries {
         }
     }
 
-    private boolean isSilent(long start, long since) {
-        return context.now() - Math.max(since, renewedAt.get(start)) > expiryMillis();
+    private boolean isSilent(Request check, long since) {
+        return context.now() - Math.max(since, renewedAt.getLong(Owner.of(check))) > expiryMillis();
     }
 
     private void abort(Call call, Cell cell) {
