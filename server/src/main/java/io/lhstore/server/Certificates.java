@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -263,7 +264,7 @@ public final class Certificates {
     }
 
     private static <T> T read(Path file, Class<T> type) throws IOException {
-        try (PEMParser in = new PEMParser(Files.newBufferedReader(file))) {
+        try (PEMParser in = new PEMParser(Files.newBufferedReader(file, StandardCharsets.ISO_8859_1))) {
             Object found = in.readObject();
             Object content = found instanceof PEMKeyPair pair ? pair.getPrivateKeyInfo() : found;
             if (!type.isInstance(content)) {

@@ -35,6 +35,9 @@ import picocli.CommandLine.Parameters;
             "  lhstore certs --client ranker --read page: --write score:"
         })
 public final class CertsCommand implements Runnable {
+    /** A certificate's year has four digits. */
+    private static final int MOST_DAYS = 1_000_000;
+
     @Option(names = "--dir", paramLabel = "DIR", description = "Default: certs.")
     Path folder = Path.of("certs");
 
@@ -64,8 +67,8 @@ public final class CertsCommand implements Runnable {
             throw new BadInputException("--read and --write need --client NAME");
         }
         Rights rights = client == null ? null : new Rights(client, prefixes(read), prefixes(write));
-        if (days < 1) {
-            throw new BadInputException("--days must be at least 1");
+        if (days < 1 || days > MOST_DAYS) {
+            throw new BadInputException("--days must be at least 1, and at most " + MOST_DAYS);
         }
         for (String host : hosts) {
             if (!host.matches("(\\*\\.)?[\\w.-]+|[0-9A-Fa-f]*(:[0-9A-Fa-f.]*){2,}")) {

@@ -308,6 +308,12 @@ class TlsTest {
         assertThatThrownBy(() -> Certificates.create(ours, List.of(), YEAR)).hasMessageContaining("back");
     }
 
+    @Test
+    void aFileThatIsNoCertificateIsNamed() {
+        assertThatThrownBy(() -> Certificates.serialNumber(ours.resolve("client/browser.p12")))
+                .hasMessageContaining("browser.p12 is not");
+    }
+
     private void assertRefusedOne() {
         await().until(() -> node.metric("connections_refused_total") > 0);
         assertThat(node.received).isEmpty();
