@@ -84,6 +84,8 @@ final class LoopServer implements AutoCloseable {
         node = replay();
         loop.endTurnsWith(
                 () -> {
+                    // Before any answer says that this node has a table which revokes a certificate.
+                    network.refuse(node.revoked());
                     node.flush();
                     network.flush();
                 },

@@ -56,6 +56,8 @@ final class Membership {
     /** After {@code init}, the other members are told this many more times. */
     private int announcements;
 
+    private int unsyncedRevocations;
+
     Membership(Member started, List<String> seeds, Context context, Replicas replicas) {
         this.started = started;
         this.seeds = new Seeds(seeds, started.getAddress(), context);
@@ -102,6 +104,10 @@ final class Membership {
                         .setDirective(Directive.newBuilder().setTable(notice))
                         .build());
         return true;
+    }
+
+    boolean hasUnsyncedRevocation() {
+        return unsyncedRevocations > 0;
     }
 
     List<String> seeds() {
@@ -315,10 +321,15 @@ final class Membership {
 
     /** Takes a newer table, from the control group or from this node's own log. */
     void follow(Table table) {
+        int revoked = context.layout.parameters().getRevokedCount();
         if (!context.layout.apply(table)) {
             return;
         }
         context.log.append(LogRecord.newBuilder().setTable(table).build());
+        if (context.layout.parameters().getRevokedCount() != revoked && !context.log.isReplaying()) {
+            unsyncedRevocations++;
+            context.log.afterSync(() -> unsyncedRevocations--);
+        }
         if (!isMember()) {
             context.identify(ownership.identify());
         }

@@ -164,6 +164,7 @@ final class Reporter {
                 .setErasureLate(context.disk.isErasureLate())
                 .setImpairment(self == null ? Impairment.UNIMPAIRED : self.getImpairment())
                 .setSettling(replicas.isSettling())
+                .setRevocationUnsynced(membership.hasUnsyncedRevocation())
                 .setControlSilent(controlSilent)
                 .setOracleSilent(oracleSilent && !controlSilent)
                 .addAllHoldups(control == null ? List.of() : control.holdups())

@@ -136,7 +136,9 @@ final class AgentConnection extends TrunkChannel {
 
         @Override
         public void arrived(Frame frame, int bytes) throws IOException {
-            if (!holder.role.maySend(frame)) {
+            if (network.revocations.includes(holder) || network.revocations.includes(agent)) {
+                throw new IOException(Revocations.REASON);
+            } else if (!holder.role.maySend(frame)) {
                 throw new IOException("it sent what only a node may send");
             }
             timer.asked(frame);

@@ -37,7 +37,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     private final NettyNetwork network;
     private final Traffic traffic;
     private final Holder holder;
-    private final boolean revoked;
     private final RequestTimer timer;
     private final Resends.Meter resends;
     private final Berth berth;
@@ -73,7 +72,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
         this.network = network;
         this.traffic = traffic;
         this.holder = holder;
-        this.revoked = network.revocations.includes(holder);
         this.berth = new Berth(number, network, traffic);
         this.resends = network.resends.new Meter();
         this.timer = new RequestTimer(requestNanos);
@@ -202,7 +200,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
             return;
         }
         sweepsSinceUse = 0;
-        if (revoked) {
+        if (network.revocations.includes(holder)) {
             turnAway(
                     frame,
                     Revocations.REASON,
