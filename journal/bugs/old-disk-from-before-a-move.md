@@ -1,6 +1,6 @@
 # Beside a bench, an old disk from before a move stops that bucket
 
-**Open.** Found by [the check of the promises](../promises-0.5.0.md) at 2264f4c9, on three nodes of three loops. Nothing was lost, and no answer was wrong.
+**Found by** [the check of the promises](../promises-0.5.0.md) at 2264f4c9, on three nodes of three loops. Nothing was lost, and no answer was wrong.
 
 **How it showed.** Node 3's disk was copied, and node 2 was killed. In those seconds a bucket moved between two loops of node 3, and then it benched node 2. Node 3 restarted on the copy.
 The 25 other buckets served. This one had no leader for 75 s, until node 2 was started. `status` said that node 3 had come back empty. The manual had promised that a pair serves with one old disk.
@@ -8,6 +8,9 @@ The 25 other buckets served. This one had no leader for 75 s, until node 2 was s
 **Cause.** A group that a loop's disk has never seen gets a blank replica, which counts as emptied (`Replicas.encounter`). A pair with an emptied member needs an ordinary quorum too, and so the dead node.
 The loop that had the older rows deleted them, since the table no longer named it. A move from another node has the same effect.
 
-**Why it stays.** A fix would let a blank replica count in a pair, which changes the quorum rule. It was found after the release's code was final, and a mistake there loses commits where this only waits.
+**Fix.** A benched pair is a quorum if all of it has answered and one of it is proven. Every commit needed that one, and it has forgotten nothing. A node that was given up has not answered, or one disk would commit.
+So a disk that is really empty is refilled beside a dead node too, which took a recovery before. The model had no violation, in [the same searches](one-old-and-one-empty-disk-lose-commits.md), nor in three million runs beside the quorums of 0.5.0.
 
-**Test.** `LostNodesIssuesTest.aBenchedBucketServesWithADiskFromBeforeItMovedThere` is expected to fail. The next test passes with a copy from after the move.
+**Tests.** `aBenchedBucketServesWithADiskFromBeforeItMovedThere`, `BenchFaultsTest.anEmptiedOneOfThePairIsRefilledByTheProvenOne`, and the planted bugs `bench-emptied-pair` and `bench-half-a-pair`.
+
+**Cost.** None in speed. If the other one of the pair has restarted too, the bucket still waits, and must.

@@ -61,7 +61,6 @@ final class Attendance {
             Reach reach = reaches.apply(voter);
             best = higherIfAgreed(reaches, best, reach.any);
             if (reach.proven < reach.any) {
-                best = higherIfAgreed(reaches, best, reach.counted);
                 best = higherIfAgreed(reaches, best, reach.intact);
                 best = higherIfAgreed(reaches, best, reach.proven);
             }

@@ -17,11 +17,13 @@ final class Benching {
     private final RaftLog log;
     private final RaftHost host;
     private final Attendance members;
+    private final long patienceMillis;
 
-    Benching(RaftLog log, RaftHost host, Attendance members) {
+    Benching(RaftLog log, RaftHost host, Attendance members, Tuning tuning) {
         this.log = log;
         this.host = host;
         this.members = members;
+        patienceMillis = tuning.electionMillis() / 2;
     }
 
     static boolean isBenched(Configuration configuration) {
@@ -83,8 +85,10 @@ final class Benching {
                 .build();
     }
 
+    /** An emptied one is of no more use than a silent one. One such answer may be a late one, so it must say so for a while. */
     private boolean isAway(Progress replica) {
-        return replica != members.self && members.isSilent(replica) && host.isAway(replica.node);
+        boolean emptied = replica.emptiedSince <= replica.heardAt - patienceMillis;
+        return replica != members.self && (emptied || (members.isSilent(replica) && host.isAway(replica.node)));
     }
 
     /** One that has died a moment ago still counts as healthy. */
@@ -98,14 +102,16 @@ final class Benching {
 
     /** It need not have caught up: from the moment that it could stand in for one of the pair, the bench is in its way. */
     private boolean isAnyBack() {
-        return members.voters().stream().anyMatch(voter -> !members.isOfPair(voter) && isPresent(voter.node));
+        return members.voters().stream()
+                .filter(voter -> !members.isOfPair(voter) && isPresent(voter.node))
+                .anyMatch(voter -> (voter.reported || voter == members.self) && voter.standing.isIntact());
     }
 
-    /** The pair can prove a restarted one by itself only while it is benched, and whoever is back may go again. */
+    /** The pair can prove one of its own by itself only while it is benched, and whoever is back may go again. */
     private boolean awaitsProof() {
         return members.voters().stream()
                 .filter(voter -> members.isOfPair(voter) && !host.isGivenUp(voter.node))
-                .anyMatch(voter -> voter.standing == Standing.RESTARTED);
+                .anyMatch(voter -> voter.standing != Standing.PROVEN);
     }
 
     private static Configuration in(Phase phase, Configuration configuration) {

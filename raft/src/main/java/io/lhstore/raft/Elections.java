@@ -105,7 +105,7 @@ final class Elections {
     }
 
     private void campaign(boolean preVote, Map<Integer, Long> earlierBoots) {
-        if (raft.isHollow() || !host.fitToLead() || !raft.countsForItself()) {
+        if (raft.isHollow() || !host.fitToLead() || !raft.mayCampaign()) {
             return;
         }
         bereft = false;

@@ -46,7 +46,7 @@ public final class Leader {
         members = new Attendance(raft, log, host);
         replication = new Replication(this, raft, log, host, members);
         rounds = new Rounds(raft, host, members);
-        benching = new Benching(log, host, members);
+        benching = new Benching(log, host, members, raft.tuning());
         firstIndex = append(LogEntry.newBuilder());
         markIfUnproven(members.self, raft.boot(), raft.isProven());
     }
@@ -266,6 +266,7 @@ public final class Leader {
         for (Progress follower : members.followers()) {
             replication.reviewCatchUp(follower);
             members.reviewMissed(follower);
+            follower.reported &= host.isBeating(follower.node);
         }
         List<Integer> fit = members.healthyVoters()
                 .filter(node -> node != members.self.node && host.isFit(node))
@@ -347,6 +348,13 @@ public final class Leader {
         if (follower == null || follower == members.self) {
             return;
         }
+        if (message.getKind() == Kind.CONFIRMED) {
+            rounds.confirmedBy(follower, message);
+            return;
+        }
+        boolean isNews = !follower.reported || follower.standing != Standing.of(message);
+        follower.reported = true;
+        follower.emptiedSince = message.getEmptied() ? Math.min(follower.emptiedSince, host.now()) : Long.MAX_VALUE;
         switch (message.getKind()) {
             case APPENDED -> {
                 learnCommit(message);
@@ -358,8 +366,10 @@ public final class Leader {
                 follower.standing = Standing.of(message);
                 needsSnapshot(follower);
             }
-            case CONFIRMED -> rounds.confirmedBy(follower, message);
             default -> throw new IllegalArgumentException("not for a leader: " + message.getKind());
+        }
+        if (isNews && log.configuration().hasBench()) {
+            stepBench();
         }
     }
 
@@ -424,8 +434,8 @@ public final class Leader {
         return successor != null && campaignMillis == 0;
     }
 
-    /** Appends the next step onto a bench or off it, if one is due. Every tick does so too. */
-    public void stepBench() {
+    /** Appends the next step onto a bench or off it, if one is due. */
+    private void stepBench() {
         boolean lastIsCommitted = raft.commit() >= Math.max(firstIndex, log.reconfiguredAt());
         Configuration next = lastIsCommitted && !successorCampaigns() ? benching.next() : null;
         if (next != null) {

@@ -51,6 +51,12 @@ final class Progress {
     long heardAt;
     Standing standing = Standing.RESTARTED;
 
+    /** Whether {@link #standing} is its own word, given since its node was last missed. */
+    boolean reported;
+
+    /** Since when it has been saying that it is emptied. */
+    long emptiedSince = Long.MAX_VALUE;
+
     /** The boot for which a marker is in the log. */
     long markedBoot;
 

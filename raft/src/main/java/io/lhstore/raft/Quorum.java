@@ -9,15 +9,15 @@ import java.util.function.IntFunction;
 
 /**
  * The restart rule's test, for elections, commits and confirmation rounds alike. A replica that restarted may have an
- * old disk, so until it is proven it never stands in for a missing voter. One that was emptied is never part of the
- * majority either: all that its word shows is that no voter is missing. Even that is enough only among the
- * present voters: former ones may have any disks.
+ * old disk, so until it is proven it never stands in for a missing voter. One that was emptied is as good as missing: it
+ * may have shared a commit with that old disk alone.
  *
  * <p>Disks go back in time one after another, so unproven answers may be added up only if all their starts were running
  * at one moment. Callers therefore count one only for a question that was asked after they first heard of its start.
  *
  * <p>That is the <em>ordinary</em> quorum. Every phase of a {@linkplain Benching bench} needs the whole pair as well, and once
- * benched, an intact pair needs nobody else. One that was given up counts like an emptied one that agrees to everything.
+ * benched, the pair needs nobody else if one of it is sure to have every commit: a proven one, or one of several intact ones.
+ * Nobody waits for one that was given up, but the rest of its pair is no quorum.
  */
 final class Quorum {
     private Quorum() {}
@@ -30,14 +30,18 @@ final class Quorum {
     static boolean reached(Configuration configuration, IntFunction<Standing> agreement, RaftHost host) {
         Bench bench = configuration.getBench();
         boolean pairIsEnough = bench.getPhase() == Bench.Phase.BENCHED;
+        boolean allIntact = true;
+        boolean anyProven = false;
         for (int i = 0; i < bench.getPairCount(); i++) {
             Standing standing = agreement.apply(bench.getPair(i));
             if (standing == Standing.VOID && !host.isGivenUp(bench.getPair(i))) {
                 return false;
             }
-            pairIsEnough &= standing.isIntact();
+            pairIsEnough &= standing != Standing.VOID;
+            allIntact &= standing.isIntact();
+            anyProven |= standing == Standing.PROVEN;
         }
-        return pairIsEnough || isOrdinary(configuration, agreement);
+        return (pairIsEnough && (allIntact || anyProven)) || isOrdinary(configuration, agreement);
     }
 
     static boolean isOrdinary(Configuration configuration, IntFunction<Standing> agreement) {
@@ -53,16 +57,14 @@ final class Quorum {
     }
 
     private static boolean areEnough(int voters, IntFunction<Standing> votes) {
-        int any = 0;
         int intact = 0;
         int proven = 0;
         for (int i = 0; i < voters; i++) {
             Standing standing = votes.apply(i);
-            any += standing.isCounted() ? 1 : 0;
             intact += standing.isIntact() ? 1 : 0;
             proven += standing == Standing.PROVEN ? 1 : 0;
         }
         int majority = majority(voters);
-        return proven >= majority || intact > majority || (any == voters && intact >= majority);
+        return proven >= majority || intact > majority || (intact == voters && voters > 0);
     }
 }

@@ -442,14 +442,14 @@ public final class Raft {
         return RaftMessage.newBuilder().setGroup(group).setKind(kind).setTerm(term);
     }
 
-    /** Says how far this replica's word can be relied on. */
+    /** Says how far this replica's word can be relied on. An emptied one sets a condition that no configuration meets. */
     RaftMessage.Builder sign(RaftMessage.Builder message) {
-        return standing.sign(message)
-                .setOldestConfiguration(mayHaveForgottenMembers() ? host.oldestConfiguration() : 0);
+        long oldest = mayHaveForgottenGrowth() ? host.oldestConfiguration() : 0;
+        return standing.sign(message).setOldestConfiguration(isEmptied() ? Long.MAX_VALUE : oldest);
     }
 
-    private boolean mayHaveForgottenMembers() {
-        return isEmptied() || (!isProven() && hasTooFewVoters());
+    private boolean mayHaveForgottenGrowth() {
+        return standing == Standing.RESTARTED && hasTooFewVoters();
     }
 
     private boolean hasTooFewVoters() {
@@ -460,14 +460,14 @@ public final class Raft {
     /** Drops the sender's condition on the configuration, if this replica meets it, or has enough voters to do without. */
     RaftMessage weigh(RaftMessage message) {
         long oldest = message.getOldestConfiguration();
-        return oldest != 0 && (hasConfigurationFrom(oldest) || !(message.getEmptied() || hasTooFewVoters()))
+        return oldest != 0 && (hasConfigurationFrom(oldest) || !hasTooFewVoters())
                 ? message.toBuilder().clearOldestConfiguration().build()
                 : message;
     }
 
-    /** Whether its word counts in its own configuration. */
-    boolean countsForItself() {
-        return !mayHaveForgottenMembers() || hasConfigurationFrom(host.oldestConfiguration());
+    /** An emptied one may, though its own vote is worth little: its pair can elect nobody with a shorter log. */
+    boolean mayCampaign() {
+        return !mayHaveForgottenGrowth() || hasConfigurationFrom(host.oldestConfiguration());
     }
 
     /** A later one that is not applied shows nothing: a deposed leader may have appended it. */

@@ -21,7 +21,7 @@ public interface RaftHost {
     void logRefilled();
 
     /**
-     * For a replica that may have forgotten a change of members: the index of the oldest configuration that the group may
+     * For a restarted replica among too few voters: the index of the oldest configuration that the group may
      * still be in, as learned after this start. {@link Long#MAX_VALUE} until then.
      */
     default long oldestConfiguration() {

@@ -3,7 +3,6 @@ package io.lhstore.raft;
 /** The highest index or round that one replica has agreed to, in each {@link Standing} or a better one. */
 final class Reach {
     long any;
-    long counted;
     long intact;
     long proven;
 
@@ -29,17 +28,11 @@ final class Reach {
         if (number < since || number > any) {
             return Standing.VOID;
         }
-        if (number > counted) {
-            return Standing.ADRIFT;
-        }
         return number <= intact ? Standing.RESTARTED : Standing.EMPTIED;
     }
 
     void raise(long number, Standing standing) {
         any = Math.max(any, number);
-        if (standing.isCounted()) {
-            counted = Math.max(counted, number);
-        }
         if (standing.isIntact()) {
             intact = Math.max(intact, number);
         }
@@ -50,7 +43,6 @@ final class Reach {
 
     void lower(long number) {
         any = Math.min(any, number);
-        counted = Math.min(counted, number);
         intact = Math.min(intact, number);
         proven = Math.min(proven, number);
     }

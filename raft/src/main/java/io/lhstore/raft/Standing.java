@@ -7,9 +7,10 @@ enum Standing {
     /** It has not answered, or the question may be older than its start. */
     VOID,
 
-    /** Emptied or one of too few voters, and the configuration may be one that the group has left. It is part of no ordinary quorum. */
-    ADRIFT,
-    /** An earlier disk of its node may have held this group, and it has not been proven since. Survives restarts. */
+    /**
+     * Its disk is known to lack what an earlier one may have held, and it has not been proven since. Survives restarts. Also
+     * the word of one of too few voters, in a configuration that the group may have left. It is part of no ordinary quorum.
+     */
     EMPTIED,
     /** Nothing is known to be lost, but the disk that it started on could be an old copy. */
     RESTARTED,
@@ -19,13 +20,9 @@ enum Standing {
     /** For a message that {@link Raft#weigh} has seen. */
     static Standing of(RaftMessage sender) {
         if (sender.getOldestConfiguration() != 0) {
-            return ADRIFT;
+            return EMPTIED;
         }
         return sender.getProven() ? PROVEN : sender.getEmptied() ? EMPTIED : RESTARTED;
-    }
-
-    boolean isCounted() {
-        return this != VOID && this != ADRIFT;
     }
 
     boolean isIntact() {

@@ -97,12 +97,31 @@ class BenchingTest extends GroupScript {
     }
 
     @Test
-    void anEmptiedOneOfThePairNeedsNoConfirmedTableBesideAProvenMajority() {
+    void aProvenOneOfThePairNeedsOnlyTheAnswerOfAnEmptiedOne() {
         bench();
         restart(2, Disk.EMPTY);
-        replica(2).oldestConfiguration = Long.MAX_VALUE;
 
-        assertThat(wins(1, 2, 3) && commits(1, 2, 3)).isTrue();
+        assertThat(wins(1, 3)).isFalse();
+        assertThat(wins(1, 2) && commits(1, 2)).isTrue();
+    }
+
+    @Test
+    void aProvenOneOfThePairIsNoQuorumWhenTheOtherIsGivenUp() {
+        bench();
+        replica(1).givenUp = 2;
+
+        assertThat(commits(1)).isFalse();
+    }
+
+    @Test
+    void anEmptiedVoterCompletesNoQuorumForAnOldDiskAndOneThatLags() {
+        found(3, 3);
+        Disk old = replica(2).disk;
+        assertThat(commits(1, 2)).isTrue();
+        restart(1, Disk.EMPTY);
+        restart(2, old);
+
+        assertThat(wins(3, 1, 2) && commits(3, 1, 2)).isFalse();
     }
 
     @Test
@@ -204,6 +223,9 @@ class BenchingTest extends GroupScript {
     private void beginToLeave() {
         replica(1).away = List.of();
         raft(1).tick();
+        deliver(1, 3);
+        talk(3);
+        deliver(3, 1);
     }
 
     private void deposeAndRollBack() {

@@ -146,6 +146,9 @@ final class RaftSimulation {
         replicas.forEach(replica -> replica.away = List.of());
         long before = lastApplied();
         for (int round = 0; round < HEALING_ROUNDS; round++) {
+            if (round == HEALING_ROUNDS / 2) {
+                trustBesideEmptied();
+            }
             for (SimulatedReplica replica : replicas) {
                 tick(replica);
                 finishInstall(replica);
@@ -337,9 +340,9 @@ final class RaftSimulation {
         }
     }
 
-    /** Nothing shows that a disk is an old copy, so the guarantee covers one, as part of a minority. */
+    /** Nothing here shows that a disk is an old copy, so the guarantee covers one, beside any number of emptied ones. */
     private boolean rollBack(SimulatedReplica replica, Disk copy) {
-        boolean covered = (oldCopy == null || oldCopy == replica) && 2 * forgetfulWith(replica) < fewestVoters;
+        boolean covered = (oldCopy == null || oldCopy == replica) && (isMinority(replica) || losesMajorities);
         if (covered) {
             oldCopy = replica;
             forget(replica, copy);
@@ -417,9 +420,7 @@ final class RaftSimulation {
 
     /** However many disks are emptied, the group may only wait. */
     private void empty(SimulatedReplica replica) {
-        boolean minority = 2 * forgetfulWith(replica) < fewestVoters;
-        if (minority || (oldCopy == null && losesMajorities)) {
-            majorityLost |= !minority;
+        if (isMinority(replica) || losesMajorities) {
             forget(replica, Disk.EMPTY);
         }
     }
@@ -431,15 +432,23 @@ final class RaftSimulation {
         }
     }
 
-    private int forgetfulWith(SimulatedReplica replica) {
-        return forgetful.size() + (forgetful.contains(replica) ? 0 : 1);
+    private boolean isMinority(SimulatedReplica next) {
+        return 2 * (forgetful.size() + (forgetful.contains(next) ? 0 : 1)) < fewestVoters;
+    }
+
+    /** Beside an emptied voter, restarted ones wait for an operator, who vouches only for disks that are current. */
+    private void trustBesideEmptied() {
+        if (forgetful.stream().anyMatch(replica -> replica.raft.isEmptied())) {
+            replicas.stream().filter(replica -> !forgetful.contains(replica)).forEach(replica -> replica.raft.trust());
+        }
     }
 
     private void forget(SimulatedReplica replica, Disk disk) {
+        majorityLost |= !isMinority(replica);
         forgetful.add(replica);
         replica.restart(disk);
         if (forgetful.size() > 1) {
-            count("several disks lost at once");
+            count(oldCopy == null ? "several disks lost at once" : "old disks beside emptied ones");
         }
     }
 

@@ -41,6 +41,7 @@ class RaftSimulationTest {
                         "old disks proven again",
                         "successive old disks met a straggler",
                         "several disks lost at once",
+                        "old disks beside emptied ones",
                         "lost majorities that waited");
     }
 

@@ -68,7 +68,7 @@ final class Nemesis {
     }
 
     void start() {
-        if (faults.contains(Fault.OLD_DISK)) {
+        if (faults.contains(Fault.OLD_DISK) || faults.contains(Fault.EMPTY_DISKS)) {
             diskLoss.keepCopying();
         }
         if (!faults.isEmpty()) {
@@ -89,6 +89,10 @@ final class Nemesis {
 
     boolean mayHaveCostAMajority() {
         return diskLoss.hasEmptiedSeveral();
+    }
+
+    void giveUpOldCopy() {
+        diskLoss.giveUpOldCopy();
     }
 
     private void keepTrusting() {

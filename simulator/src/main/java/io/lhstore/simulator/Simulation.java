@@ -171,6 +171,7 @@ public final class Simulation {
         if (nemesis.mayHaveCostAMajority()) {
             // The load goes on, for a group that came back without its history would only show it to a client.
             world.run(10 * SECOND);
+            nemesis.giveUpOldCopy();
         }
         workload.stop();
         sweeping.ifPresent(Sweeping::calmDown);

@@ -11,6 +11,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Advice;
@@ -205,20 +206,36 @@ class BenchFaultsTest extends Script {
     }
 
     @Test
-    void anEmptiedOneOfThePairWaitsForTheBenchedNodeAndNoOperator() {
+    void anEmptiedOneOfThePairIsRefilledByTheProvenOne() {
         start(3, 1);
         Runnable reconnect = isolate(cluster.host(3).port());
         seconds(17);
         put("k/", "kept");
         restartEmpty(cluster.host(2));
         seconds(3);
-        CompletableFuture<String> read = read(client(), "k/");
-        seconds(5);
-        assertThat(read).isNotDone();
 
+        assertThat(get("k/")).isEqualTo("kept");
+        assertThat(cluster.host(2).inspect().getRefilling()).isFalse();
         reconnect.run();
+    }
 
-        assertThat(await(read)).isEqualTo("kept");
+    @Test
+    void theOthersMayRestartWhileAnEmptiedDiskIsFilled() {
+        start(3, 1);
+        put("k/", "kept");
+        for (int downSeconds : new int[] {0, 5}) {
+            Hold<PeerMessage> copies = hold(PeerMessage.class, PeerMessage::hasSnapshotPart);
+            cluster.host(3).kill();
+            seconds(downSeconds);
+            restartEmpty(cluster.host(3));
+            seconds(3);
+            restart(cluster.hosts().subList(0, 2));
+
+            assertThat(get("k/")).isEqualTo("kept");
+            assertThat(cluster.host(3).inspect().getRefilling()).isTrue();
+            copies.stopCatching();
+            awaitRest();
+        }
     }
 
     @Test

@@ -155,6 +155,7 @@ class CleanUpFaultsTest extends Script {
         }
 
         pair.forEach(Host::start);
+        trustBesideEmptied(pair::contains);
         assertThat(peek(inLost)).isEqualTo("both");
     }
 
@@ -219,6 +220,7 @@ class CleanUpFaultsTest extends Script {
         assertThat(markers(receiver)).isPositive();
         tables.stopCatching();
         pair.forEach(Host::start);
+        trustBesideEmptied(pair::contains);
     }
 
     @Test

@@ -54,6 +54,7 @@ class DiskFaultsTest extends Script {
 
         assertThatThrownBy(() -> await(read(client(impatient(10_000)), key))).isInstanceOf(UnavailableException.class);
         holder.start();
+        trustBesideEmptied(holder::equals);
         assertThat(get(key)).isEqualTo("acknowledged");
     }
 

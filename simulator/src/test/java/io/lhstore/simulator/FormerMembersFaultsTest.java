@@ -42,8 +42,7 @@ class FormerMembersFaultsTest extends Script {
 
         assertNobodyServes(control);
         newcomers.forEach(Host::start);
-        seconds(5);
-        Advice.trustBesideEmptied(cluster, host -> !host.equals(old));
+        trustBesideEmptied(host -> !host.equals(old));
         assertThat(get("k/")).isEqualTo("after");
     }
 
@@ -75,6 +74,7 @@ class FormerMembersFaultsTest extends Script {
         assertValueOrRetry(await(answer), "after");
         tables.stopCatching();
         newcomers.forEach(Host::start);
+        trustBesideEmptied(newcomers::contains);
         assertThat(get("k/")).isEqualTo("after");
     }
 
@@ -98,7 +98,7 @@ class FormerMembersFaultsTest extends Script {
 
     @ParameterizedTest(name = "{0} nodes, {1} control nodes")
     @CsvSource({"3, 3", "5, 0"})
-    void oneEmptyDiskNeedsNoOperatorIfTheControlGroupCanDoWithoutIt(int nodes, int control) {
+    void soDoBucketsIfTheControlGroupCanDoWithoutThatDisk(int nodes, int control) {
         controlNodes = control;
         start(nodes, 4);
         put("k/", "before");
@@ -106,7 +106,10 @@ class FormerMembersFaultsTest extends Script {
         cluster.hosts().forEach(Host::crash);
         emptied.replaceDisk(Disk.empty());
         cluster.hosts().forEach(Host::start);
+        seconds(10);
 
+        assertThat(cluster.leader(0)).isEmpty();
+        trustBesideEmptied(_ -> true);
         assertThat(get("k/")).isEqualTo("before");
     }
 

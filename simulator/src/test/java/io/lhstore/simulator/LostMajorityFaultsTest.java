@@ -46,6 +46,27 @@ class LostMajorityFaultsTest extends Script {
         assertThat(get(key)).isEqualTo("acknowledged");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void emptiedDisksCompleteNoQuorumForAnOldOne(int count) {
+        controlNodes = 3;
+        replicas = count;
+        start(count, 1);
+        put("k/", "old");
+        List<Host> holders = holders(0);
+        List<Host> majority = holders.subList(0, count / 2 + 1);
+        holders.subList(majority.size(), count).forEach(Host::crash);
+        Disk copy = majority.getFirst().disk().copy();
+        put("k/", "acknowledged");
+        Runnable disksAreFound = empty(majority);
+        majority.getFirst().replaceDisk(copy);
+        holders.forEach(Host::start);
+
+        assertNoAnswer("k/");
+        disksAreFound.run();
+        assertThat(get("k/")).isEqualTo("acknowledged");
+    }
+
     @Test
     void theChildOfAnEmptiedBucketWaitsToo() {
         controlNodes = 3;
@@ -97,6 +118,7 @@ class LostMajorityFaultsTest extends Script {
 
         assertNoAnswer("k/");
         resume.run();
+        trustBesideEmptied(_ -> true);
         assertThat(get("k/")).isEqualTo("acknowledged");
     }
 
@@ -151,6 +173,7 @@ class LostMajorityFaultsTest extends Script {
         put(key, "acknowledged");
         restartEmpty(emptied);
         absent.start();
+        trustBesideEmptied(absent::equals);
 
         assertThat(get(key)).isEqualTo("acknowledged");
     }

@@ -81,7 +81,7 @@ class LostNodesIssuesTest extends Script {
         assertThat(served).as("they serve with no operator").isTrue();
     }
 
-    @KnownIssue("the pair serves")
+    @Test
     void aBenchedBucketServesWithADiskFromBeforeItMovedThere() {
         assertThat(servesWithAnOldDiskOfItsNewestReplica(true))
                 .as("the pair serves")

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
@@ -127,10 +128,13 @@ class MeetingFaultsTest extends Script {
         start(3, 1);
         List<Host> voters =
                 cluster.layout.replicas(0).stream().map(cluster::host).toList();
+        voters.get(1).kill();
+        seconds(5);
         voters.forEach(Host::crash);
         voters.getLast().replaceDisk(Disk.empty());
         Runnable speedUp = voters.getLast().slowLog(6 * SECOND);
-        voters.forEach(Host::start);
+        List.of(voters.getFirst(), voters.getLast()).forEach(Host::start);
+        cluster.admin(voters.getFirst(), AdminRequest.newBuilder().setTrust(true));
 
         eventually(
                 "a leader is elected",
@@ -140,6 +144,7 @@ class MeetingFaultsTest extends Script {
                                         .filter(copy -> copy.getLeader() != 0)
                                         .isPresent()));
         speedUp.run();
+        voters.get(1).start();
     }
 
     private NodeInfo inspect(Client client, Host host) {

@@ -186,6 +186,7 @@ class RecoveryFaultsTest extends Script {
         send(secondaryCommit(committed, start, commit));
         doomed.forEach(Script::restartEmpty);
         survivor.start();
+        trustBesideEmptied(survivor::equals);
 
         assertThat(recover().casualties)
                 .extracting(Casualty::fate, Casualty::commit)

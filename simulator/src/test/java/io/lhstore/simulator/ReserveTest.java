@@ -548,6 +548,7 @@ class ReserveTest extends Script {
         assertThat(host.refill().isSafe()).isFalse();
 
         others.forEach(Host::start);
+        trustBesideEmptied(others::contains);
         eventually("it is refilled", () -> host.refill().isSafe());
     }
 }

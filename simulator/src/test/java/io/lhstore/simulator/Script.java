@@ -20,6 +20,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Health;
@@ -308,5 +309,11 @@ abstract class Script {
 
     void seconds(int seconds) {
         world.run(seconds * SECOND);
+    }
+
+    /** Vouches for those of these disks that {@code status} asks about in a while. */
+    void trustBesideEmptied(Predicate<Host> current) {
+        seconds(5);
+        Advice.trustBesideEmptied(cluster, current);
     }
 }

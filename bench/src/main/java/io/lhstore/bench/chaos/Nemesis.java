@@ -54,9 +54,6 @@ final class Nemesis {
     /** Each takes another port. */
     private static final int MOST_NODES_ADDED = 90;
 
-    /** The nodes that this takes. */
-    private static final int FIVE_CONTROL_VOTERS = 5;
-
     private static final int FRAMES_PER_LOSS = 300;
     private static final Duration FAILOVER = Duration.ofMillis(2500);
 
@@ -104,7 +101,7 @@ final class Nemesis {
         }
         rest(random.nextInt(4) == 0 ? 12_000 : 4000);
         heal();
-        if ((first == Fault.WIPE || first == Fault.OLD_DISK) && members.size() < FIVE_CONTROL_VOTERS) {
+        if (first == Fault.WIPE || first == Fault.OLD_DISK) {
             awaitRefill(node);
         }
         if (first == Fault.FLIP_ROWS || first == Fault.FLIP_ROWS_OF_TWO || first == Fault.FLIP_LOGS) {
@@ -231,7 +228,7 @@ final class Nemesis {
         Patience.sleep(FAILOVER);
     }
 
-    /** Of three control voters, one emptied and one restarted wait for the trust that {@code status} advises. */
+    /** Of three voters, one emptied and one restarted wait for the trust that {@code status} advises. */
     private void awaitRefill(int forgetful) {
         Patience.await("node " + forgetful + " being refilled", () -> {
             String problems = admin.status().problems().stream()

@@ -323,7 +323,7 @@ class DiagnosisTest {
     }
 
     @Test
-    void noTrustIsAdvisedForATableThatTheControlGroupIsAboutToConfirm() {
+    void besideAnEmptiedDiskTrustIsAdvisedOnlyForGroupsThatNeedIt() {
         layout.apply(
                 layout.since(1).toBuilder().setVersion(2).setFeatureLevel(4).build());
         nodes.forEach((id, info) -> {
@@ -337,13 +337,7 @@ class DiagnosisTest {
             }
         });
 
-        assertThat(String.join("\n", status().problems()))
-                .contains("bucket 0: waiting for the control group")
-                .doesNotContain("node trust");
-
-        nodes.remove(1);
-        nodes.remove(2);
-
+        assertThat(status().problems().get(0)).startsWith("the oracle, the control group: electing a leader");
         assertThat(status().problems())
                 .filteredOn(problem -> problem.startsWith("bucket 0"))
                 .singleElement()

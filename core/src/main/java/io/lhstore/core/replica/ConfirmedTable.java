@@ -3,12 +3,11 @@ package io.lhstore.core.replica;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.wire.Placement;
-import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 
 /**
- * Tells emptied replicas, and restarted ones among too few voters, which configurations are over. The node may have got
+ * Tells restarted replicas among too few voters which configurations are over. The node may have got
  * its table from an old disk or from former members, so it goes only by one that a quorum of the control group has
  * confirmed since it started. Once is enough: a later change of members is seen by this replica, or by a majority
  * without it.
@@ -25,11 +24,6 @@ final class ConfirmedTable {
         this.context = context;
     }
 
-    /** Only a voter's word counts, so a learner has no need to ask. */
-    void notice(Replica replica, RaftMessage message) {
-        needed |= replica.raft().isEmptied() && (replica.isHome() || message.getKind() == RaftMessage.Kind.PRE_VOTE);
-    }
-
     /** Whether the node's table is no older than its start. */
     boolean isConfirmed() {
         needed = true;
@@ -38,9 +32,7 @@ final class ConfirmedTable {
 
     /** A bucket that the table lacks has not moved yet. */
     long oldestConfiguration(Replica replica) {
-        // A sole voter gets no message to notice.
-        needed |= !replica.raft().isEmptied();
-        if (context.layout.version() < version) {
+        if (!isConfirmed()) {
             return UNKNOWN;
         }
         Placement placement = context.layout.placement(replica.group());

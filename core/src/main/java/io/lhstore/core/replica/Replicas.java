@@ -189,7 +189,6 @@ public final class Replicas {
         boolean congested = message.getEntriesCount() > 0 && context.backlogBytes() > backlogLimit;
         if (!congested && message.getGroup() >= Groups.ORACLE) {
             Replica replica = encounter(message.getGroup());
-            confirmedTable.notice(replica, message);
             replica.receive(from, message);
             boolean behind = message.getKind() == RaftMessage.Kind.APPEND
                     && message.getCommit() > replica.raft().lastIndex()
@@ -288,12 +287,12 @@ public final class Replicas {
         }
     }
 
-    /** Until a bench has ended, the loss of one of the pair stops the group. So this waits for no heartbeat. */
+    /** Until a bench has ended, the loss of one of the pair stops the group. So this asks at once whether the node is intact. */
     private void endBenchesOf(int node) {
         for (Replica replica : all) {
             Leader leader = replica.raft().leading();
             if (leader != null && leader.isBenched(node)) {
-                leader.stepBench();
+                leader.heartbeat();
                 replica.wake();
             }
         }

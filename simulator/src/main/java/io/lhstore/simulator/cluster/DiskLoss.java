@@ -26,6 +26,7 @@ public final class DiskLoss {
     private final Map<String, List<List<Disk>>> copies = new HashMap<>();
     private final List<Host> suspects;
     private @Nullable Host forgetful;
+    private @Nullable Host oldBesideEmptied;
     private boolean severalEmptied;
 
     public DiskLoss(Cluster cluster) {
@@ -55,11 +56,12 @@ public final class DiskLoss {
                 || ((forgetful == null || !host.loops().contains(forgetful)) && !hasRecovered())) {
             return false;
         }
-        List<List<Disk>> old = copies.getOrDefault(host.loops().getFirst().name(), List.of());
-        if ((fault == Fault.OLD_DISK && old.isEmpty()) || (fault == Fault.DESTRUCTION && !cluster.spare(host))) {
+        if ((fault == Fault.OLD_DISK && copiesOf(host).isEmpty())
+                || (fault == Fault.DESTRUCTION && !cluster.spare(host))) {
             return false;
         }
         forgetful = host;
+        oldBesideEmptied = null;
         suspects.addAll(host.loops());
         if (fault == Fault.BIT_FLIP) {
             host.damageLog();
@@ -72,13 +74,25 @@ public final class DiskLoss {
             // Damage empties one loop's folder, and a new disk those of all.
             (host.isFirstLoop() ? host.loops() : List.of(host)).forEach(loop -> loop.replaceDisk(Disk.empty()));
         } else {
-            Iterator<Disk> disks = (dice.nextBoolean() ? old.getLast() : dice.pick(old)).iterator();
-            host.loops().forEach(loop -> loop.replaceDisk(disks.next().copy()));
+            rollBack(host);
         }
         return true;
     }
 
-    /** Returns the nodes, which are stopped. There are none if another loss is still being made good. */
+    private List<List<Disk>> copiesOf(Host host) {
+        return copies.getOrDefault(host.loops().getFirst().name(), List.of());
+    }
+
+    private void rollBack(Host host) {
+        List<List<Disk>> old = copiesOf(host);
+        Iterator<Disk> disks = (dice.nextBoolean() ? old.getLast() : dice.pick(old)).iterator();
+        host.loops().forEach(loop -> loop.replaceDisk(disks.next().copy()));
+    }
+
+    /**
+     * One of them may get an old copy instead. Returns the nodes, which are stopped. There are none if another loss is
+     * still being made good.
+     */
     public List<Host> emptySeveral() {
         if (rotting.isAnyLeft() || !hasRecovered() || cluster.hosts().stream().anyMatch(Host::isDestroyed)) {
             return List.of();
@@ -101,8 +115,26 @@ public final class DiskLoss {
         }
         suspects.addAll(emptied);
         forgetful = null;
+        if (emptied.size() > 1 && !copiesOf(emptied.getFirst()).isEmpty() && dice.nextBoolean()) {
+            cluster.world.count("old disks beside emptied ones", 1);
+            forgetful = emptied.getFirst();
+            oldBesideEmptied = forgetful;
+            suspects.addAll(forgetful.loops());
+            rollBack(forgetful);
+        }
         severalEmptied = true;
         return emptied;
+    }
+
+    /** Groups may wait for a word on an old copy that the operator can't give, who then empties that disk too. */
+    public void giveUpOldCopy() {
+        Host old = oldBesideEmptied;
+        if (old != null && !hasRecovered() && !old.isDestroyed()) {
+            old.crash();
+            old.loops().forEach(loop -> loop.replaceDisk(Disk.empty()));
+            old.start();
+            cluster.world.run(5000 * MILLI);
+        }
     }
 
     public boolean hasEmptiedSeveral() {

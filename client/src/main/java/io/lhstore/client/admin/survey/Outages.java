@@ -11,7 +11,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Says why groups have no leader, and gathers the nodes about which they wait for an operator's word. */
@@ -86,28 +85,27 @@ public final class Outages {
                 return awaitPair(absent);
             }
         }
-        if (needsConfirmedTable(group, voters, emptied, doubted)
+        if (layout.areTooFew(group, voters.size())
+                && !doubted.isEmpty()
                 && down.isEmpty()
                 && replicas.leaderOf(Groups.CONTROL) == 0) {
             refillWaits = true;
             if (group != Groups.CONTROL && controlMayElect()) {
                 return "waiting for the control group to elect a leader.";
             }
-            if (emptied.isEmpty()) {
-                return "waiting under the restart rule: " + replicas.nodes(doubted)
-                        + " restarted before the replicas that a"
-                        + " recovery gave up were replaced, so the group may since have grown to nodes that an old"
-                        + " disk would not know. Start any other nodes; or, only" + trust(doubted);
-            }
-            return "waiting under the restart rule: " + replicas.nodes(emptied) + " came back empty while "
-                    + replicas.nodes(doubted)
-                    + " restarted, so the group may since have moved to nodes that these have forgotten. Start any"
-                    + " other nodes; or, only" + trust(doubted);
+            return "waiting under the restart rule: " + replicas.nodes(doubted)
+                    + " restarted before the replicas that a"
+                    + " recovery gave up were replaced, so the group may since have grown to nodes that an old"
+                    + " disk would not know. Start any other nodes; or, only" + trust(doubted);
         }
-        if (pairSuffices(configuration, id -> !down.contains(id) && !emptied.contains(id))
-                || up - emptied.size() > majority
-                || down.isEmpty()
-                || (blank.isEmpty() && doubted.isEmpty())) {
+        boolean mayElect = mayElect(group, configuration);
+        if (!mayElect && !emptied.isEmpty() && !doubted.isEmpty() && down.isEmpty()) {
+            refillWaits = true;
+            return "waiting under the restart rule: " + replicas.nodes(emptied) + " came back empty while "
+                    + replicas.nodes(doubted) + " restarted, and a restarted disk could be an old copy that lacks"
+                    + " commits too. If one is, stop its node and see `lhstore recover`. Only" + trust(doubted);
+        }
+        if (mayElect || up - emptied.size() > majority || down.isEmpty() || (blank.isEmpty() && doubted.isEmpty())) {
             List<Integer> copying =
                     voters.stream().filter(id -> replicas.isCopying(group, id)).toList();
             return (copying.isEmpty()
@@ -129,35 +127,30 @@ public final class Outages {
                 + trust(doubted);
     }
 
-    /** Until then, an emptied replica counts as missing, and so does a restarted one among too few voters. */
-    private boolean needsConfirmedTable(int group, List<Integer> voters, List<Integer> emptied, List<Integer> doubted) {
-        return !doubted.isEmpty()
-                && (layout.areTooFew(group, voters.size())
-                        || (!emptied.isEmpty() && voters.size() - emptied.size() <= voters.size() / 2 + 1));
-    }
-
-    private static boolean pairSuffices(Configuration configuration, Predicate<Integer> intact) {
-        Bench bench = configuration.getBench();
-        return bench.getPhase() == Bench.Phase.BENCHED
-                && bench.getPairList().stream().allMatch(intact);
+    private boolean controlMayElect() {
+        return mayElect(
+                Groups.CONTROL, replicas.configurationOf(Objects.requireNonNull(layout.placement(Groups.CONTROL))));
     }
 
     /** Whether it has a quorum without an operator, so that no disk need be trusted for its sake. */
-    private boolean controlMayElect() {
-        Configuration configuration =
-                replicas.configurationOf(Objects.requireNonNull(layout.placement(Groups.CONTROL)));
+    private boolean mayElect(int group, Configuration configuration) {
         List<Integer> voters = configuration.getVotersList();
-        List<Integer> intact = voters.stream()
+        List<Integer> up = voters.stream()
                 .filter(id -> survey.info(id) != null || late.contains(id))
-                .filter(id -> !replicas.isEmptied(Groups.CONTROL, id) && !replicas.isBlank(Groups.CONTROL, id))
                 .toList();
+        List<Integer> intact = up.stream()
+                .filter(id -> !replicas.isEmptied(group, id) && !replicas.isBlank(group, id))
+                .toList();
+        List<Integer> proven =
+                intact.stream().filter(id -> !replicas.isUnproven(group, id)).toList();
+        List<Integer> pair = configuration.getBench().getPairList();
+        boolean pairSuffices = configuration.getBench().getPhase() == Bench.Phase.BENCHED
+                && up.containsAll(pair)
+                && (intact.containsAll(pair) || pair.stream().anyMatch(proven::contains));
         int majority = voters.size() / 2 + 1;
-        return pairSuffices(configuration, intact::contains)
-                || intact.stream()
-                                .filter(id -> !replicas.isUnproven(Groups.CONTROL, id))
-                                .count()
-                        >= majority
-                || (!layout.areTooFew(Groups.CONTROL, voters.size())
+        return pairSuffices
+                || proven.size() >= majority
+                || (!layout.areTooFew(group, voters.size())
                         && (intact.size() > majority || intact.size() == voters.size()));
     }
 
