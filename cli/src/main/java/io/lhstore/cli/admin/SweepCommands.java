@@ -6,6 +6,7 @@ import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Moment;
 import io.lhstore.cli.shared.SweepOptions;
 import io.lhstore.cli.shared.Table;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Sweep;
@@ -86,7 +87,18 @@ public final class SweepCommands {
         @Override
         public Integer call() {
             try (Store store = cluster.connect()) {
-                return keys.run(store.admin(), Sweep.Task.rewind(to.timestamp(store)), "rewind", "rewound");
+                long timestamp = to.timestamp(store);
+                Sweep.Task task = Sweep.Task.rewind(timestamp);
+                // An age names a later snapshot at each run, so this may be meant to wait for an earlier rewind.
+                if (timestamp != to.limit()) {
+                    store.admin().sweeps().unawaitedBefore(keys.narrow(task)).ifPresent(done -> {
+                        throw new RefusedException(
+                                ("nothing was started, since sweep %d (%s) has ended without its command, and rewound %d keys."
+                                                + " To begin another rewind, which may undo that one, give --to %d")
+                                        .formatted(done.id(), done.task(), done.keys(), timestamp));
+                    });
+                }
+                return keys.run(store.admin(), task, "rewind", "rewound");
             }
         }
     }

@@ -5,6 +5,7 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
 import io.lhstore.client.engine.Orders;
+import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -15,6 +16,7 @@ import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +56,7 @@ public final class Sweeps {
     /**
      * Has the cluster record the sweep, or joins the same one if that runs.
      *
-     * @throws RefusedException if a rewind's history is gone, or there is no such observer
+     * @throws RefusedException if a rewind's history is gone, another rewind of some of its keys runs, or there is no such observer
      * @throws UnavailableException if other clients' jobs overtake it for the store's whole timeout
      */
     public Sweep start(Sweep.Task task) {
@@ -125,7 +127,11 @@ public final class Sweeps {
      * @throws RefusedException if it has failed or was stopped. What it had done by then stays.
      */
     public Sweep await(long id, Consumer<Sweep> listener) {
-        Sweep end = Sweep.of(jobs.await(job(id), job -> listener.accept(Sweep.of(job))));
+        ClusterJob ended = jobs.await(job(id), job -> listener.accept(Sweep.of(job)));
+        if (Deletions.does(ended, SweepTask.Action.REWIND)) {
+            jobs.order(JobOrder.newBuilder().setRound(ended.getRound()).setReported(true));
+        }
+        Sweep end = Sweep.of(ended);
         if (end.state() != Sweep.State.DONE) {
             throw new RefusedException("sweep %d %s after %s%,d keys%s"
                     .formatted(
@@ -136,6 +142,23 @@ public final class Sweeps {
                             end.failure().isEmpty() ? "" : ": " + end.failure()));
         }
         return end;
+    }
+
+    /**
+     * The last rewind with the prefixes of this one, if it went back further, and nobody has awaited its end. To begin this
+     * one could undo it.
+     */
+    public Optional<Sweep> unawaitedBefore(Sweep.Task rewind) {
+        long to = rewind.wire.getTo();
+        return jobs.order(JobOrder.newBuilder().setDuring(to)).stream()
+                .filter(job -> Deletions.does(job, SweepTask.Action.REWIND))
+                .filter(job ->
+                        job.getSweep().getTask().toBuilder().setTo(to).build().equals(rewind.wire))
+                .max(Comparator.comparingLong(ClusterJob::getId))
+                .filter(job -> job.getState() == ClusterJob.State.DONE
+                        && !job.getReported()
+                        && job.getSweep().getTask().getTo() < to)
+                .map(Sweep::of);
     }
 
     /** Returns after a few seconds, when nothing of the sweep can commit any more. It may have been done by then. */

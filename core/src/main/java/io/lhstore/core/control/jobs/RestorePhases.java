@@ -109,7 +109,11 @@ final class RestorePhases implements JobKind {
 
     @Override
     public @Nullable String join(ClusterJob.Builder running, ClusterJob wanted) {
-        if (running.getRestore().hasStandby() && wanted.getRestore().hasStandby()) {
+        if (running.getRestore().getPhase() == Phase.UNDOING && running.getCommand() != wanted.getCommand()) {
+            return "nothing was started, since the cluster is still undoing "
+                    + Restorations.describe(running.getRestore())
+                    + ": run this again when `lhstore status` no longer shows that";
+        } else if (running.getRestore().hasStandby() && wanted.getRestore().hasStandby()) {
             // The generation shows whether it is the same source.
             long generation = running.getRestore().getStandby().getGeneration();
             if (generation != 0
@@ -122,7 +126,10 @@ final class RestorePhases implements JobKind {
                     .setSource(wanted.getRestore().getStandby().getSource());
         } else if (!Restorations.isSame(running.getRestore(), wanted.getRestore())) {
             return "the cluster is in the middle of " + Restorations.describe(running.getRestore())
-                    + ": wait for its end, or end it with `lhstore restore --abandon`";
+                    + (running.getRestore().hasStandby() || !Restorations.isWhole(running.getRestore())
+                            ? ": wait for its end"
+                            : ": join it with --to " + running.getRestore().getBackupTimestamp())
+                    + ", or end it with `lhstore restore --abandon`";
         }
         running.getRestoreBuilder().setUrl(wanted.getRestore().getUrl());
         return null;
