@@ -68,6 +68,8 @@ In three mixed clusters, two stops took 9 and 10 s and said "at least". The thir
 
 ## What is left
 
+[A later design](what-a-lost-bucket-gets-back.md) has ended some of these.
+
 - If every node that was up at a deletion's end is lost, nothing knows of that end. The report says since when orders are in doubt.
 - A stopped deletion and a rewind are not repeated, and of a dropped rule only [its whole passes](bugs/dropped-rule-keys-come-back.md) are. Nor is a deletion of which a rewind may have undone any part.
 - A count lacks what a lost bucket had done before its backup: the run above said 1,847,713.

@@ -5,14 +5,13 @@ import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.Tally;
-import io.lhstore.backup.points.PointArchive;
+import io.lhstore.backup.points.BackupKeys;
 import io.lhstore.backup.points.Reading;
 import io.lhstore.client.Entry;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
-import io.lhstore.client.admin.Copying;
 import io.lhstore.client.admin.Restores;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Layout;
@@ -58,12 +57,13 @@ final class RestoreErrand {
     }
 
     static void run(Store store, Archive archive, Crew crew, Errand errand, Tally tally) throws IOException {
-        try (Reading point = new Reading(archive, timeOf(errand, archive, store), tally)) {
+        PointChoice choice = PointChoice.of(errand, archive, store, () -> hasKeys(store), tally);
+        try (Reading point = new Reading(archive, choice.timestamp(), tally)) {
             try {
                 if (errand.getRestore().getOnlyCheck() && errand.getRestore().getRangesCount() == 0) {
                     BackupCheck.run(point.chain(), crew, errand, tally);
                 } else {
-                    new RestoreErrand(store, point, crew, errand, tally).run();
+                    new RestoreErrand(store, point, crew, errand, tally).run(choice.job());
                 }
             } catch (IllegalArgumentException | RefusedException e) {
                 point.release();
@@ -73,44 +73,21 @@ final class RestoreErrand {
         }
     }
 
-    /** A continuous backup may have newer points by now than the restore that this errand is to join. */
-    private static long timeOf(Errand errand, Archive archive, Store store) throws IOException {
-        long to = errand.getRestore().getTo();
-        long asked = to == 0 ? Reading.NEWEST : to;
-        if (errand.getRestore().getOnlyCheck() || !new PointArchive(archive).exists()) {
-            return asked;
-        }
-        return store.admin()
-                .restores()
-                .newest()
-                .filter(job -> job.getCommand() == errand.getId()
-                        || (to == 0
-                                && isUnreported(job, errand)
-                                && job.getRestore().getUrl().equals(errand.getUrl())))
-                .map(job -> job.getRestore().getBackupTimestamp())
-                .orElse(asked);
-    }
-
-    private static boolean isUnreported(ClusterJob job, Errand errand) {
-        return isRunning(job)
-                || (job.getState() == State.DONE
-                        && !job.getReported()
-                        && errand.getRestore().getRangesCount() == 0);
-    }
-
-    private void run() throws IOException {
+    /** @param job the only one that it may join, or 0 if it may also begin one */
+    private void run(long job) throws IOException {
         store.admin().copying().layoutFor(errand);
         List<Range> ranges = Restorations.ranges(plan);
         if (!Restorations.isWhole(plan)) {
-            requireOwn();
-            requireDates(ranges);
+            Layout table = store.admin().copying().newestLayout();
+            requireOwn(table);
+            requireDates(table);
         }
         List<KeyGap> gaps = chain.gapsIn(ranges, errand.getSkipUnavailable());
         tally.update(state -> state.setTimestamp(contents.timestamp()));
         if (errand.getRestore().getOnlyCheck()) {
             BackupCheck.run(chain, ranges, crew, errand, tally);
         } else {
-            ClusterJob joined = begin();
+            ClusterJob joined = begin(job != 0 ? job : errand.getRestore().getFirstJob());
             boolean repeated = joined.getState() == State.DONE && joined.getCommand() != errand.getId();
             ClusterJob end = follow(joined);
             Restores.requireDone(end);
@@ -141,14 +118,10 @@ final class RestoreErrand {
     }
 
     /** The backup that a cluster was restored from is its own too. */
-    private void requireOwn() {
-        var layout = store.admin().copying().layout();
-        boolean origin = layout.jobs().stream()
-                .map(ClusterJob::getRestore)
-                .anyMatch(restore -> restore.getPhase() == RestorePlan.Phase.OPENING
-                        && restore.getBackup().equals(plan.getBackup()));
-        long own = layout.parameters().getCluster();
-        if (origin) {
+    private void requireOwn(Layout table) {
+        RestorePlan origin = Restorations.origin(table.jobs());
+        long own = table.parameters().getCluster();
+        if (origin != null && origin.getBackup().equals(plan.getBackup())) {
             return;
         } else if (contents.cluster() == 0) {
             throw new IllegalArgumentException(errand.getUrl() + " does not say which cluster it is a backup of. Name a"
@@ -157,29 +130,38 @@ final class RestoreErrand {
         } else if (contents.cluster() != own) {
             throw new IllegalArgumentException("%s is a backup of another cluster (%016x, and this one is %016x)"
                     .formatted(errand.getUrl(), contents.cluster(), own));
+        } else if (origin != null
+                && contents.timestamp() < origin.getTimestamp()
+                && !errand.getRestore().getAllowDeletedKeys()) {
+            throw new IllegalArgumentException(
+                    "nothing was loaded, since " + errand.getUrl() + " is older than the cluster's last restore, and"
+                            + " could bring back what that undid. Name a later backup or the restored one ("
+                            + origin.getBackup()
+                            + "), or add --allow-deleted-keys");
         }
     }
 
     /** A check needs no quorum, so it knows only the jobs that are still in the table. A refill that runs is only joined. */
-    private void requireDates(List<Range> ranges) throws IOException {
-        if (plan.getOwn() && !errand.getRestore().getAllowDeletedKeys()) {
-            Copying copying = store.admin().copying();
-            Layout table = copying.newestLayout();
+    private void requireDates(Layout table) throws IOException {
+        if (!errand.getRestore().getAllowDeletedKeys()) {
             List<ClusterJob> jobs = errand.getRestore().getOnlyCheck()
                     ? table.jobs()
                     : restores.order(JobOrder.newBuilder().setDuring(contents.timestamp()));
             if (jobs.stream().noneMatch(job -> isRunning(job) && Restorations.isSame(job.getRestore(), plan))) {
-                KeysInDoubt.refuse(chain, ranges, jobs, table.featureLevel(), tally);
+                KeysInDoubt doubt = new KeysInDoubt(plan, jobs, table.featureLevel());
+                if (doubt.mayHaveAny()) {
+                    BackupKeys.read(chain, Restorations.ranges(plan), Archive::at, tally, doubt::refuse);
+                }
             }
         }
     }
 
-    private ClusterJob begin() {
+    private ClusterJob begin(long firstJob) {
         ClusterJob last = restores.newest().orElse(null);
         if (last != null && last.getCommand() == errand.getId()) {
             // This node has taken over from another, and must not begin again what was abandoned meanwhile.
             return last;
-        } else if (Restorations.isWhole(plan) && !isRunning(last) && hasKeys()) {
+        } else if (Restorations.isWhole(plan) && !isRunning(last) && hasKeys(store)) {
             last = restores.newest().orElse(null);
             if (last != null && isRepeatOf(last)) {
                 return last;
@@ -193,7 +175,7 @@ final class RestoreErrand {
                         .setAttended(attended)
                         .setRestore(plan)
                         .build(),
-                errand.getRestore().getFirstJob());
+                firstJob);
     }
 
     private static boolean isRunning(@Nullable ClusterJob job) {
@@ -201,12 +183,12 @@ final class RestoreErrand {
     }
 
     /** The buckets look for themselves too. Asking first spares a cluster that is in use from being closed for that. */
-    private boolean hasKeys() {
+    private static boolean hasKeys(Store store) {
         try (Snapshot now = store.snapshot();
                 Stream<Entry> entries = now.scan()) {
             return entries.findAny().isPresent();
         } catch (UnavailableException e) {
-            if (isRunning(restores.newest().orElse(null))) {
+            if (isRunning(store.admin().restores().newest().orElse(null))) {
                 return false;
             }
             throw e;

@@ -148,7 +148,9 @@ class ForgottenOrdersFaultsTest extends Script {
         Rescuer rescuer = recover(doomed);
         assertThat(values()).containsOnly(ABSENT);
         Recovery.Plan done = rescuer.recovery.last().orElseThrow();
-        assertThat(done.repeatedDeletions()).containsExactly("delete --row-prefix \"site\"");
+        assertThat(done.repeatedDeletions())
+                .containsExactly(
+                        "delete --row-prefix \"site\" --column-prefix \"earlier\"", "delete --row-prefix \"site\"");
         assertThat(done.undoneSweeps()).singleElement().asString().startsWith("rewind");
     }
 

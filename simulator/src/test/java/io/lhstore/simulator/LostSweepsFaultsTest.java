@@ -9,21 +9,18 @@ import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
-import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
-import io.lhstore.protocol.wire.ScanFilter;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
@@ -43,8 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a sweep has done stays done when a bucket loses its writes. */
 @NullMarked
-class LostSweepsFaultsTest extends SweepScript {
-    private static final List<String> KEYS = keys("site", 40);
+class LostSweepsFaultsTest extends LostSweepsScript {
     private static final List<String> TAKEN = KEYS.subList(2, KEYS.size());
 
     /** These are written while a deletion runs: two again, and one for the first time. */
@@ -52,9 +48,6 @@ class LostSweepsFaultsTest extends SweepScript {
 
     private static final long RECORDING = 1500 * World.MILLI;
     private static final long COMMAND = 7;
-
-    /** Of the keys, when the survivor begins to miss writes. */
-    private int ageSeconds = 2;
 
     @Test
     void aSurvivorNeverShowsTheKeysOfADeletionThatItMissed() {
@@ -312,11 +305,6 @@ class LostSweepsFaultsTest extends SweepScript {
         IntStream.range(0, 8).forEach(_ -> end(submit(task(Action.DELETE).setDryRun(true))));
     }
 
-    private void stop(ClusterJob job) {
-        order(JobOrder.newBuilder().setRound(job.getRound()).setAbandon(true));
-        reach(job, now -> now.getState() == State.ABANDONED);
-    }
-
     @Test
     void aRepeatedDeletionCannotBeStopped() {
         Hold<Request> starts = loseBucketAfter(() -> end(submit(task(Action.DELETE))));
@@ -423,16 +411,6 @@ class LostSweepsFaultsTest extends SweepScript {
         seconds(30);
         assertThat(values(KEYS)).containsOnly(ABSENT);
         assertThat(values(List.of("other/"))).containsExactly("old");
-        return deleted;
-    }
-
-    private Set<ByteString> watchDeletions() {
-        Set<ByteString> deleted = new HashSet<>();
-        cluster.watchRows(change -> {
-            if (change instanceof RowChange.Version version && version.value() == null) {
-                deleted.add(version.key());
-            }
-        });
         return deleted;
     }
 
@@ -622,7 +600,7 @@ class LostSweepsFaultsTest extends SweepScript {
     }
 
     @Test
-    void itCountsThoseKeysAndLeavesThemIfItIsStoppedFirst() {
+    void itCountsThoseKeysAndTakesNoneThatOnlyALaterDeletionCovers() {
         Backup backup = backUpDuringDeletion();
         store("new", List.of("site-later/"));
         SweepTask.Builder wider = task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("sit"));
@@ -632,9 +610,9 @@ class LostSweepsFaultsTest extends SweepScript {
         List<Response.Entry> entries = scan(timestamp);
         loseWithoutSurvivor();
 
-        refill(timestamp, entries);
-        stop(reach(later, _ -> true));
-        assertThat(values(TAKEN)).containsOnly("old");
+        ClusterJob refill = beginRefill(Range.ALL, timestamp);
+        stop(reach(later, now -> now.getSweep().getRefillsCount() > 0));
+        finishLoading(refill, entries);
         backup.starts.release();
 
         assertThat(end(backup.deletion).getProgress().getKeys()).isEqualTo(TAKEN.size());
@@ -734,11 +712,6 @@ class LostSweepsFaultsTest extends SweepScript {
         assertThat(values(List.of("other/"))).containsExactly("old");
     }
 
-    private ClusterJob expireOnce(long afterMillis) {
-        ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(afterMillis));
-        return reach(rule, now -> now.getSweep().getStage() == SweepPlan.Stage.RESTING);
-    }
-
     private record Backup(long timestamp, List<Response.Entry> entries, ClusterJob deletion, Hold<Request> starts) {}
 
     /** The deletion has begun, and takes no step until the hold is released. */
@@ -757,20 +730,6 @@ class LostSweepsFaultsTest extends SweepScript {
         return new Backup(timestamp, entries, deletion, starts);
     }
 
-    private List<Response.Entry> scan(long timestamp) {
-        List<Response.Entry> entries = new ArrayList<>();
-        for (ByteString from = Keys.startOf(0); !from.isEmpty(); ) {
-            Response page = send(Request.newBuilder()
-                    .setKey(from)
-                    .setTimestamp(timestamp)
-                    .setScan(Request.Scan.newBuilder()
-                            .setFilter(ScanFilter.newBuilder().setDated(true))));
-            entries.addAll(page.getEntriesList());
-            from = page.getResume();
-        }
-        return entries;
-    }
-
     private void finishDeletion(Backup backup) {
         backup.starts.release();
         end(backup.deletion);
@@ -785,18 +744,6 @@ class LostSweepsFaultsTest extends SweepScript {
 
     private void refill(Backup backup) {
         refill(backup.timestamp, backup.entries);
-    }
-
-    private void refill(long backup, List<Response.Entry> entries) {
-        finishLoading(beginRefill(Range.ALL, backup), entries);
-    }
-
-    private void finishLoading(ClusterJob job, List<Response.Entry> entries) {
-        for (int from = 0; from < entries.size(); ) {
-            from = LoadPage.resumeAt(entries, from, send(LoadPage.request(entries, from, job.getRound())));
-        }
-        order(JobOrder.newBuilder().setRound(job.getRound()).setFinish(JobProgress.getDefaultInstance()));
-        end(job);
     }
 
     @Test
@@ -901,84 +848,5 @@ class LostSweepsFaultsTest extends SweepScript {
                 .contains("history");
         assertThat(values(KEYS.stream().filter(key -> bucketOf(key) != 0).toList()))
                 .containsOnly("good");
-    }
-
-    /** One replica misses that, and survives. No sweep takes a step until the hold is released. */
-    private Hold<Request> loseBucketAfter(Runnable missed) {
-        return loseBucketAfter(missed, false);
-    }
-
-    private Hold<Request> loseBucketAfter(Runnable missed, boolean withControl) {
-        controlNodes = 3;
-        start(5, 1);
-        store("old", KEYS);
-        store("old", List.of("other/"));
-        List<Host> doomed = new ArrayList<>(List.of(leader(0), followers(0).getLast()));
-        if (withControl) {
-            doomed.addAll(cluster.hosts().subList(0, 2));
-        }
-        List<Integer> ids = doomed.stream().map(this::id).toList();
-        Host survivor = followers(0).getFirst();
-        seconds(ageSeconds);
-        survivor.crash();
-        missed.run();
-        doomed.forEach(Host::destroy);
-        survivor.start();
-        Hold<Request> starts = holdStarts();
-        new Rescuer(cluster).recover(ids);
-        return starts;
-    }
-
-    private void loseWithoutSurvivor() {
-        List<Host> holders =
-                List.of(leader(0), followers(0).getFirst(), followers(0).getLast());
-        holders.forEach(Script::restartEmpty);
-        seconds(5);
-        new Rescuer(cluster).recover();
-        awaitRest();
-    }
-
-    private void refill(Range range, long backup, List<String> keys) {
-        finishRefill(beginRefill(range, backup), keys);
-    }
-
-    private ClusterJob beginRefill(Range range, long backup) {
-        return beginRestore(
-                backup,
-                KeyGap.newBuilder()
-                        .setFirst(range.first())
-                        .setLast(range.last())
-                        .build());
-    }
-
-    private ClusterJob beginRestore(long backup, KeyGap... ranges) {
-        ClusterJob job = submit(ClusterJob.newBuilder()
-                .setAttended(true)
-                .setRestore(RestorePlan.newBuilder()
-                        .setUrl("backup")
-                        .setBackupTimestamp(backup)
-                        .setOwn(true)
-                        .addAllRanges(List.of(ranges))));
-        reach(job, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING);
-        return job;
-    }
-
-    private void load(ClusterJob job, List<String> keys) {
-        send(LoadPage.request(
-                keys.stream()
-                        .map(Recorded::encode)
-                        .sorted(Keys.ORDER)
-                        .map(key -> Response.Entry.newBuilder()
-                                .setKey(key)
-                                .setValue(ByteString.copyFromUtf8("old"))
-                                .build())
-                        .toList(),
-                job.getRound()));
-    }
-
-    private void finishRefill(ClusterJob job, List<String> keys) {
-        load(job, keys);
-        order(JobOrder.newBuilder().setRound(job.getRound()).setFinish(JobProgress.getDefaultInstance()));
-        end(job);
     }
 }

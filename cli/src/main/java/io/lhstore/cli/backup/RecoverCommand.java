@@ -57,8 +57,7 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--allow-deleted-keys",
             description =
-                    "Use the backup even if it can't say which of its keys a `delete` or a dropped expiry rule has"
-                            + " taken, which come back.")
+                    "Use the backup even if it may bring back keys that were deleted, have expired, or were undone by a restore.")
     boolean allowDeletedKeys;
 
     @Option(

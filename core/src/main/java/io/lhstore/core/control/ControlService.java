@@ -189,8 +189,13 @@ public final class ControlService implements Service {
         if (plan != null) {
             recordingRecovery = RecoveryPlans.id(plan) != RecoveryPlans.id(layout.recovery());
             change = toAmend(change)
-                    .setRecovery(recordingRecovery ? lostDeletions.listedIn(plan) : plan)
+                    .setRecovery(recordingRecovery ? lostDeletions.listedIn(plan) : lostDeletions.amended(plan))
                     .build();
+        } else if (change != null) {
+            RecoveryPlan amended = lostDeletions.amended(layout.recovery());
+            change = amended.equals(layout.recovery())
+                    ? change
+                    : toAmend(change).setRecovery(amended).build();
         }
         Listing.Builder listing = plan == null ? recovery.nextListing() : null;
         if (listing != null) {

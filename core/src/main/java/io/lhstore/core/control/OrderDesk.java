@@ -3,6 +3,7 @@ package io.lhstore.core.control;
 import io.lhstore.core.control.jobs.Archives;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
@@ -135,7 +136,11 @@ final class OrderDesk {
         AdminRequest order = waiting.call.request().getAdmin();
         Response.Builder answer = waiting.answer;
         if (order.hasJob()) {
-            archives.jobs().stream().filter(job -> isAbout(order.getJob(), job)).forEach(answer::addJobs);
+            long during = order.getJob().getDuring();
+            boolean forgotten = during != 0 && !Deletions.reachBackTo(during, archives.jobs());
+            archives.jobs().stream()
+                    .filter(job -> forgotten || isAbout(order.getJob(), job))
+                    .forEach(answer::addJobs);
             answer.addAllJobs(layout.jobs());
         } else if (order.hasHold()) {
             answer.addAllHolds(layout.holds());
@@ -146,8 +151,7 @@ final class OrderDesk {
     private static boolean isAbout(JobOrder order, ClusterJob job) {
         return job.getId() == order.getId()
                 || job.getRound() == order.getRound()
-                || SweepPlans.wasUnderWay(job.getSweep(), order.getDuring())
-                || (order.getDuring() != 0 && SweepPlans.isRuleSince(job.getSweep(), order.getDuring()))
+                || (order.getDuring() != 0 && order.getDuring() < SweepPlans.end(job.getSweep()))
                 || (order.hasSubmit() && job.getCommand() == order.getSubmit().getCommand());
     }
 }

@@ -12,6 +12,7 @@ import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.TornTables;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
@@ -164,10 +165,10 @@ public final class Rebuilder {
         table.getRetiredBuilderList()
                 .forEach(retired -> table.getArchiveBuilder()
                         .addJobs(retired.setVersion(first).getJob()));
-        table.setRecovery(Deletions.listedIn(
-                RecoveryPlans.succeed(context.layout, plan),
-                Stream.concat(table.getArchive().getJobsList().stream(), context.layout.jobs().stream())
-                        .toList()));
+        List<ClusterJob> jobs = Stream.concat(table.getArchive().getJobsList().stream(), context.layout.jobs().stream())
+                .toList();
+        table.setRecovery(new Deletions(jobs, context.layout.featureLevel())
+                .listedIn(RecoveryPlans.succeed(context.layout, plan)));
         ForgottenOrders.allowFor(table, context.clock.wall());
         // A replica that the plan knows nothing of may have logged later definitions.
         table.getObserversBuilder().setVersion(first);

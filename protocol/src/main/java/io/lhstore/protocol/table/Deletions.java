@@ -7,48 +7,230 @@ import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
-import io.lhstore.protocol.wire.SweepPlan.Stage;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.NullMarked;
 
-/** Which deletions among a cluster's jobs must outlast the loss of a bucket's writes. */
+/**
+ * What a cluster's jobs have deleted, which must outlast the loss of a bucket's writes. It is given as <i>reaches</i>:
+ * plans with only a task, a timestamp and refills, for {@link #took}.
+ */
+@NullMarked
 public final class Deletions {
+    /** The timestamp of a reach that has only the keys of its refills. */
+    public static final long ONLY_REFILLS = 1;
 
-    private Deletions() {}
+    private static final int SPARING_LEVEL = 6;
+
+    private final List<ClusterJob> jobs;
+    private final List<ClusterJob> rewinds;
+    private final List<RestorePlan> restoresNewestFirst;
+    private final long horizon;
+    private final boolean canSpare;
+
+    public Deletions(List<ClusterJob> jobs, int featureLevel) {
+        this.jobs = jobs;
+        rewinds = jobs.stream().filter(job -> does(job, Action.REWIND)).toList();
+        restoresNewestFirst = jobs.stream()
+                .filter(Restorations::hasOpenedWhole)
+                .map(ClusterJob::getRestore)
+                .sorted(Comparator.comparingLong(RestorePlan::getTimestamp).reversed())
+                .toList();
+        horizon = Restorations.horizon(jobs);
+        canSpare = featureLevel >= SPARING_LEVEL;
+    }
 
     /** The plan, with all that had ended. No clock can tell which of them a survivor lacks. */
-    public static RecoveryPlan listedIn(RecoveryPlan plan, List<ClusterJob> jobs) {
-        Stream<SweepPlan> deleted = standing(jobs)
-                .filter(job -> job.getState() == State.DONE || job.getSweep().getEnded() != 0)
-                .filter(job -> outlasts(job.getSweep(), jobs))
+    public RecoveryPlan listedIn(RecoveryPlan plan) {
+        List<SweepTask> undone = plan.getUndoneList().stream()
+                .filter(task -> task.getAction() != Action.DELETE
+                        || (!canSpare
+                                && finished()
+                                        .noneMatch(
+                                                deletion -> deletion.getTask().equals(task))))
+                .toList();
+        RecoveryPlan.Builder listed =
+                plan.toBuilder().clearDeletions().clearUndone().addAllUndone(undone);
+        if (mayRevive(plan)) {
+            listed.addAllDeletions(merged(Stream.concat(finished().map(Deletions::reach), wholePasses(rules(0)))));
+        }
+        return listed.build();
+    }
+
+    /** A whole restore that is loading has found the cluster empty, and clears a survivor that has missed that. */
+    private boolean mayRevive(RecoveryPlan plan) {
+        ClusterJob restore = Restorations.running(jobs);
+        return (restore == null
+                        || !Restorations.isWhole(restore.getRestore())
+                        || restore.getRestore().getPhase() != RestorePlan.Phase.LOADING)
+                && plan.getGroupsList().stream()
+                        .anyMatch(group -> Groups.isBucket(group.getGroup()) && group.getSurvivor() != 0);
+    }
+
+    /** The refill, with the lists for {@link #leavesOut}. */
+    public RestorePlan listedIn(RestorePlan refill) {
+        long backup = refill.getBackupTimestamp();
+        List<SweepPlan> since =
+                finished().filter(deletion -> backup < SweepPlans.end(deletion)).toList();
+        Stream<SweepTask> whole = since.stream()
+                .filter(deletion -> backup < deletion.getTimestamp())
+                .map(deletion -> reach(deletion).getTask());
+        Stream<SweepPlan> straddling = since.stream()
+                .filter(deletion -> deletion.getTimestamp() <= backup)
                 .map(Deletions::reach);
         Stream<SweepPlan> expired =
-                rules(jobs, 0).filter(rule -> rule.getExpiredBefore() != 0).map(Deletions::ofWholePasses);
-        List<SweepPlan> lost = merged(Stream.concat(deleted, expired));
-        boolean hasSurvivor = plan.getGroupsList().stream()
-                .anyMatch(group -> Groups.isBucket(group.getGroup()) && group.getSurvivor() != 0);
-        List<SweepTask> undone = plan.getUndoneList().stream()
-                .filter(task ->
-                        lost.stream().noneMatch(deletion -> deletion.getTask().equals(task)))
-                .toList();
-        return plan.toBuilder()
+                wholePasses(rules(backup).filter(rule -> finds(rule, rule.getExpiredBefore(), refill)));
+        return refill.toBuilder()
                 .clearDeletions()
-                .addAllDeletions(hasSurvivor ? lost : List.of())
-                .clearUndone()
-                .addAllUndone(undone)
+                .addAllDeletions(whole.distinct().toList())
+                .clearStraddling()
+                .addAllStraddling(merged(Stream.concat(straddling, expired)))
                 .build();
     }
 
-    /** One for each pair of prefixes, which takes all that they took. */
-    private static List<SweepPlan> merged(Stream<SweepPlan> deletions) {
-        return List.copyOf(deletions
-                .collect(Collectors.toMap(SweepPlan::getTask, one -> one, Deletions::both, LinkedHashMap::new))
-                .values());
+    /**
+     * The reaches of all deletions and passes that were at work after the refill's backup, ended or not. Of those that
+     * were stopped, nothing says how much they took.
+     */
+    public List<SweepPlan> begunSince(RestorePlan refill) {
+        long backup = refill.getBackupTimestamp();
+        Stream<SweepPlan> deletions = jobs.stream()
+                .filter(this::hasBegun)
+                .map(ClusterJob::getSweep)
+                .filter(deletion -> backup < SweepPlans.end(deletion))
+                .flatMap(deletion -> lessRewinds(deletion, deletion.getTimestamp()));
+        Stream<SweepPlan> passes = rulesSince(backup)
+                .filter(rule -> finds(rule, RefillCommits.dueBefore(rule), refill))
+                .map(rule -> rule.toBuilder()
+                        .setTimestamp(RefillCommits.dueBefore(rule))
+                        .build());
+        return Stream.concat(deletions, passes).toList();
+    }
+
+    /**
+     * The refill as the sweeps since the last whole restore see it. If its backup is older than that, all its keys were
+     * written then, whatever commits the backup has for them.
+     */
+    public RestorePlan aged(RestorePlan refill) {
+        return isRestored(refill)
+                ? refill.toBuilder().setBackupTimestamp(horizon).clearCuts().build()
+                : refill;
+    }
+
+    private boolean isRestored(RestorePlan refill) {
+        return refill.getBackupTimestamp() < horizon;
+    }
+
+    /** Whether the backup's keys below that bound were as old in the cluster that the rule went through. */
+    private boolean finds(SweepPlan rule, long bound, RestorePlan refill) {
+        return !isRestored(refill) || horizon < bound || SweepPlans.end(rule) <= horizon;
+    }
+
+    /** The commits of the opened refills whose keys had all been written before that. */
+    public List<Long> refilledBefore(long bound) {
+        SweepPlan pass = SweepPlan.newBuilder().setWrittenBefore(bound).build();
+        return jobs.stream()
+                .map(ClusterJob::getRestore)
+                .filter(refill -> refill.getPhase() == RestorePlan.Phase.OPENING && refill.getTimestamp() > horizon)
+                .filter(refill -> !refill.getUrl().isEmpty())
+                .flatMap(refill -> RefillCommits.dueTo(pass, aged(refill)).stream())
+                .filter(commit -> commit >= bound)
+                .distinct()
+                .toList();
+    }
+
+    /** Whether it is a deletion that has begun, and that no whole restore has undone. */
+    private boolean hasBegun(ClusterJob job) {
+        return does(job, Action.DELETE) && job.getSweep().getTimestamp() != 0 && outlasts(job.getSweep());
+    }
+
+    /** Those that have left no key, and the repetitions of such. */
+    private Stream<SweepPlan> finished() {
+        return jobs.stream()
+                .filter(this::hasBegun)
+                .filter(job -> job.getState() == State.DONE
+                        || job.getSweep().getEnded() != 0
+                        || job.getSweep().getTask().getAgain())
+                .flatMap(job -> lessRewinds(job.getSweep(), job.getSweep().getTimestamp()))
+                .filter(this::nodesUnderstand);
+    }
+
+    private Stream<SweepPlan> rules(long snapshot) {
+        return rulesSince(snapshot).filter(this::nodesUnderstand);
+    }
+
+    /** The expiry rules, dropped ones too, that were at work after that snapshot. */
+    private Stream<SweepPlan> rulesSince(long snapshot) {
+        return jobs.stream()
+                .map(ClusterJob::getSweep)
+                .filter(rule -> SweepPlans.isRuleSince(rule, snapshot) && outlasts(rule))
+                .flatMap(rule -> lessRewinds(rule, Math.max(snapshot, rule.getExpiredBefore())));
+    }
+
+    private boolean nodesUnderstand(SweepPlan sweep) {
+        return canSpare || sweep.getTask().getSparedCount() == 0;
+    }
+
+    /** For each rule, the reach of a deletion that takes the same keys as its whole passes did. */
+    private Stream<SweepPlan> wholePasses(Stream<SweepPlan> rules) {
+        return rules.filter(rule -> rule.getExpiredBefore() != 0)
+                .map(rule -> reach(
+                        rule.getTask(),
+                        rule.getExpiredBefore(),
+                        refilledBefore(rule.getExpiredBefore()).stream()
+                                .filter(commit -> commit < SweepPlans.end(rule))
+                                .toList()));
+    }
+
+    /** The sweep, sparing the keys of the rewinds that may have undone its work after that time. None if that leaves no key. */
+    private Stream<SweepPlan> lessRewinds(SweepPlan sweep, long since) {
+        SweepTask.Builder task = sweep.getTask().toBuilder();
+        for (ClusterJob job : rewinds) {
+            SweepTask rewind = job.getSweep().getTask();
+            if (rewind.getTo() < SweepPlans.end(sweep)
+                    && (job.getState() == State.RUNNING || SweepPlans.end(job.getSweep()) > since)
+                    && SweepPlans.overlap(rewind, sweep.getTask())) {
+                if (task.getRowPrefix().startsWith(rewind.getRowPrefix())
+                        && task.getColumnPrefix().startsWith(rewind.getColumnPrefix())) {
+                    return Stream.of();
+                } else if (!task.getSparedList().contains(rewind)) {
+                    task.addSpared(rewind);
+                }
+            }
+        }
+        return Stream.of(sweep.toBuilder().setTask(task).build());
+    }
+
+    /** Whether the cluster's keys descend from a time after its end. Each whole restore leads back to its backup. */
+    public boolean outlasts(SweepPlan deletion) {
+        long until = Long.MAX_VALUE;
+        for (RestorePlan restore : restoresNewestFirst) {
+            if (restore.getTimestamp() >= deletion.getTimestamp() && restore.getTimestamp() < until) {
+                until = restore.getOwn() ? restore.getBackupTimestamp() : 0;
+            }
+        }
+        return SweepPlans.end(deletion) <= until;
+    }
+
+    /** Whether the jobs that the cluster remembers include every sweep that had not ended by then. */
+    public static boolean reachBackTo(long timestamp, Collection<ClusterJob> remembered) {
+        return remembered.size() < Layout.MOST_RETIRED
+                || remembered.stream()
+                        .anyMatch(job ->
+                                job.getSweep().getEnded() != 0 && job.getSweep().getEnded() < timestamp);
+    }
+
+    /** One for each task, which takes all that they took. */
+    private static List<SweepPlan> merged(Stream<SweepPlan> reaches) {
+        return List.copyOf(
+                reaches.collect(Collectors.toMap(SweepPlan::getTask, one -> one, Deletions::both, LinkedHashMap::new))
+                        .values());
     }
 
     private static SweepPlan both(SweepPlan one, SweepPlan other) {
@@ -57,19 +239,23 @@ public final class Deletions {
                 .filter(commit -> commit >= timestamp)
                 .distinct()
                 .toList();
-        return one.toBuilder()
-                .setTimestamp(timestamp)
-                .clearRefills()
-                .addAllRefills(refills)
-                .build();
+        return reach(one.getTask(), timestamp, refills);
     }
 
-    /** As much of a deletion as {@link #took} needs. It is the same for each repetition. */
-    public static SweepPlan reach(ClusterJob job) {
+    /** It is the same for each repetition. */
+    public static SweepPlan reach(SweepPlan deletion) {
+        return reach(deletion.getTask(), deletion.getTimestamp(), deletion.getRefillsList());
+    }
+
+    public static SweepPlan reach(SweepTask task, long timestamp, List<Long> refills) {
         return SweepPlan.newBuilder()
-                .setTask(ordered(job))
-                .setTimestamp(job.getSweep().getTimestamp())
-                .addAllRefills(job.getSweep().getRefillsList())
+                .setTask(task.toBuilder()
+                        .setAction(Action.DELETE)
+                        .clearName()
+                        .clearAfterMillis()
+                        .clearAgain())
+                .setTimestamp(timestamp)
+                .addAllRefills(refills)
                 .build();
     }
 
@@ -86,89 +272,8 @@ public final class Deletions {
                 || refill.getStraddlingList().stream().anyMatch(deletion -> took(deletion, key, latest));
     }
 
-    /** The expiry rules, dropped ones too, that were at work after that snapshot, unless that work may have been undone. */
-    public static Stream<SweepPlan> rules(List<ClusterJob> jobs, long snapshot) {
-        List<ClusterJob> rewinds = rewinds(jobs).stream()
-                .filter(rewind -> SweepPlans.isRunning(rewind) || SweepPlans.end(rewind.getSweep()) > snapshot)
-                .toList();
-        return jobs.stream()
-                .map(ClusterJob::getSweep)
-                .filter(rule -> SweepPlans.isRuleSince(rule, snapshot) && outlasts(rule, jobs))
-                .filter(rule -> {
-                    SweepPlan passes = rule.toBuilder()
-                            .setTimestamp(rule.getExpiredBefore())
-                            .build();
-                    return rewinds.stream().noneMatch(rewind -> mayUndo(rewind, passes));
-                });
-    }
-
-    /** The deletion that takes the same keys as the rule's whole passes did. */
-    public static SweepPlan ofWholePasses(SweepPlan rule) {
-        return SweepPlan.newBuilder()
-                .setTask(SweepTask.newBuilder()
-                        .setAction(Action.DELETE)
-                        .setRowPrefix(rule.getTask().getRowPrefix())
-                        .setColumnPrefix(rule.getTask().getColumnPrefix()))
-                .setTimestamp(rule.getExpiredBefore())
-                .build();
-    }
-
-    private static List<ClusterJob> rewinds(List<ClusterJob> jobs) {
-        return jobs.stream().filter(job -> does(job, Action.REWIND)).toList();
-    }
-
-    /** The deletions that nobody has stopped, and whose keys no rewind may have brought back. */
-    public static Stream<ClusterJob> standing(List<ClusterJob> jobs) {
-        List<ClusterJob> rewinds = rewinds(jobs);
-        return jobs.stream()
-                .filter(job -> does(job, Action.DELETE) && job.getSweep().getStage() != Stage.STOPPING)
-                .filter(job -> rewinds.stream().noneMatch(rewind -> mayUndo(rewind, job.getSweep())));
-    }
-
-    /** Whether the cluster's own backup at that timestamp may have both keys that the deletion takes, and ones it spares. */
-    public static boolean straddles(ClusterJob deletion, long backup, List<ClusterJob> jobs) {
-        SweepPlan plan = deletion.getSweep();
-        return plan.getTimestamp() != 0
-                && plan.getTimestamp() <= backup
-                && (SweepPlans.isRunning(deletion) || backup < SweepPlans.end(plan))
-                && outlasts(plan, jobs);
-    }
-
-    /** Whether the cluster's keys descend from a time after its end. Each whole restore leads back to its backup. */
-    public static boolean outlasts(SweepPlan deletion, List<ClusterJob> jobs) {
-        List<RestorePlan> newestFirst = jobs.stream()
-                .filter(Restorations::hasOpenedWhole)
-                .map(ClusterJob::getRestore)
-                .filter(restore -> restore.getTimestamp() >= deletion.getTimestamp())
-                .sorted(Comparator.comparingLong(RestorePlan::getTimestamp).reversed())
-                .toList();
-        long until = Long.MAX_VALUE;
-        for (RestorePlan restore : newestFirst) {
-            if (restore.getTimestamp() < until) {
-                until = restore.getOwn() ? restore.getBackupTimestamp() : 0;
-            }
-        }
-        return SweepPlans.end(deletion) <= until;
-    }
-
-    private static boolean mayUndo(ClusterJob rewind, SweepPlan deletion) {
-        SweepTask task = rewind.getSweep().getTask();
-        return task.getTo() < SweepPlans.end(deletion)
-                && (rewind.getState() == State.RUNNING || SweepPlans.end(rewind.getSweep()) > deletion.getTimestamp())
-                && overlap(task.getRowPrefix(), deletion.getTask().getRowPrefix())
-                && overlap(task.getColumnPrefix(), deletion.getTask().getColumnPrefix());
-    }
-
-    private static boolean overlap(ByteString prefix, ByteString other) {
-        return prefix.startsWith(other) || other.startsWith(prefix);
-    }
-
     public static boolean does(ClusterJob job, Action action) {
         return job.getSweep().getTask().getAction() == action
                 && !job.getSweep().getTask().getDryRun();
-    }
-
-    public static SweepTask ordered(ClusterJob job) {
-        return job.getSweep().getTask().toBuilder().clearAgain().build();
     }
 }

@@ -1,5 +1,6 @@
 package io.lhstore.protocol.table;
 
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
 import java.util.ArrayList;
@@ -14,8 +15,6 @@ import org.jspecify.annotations.NullMarked;
  */
 @NullMarked
 public final class RefillCommits {
-    public static final int FEATURE_LEVEL = 5;
-
     /** More than sweeps can run at once. Without one of its cuts, a sweep only spares more. */
     private static final int MOST_CUTS = 40;
 
@@ -26,16 +25,31 @@ public final class RefillCommits {
 
     /** The plan's {@code cuts}, for the sweeps that go by the age of the backup's keys. */
     public static List<Long> cuts(List<SweepPlan> sweeps, long backup) {
-        return Stream.concat(
+        return Stream.of(
                         sweeps.stream().map(RefillCommits::dueBefore),
                         sweeps.stream()
                                 .flatMap(sweep -> sweep.getRefillsList().stream())
-                                .flatMap(earlier -> Stream.of(earlier, earlier + 1)))
-                .filter(cut -> cut != 0 && cut <= backup)
+                                .flatMap(earlier -> Stream.of(earlier, earlier + 1)),
+                        ages(sweeps, backup))
+                .flatMap(cuts -> cuts)
+                .filter(cut -> cut > 0 && cut <= backup)
                 .distinct()
                 .limit(MOST_CUTS)
                 .sorted()
                 .toList();
+    }
+
+    /** They divide the keys that are not yet due to a rule by their age, so that those expire in time. */
+    private static Stream<Long> ages(List<SweepPlan> sweeps, long backup) {
+        List<SweepPlan> rules = sweeps.stream()
+                .filter(sweep -> SweepPlans.isRule(sweep.getTask()))
+                .toList();
+        return rules.stream().flatMap(rule -> {
+            int steps = 1 + (MOST_CUTS - sweeps.size()) / rules.size();
+            long oldest = Math.max(
+                    dueBefore(rule), backup - Timestamps.ofMillis(rule.getTask().getAfterMillis()));
+            return IntStream.range(1, steps).mapToObj(step -> oldest + (backup - oldest) / steps * step);
+        });
     }
 
     /** For a key with that commit in the backup, which is 0 if it is unknown. */

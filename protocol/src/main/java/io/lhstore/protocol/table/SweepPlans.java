@@ -76,7 +76,19 @@ public final class SweepPlans {
         return row.startsWith(task.getRowPrefix())
                 && key.substring(columnAt).startsWith(task.getColumnPrefix())
                 && (!CombinerQueues.includes(row) || CombinerQueues.includes(task.getRowPrefix()))
-                && KeyKind.of(key) == KeyKind.USER;
+                && KeyKind.of(key) == KeyKind.USER
+                && (task.getSparedCount() == 0
+                        || task.getSparedList().stream().noneMatch(rewind -> takes(rewind, key)));
+    }
+
+    /** Whether some key has the prefixes of both. */
+    public static boolean overlap(SweepTask one, SweepTask other) {
+        return overlap(one.getRowPrefix(), other.getRowPrefix())
+                && overlap(one.getColumnPrefix(), other.getColumnPrefix());
+    }
+
+    private static boolean overlap(ByteString prefix, ByteString other) {
+        return prefix.startsWith(other) || other.startsWith(prefix);
     }
 
     /** What is wrong with the task, or null. */

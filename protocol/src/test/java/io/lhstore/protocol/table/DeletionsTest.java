@@ -48,7 +48,9 @@ class DeletionsTest {
     @Test
     void itRepeatsOnlyTheLastOfEachPrefix() {
         assertThat(listed(deletion("a", 20, 35L, 95L), deletion("b", 40), deletion("a", 60)))
-                .containsExactly(Deletions.reach(deletion("a", 60, 95L)), Deletions.reach(deletion("b", 40)));
+                .containsExactly(
+                        Deletions.reach(deletion("a", 60, 95L).getSweep()),
+                        Deletions.reach(deletion("b", 40).getSweep()));
     }
 
     @Test
@@ -60,7 +62,9 @@ class DeletionsTest {
         RecoveryPlan plan = RecoveryPlan.newBuilder()
                 .addGroups(LostGroup.newBuilder().setSurvivor(1).setSinceMillis(600_000))
                 .build();
-        return Deletions.listedIn(plan, List.of(jobs)).getDeletionsList();
+        return new Deletions(List.of(jobs), FeatureLevel.SUPPORTED)
+                .listedIn(plan)
+                .getDeletionsList();
     }
 
     private static ClusterJob deletion(String prefix, long timestamp, Long... refills) {
@@ -77,7 +81,7 @@ class DeletionsTest {
     }
 
     private static boolean outlasts(ClusterJob... restores) {
-        return Deletions.outlasts(FROM_20_TO_30, List.of(restores));
+        return new Deletions(List.of(restores), FeatureLevel.SUPPORTED).outlasts(FROM_20_TO_30);
     }
 
     private static ClusterJob restore(long backup, long timestamp, boolean own) {

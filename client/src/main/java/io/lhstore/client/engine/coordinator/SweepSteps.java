@@ -150,7 +150,11 @@ final class SweepSteps {
                     .setLast(step.lastPosition())
                     .setRowPrefix(task.getRowPrefix())
                     .setColumnPrefix(task.getColumnPrefix());
-            scan.getFilterBuilder().setSkipUndecided(step.skipsUndecided()).setUnhidden(task.getAgain());
+            boolean deletesRefills =
+                    plan.getRefillsCount() > 0 && task.getAction() != SweepTask.Action.BACKFILL && !task.getDryRun();
+            scan.getFilterBuilder()
+                    .setSkipUndecided(step.skipsUndecided())
+                    .setUnhidden(task.getAgain() || deletesRefills);
             if (plan.getTallied()) {
                 scan.getFilterBuilder().setJob(step.job()).setPass(plan.getTimestamp());
             }

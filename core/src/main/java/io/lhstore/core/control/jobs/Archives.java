@@ -43,14 +43,6 @@ public final class Archives {
         return jobs;
     }
 
-    /** Whether it has every sweep that has left the table, and had not ended by then. */
-    boolean hasSweepsSince(long timestamp) {
-        return jobs.size() < MOST_JOBS
-                || jobs.stream()
-                        .anyMatch(job ->
-                                job.getSweep().getEnded() != 0 && job.getSweep().getEnded() < timestamp);
-    }
-
     /** Whether it has the receipt of every order that was recorded after that version of the table. */
     public boolean reachBackTo(long version) {
         return receipts.size() < MOST_RECEIPTS || receipts.getFirst().getVersion() <= version;

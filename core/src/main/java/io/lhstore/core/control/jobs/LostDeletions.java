@@ -14,9 +14,14 @@ import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepPlan.Stage;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 
@@ -33,9 +38,9 @@ public final class LostDeletions {
     private final Jobs jobs;
 
     /** Those that the recoveries up to {@link #recovery} have listed, and that have yet to begin again. */
-    private final Queue<SweepPlan> due = new ArrayDeque<>();
+    private final List<SweepPlan> due = new ArrayList<>();
 
-    private long recovery;
+    private RecoveryPlan recovery = RecoveryPlan.getDefaultInstance();
 
     public LostDeletions(Layout layout, Archives archives, Jobs jobs) {
         this.layout = layout;
@@ -45,40 +50,67 @@ public final class LostDeletions {
 
     /** For a plan that is about to be recorded, perhaps in one change with the end of a job. */
     public RecoveryPlan listedIn(RecoveryPlan plan) {
-        return Deletions.listedIn(
-                plan, Stream.concat(all(), jobs.all().stream()).toList());
+        return new Deletions(Stream.concat(all(), jobs.all().stream()).toList(), layout.featureLevel()).listedIn(plan);
+    }
+
+    /**
+     * The recorded plan or its next step, for the change that may open a refill. A running sweep may have taken any of
+     * the keys that are due to it before their bucket was lost. So it counts as having taken them all, even if it is stopped later.
+     */
+    public RecoveryPlan amended(RecoveryPlan plan) {
+        Set<SweepPlan> listed = new LinkedHashSet<>();
+        for (ClusterJob.Builder refill : jobs.running()) {
+            if (refill.getRestore().getPhase() == RestorePlan.Phase.OPENING && !isShownOpening(refill)) {
+                List<Long> commits = RefillCommits.all(refill.getRestore());
+                for (SweepPlan sweep : deleting().toList()) {
+                    List<Long> taken = sweep.getRefillsList().stream()
+                            .filter(commits::contains)
+                            .toList();
+                    if (!taken.isEmpty()) {
+                        listed.add(Deletions.reach(sweep.getTask(), Deletions.ONLY_REFILLS, taken));
+                    }
+                }
+            }
+        }
+        List<SweepPlan> recorded = layout.recovery().getDeletionsList();
+        if (!plan.hasLineage() || (listed.isEmpty() && recorded.size() == plan.getDeletionsCount())) {
+            return plan;
+        }
+        recorded.forEach(listed::remove);
+        return plan.toBuilder()
+                .clearDeletions()
+                .addAllDeletions(recorded)
+                .addAllDeletions(listed)
+                .build();
+    }
+
+    private boolean isShownOpening(ClusterJob.Builder refill) {
+        return layout.jobs().stream()
+                .anyMatch(job -> job.getRound() == refill.getRound()
+                        && job.getRestore().getPhase() == RestorePlan.Phase.OPENING);
+    }
+
+    /** The deletions and rules that operators have ordered, and not stopped. */
+    private Stream<SweepPlan> deleting() {
+        return jobs.running().stream()
+                .filter(job -> Deletions.does(job.build(), Action.DELETE)
+                        || SweepPlans.isRule(job.getSweep().getTask()))
+                .map(ClusterJob.Builder::getSweep)
+                .filter(sweep ->
+                        sweep.getStage() != Stage.STOPPING && !sweep.getTask().getAgain());
     }
 
     /** To be called every tick, after the jobs' own review. */
     public void review() {
-        ClusterJob known = Restorations.running(layout.jobs());
-        for (ClusterJob.Builder job : jobs.running()) {
-            if (job.hasRestore() && job.getRestore().getTimestamp() == 0) {
-                List<Long> cuts = cuts(job.getRestore());
-                job.getRestoreBuilder().clearCuts().addAllCuts(cuts);
-            }
-            if (job.getRestore().getPhase() != RestorePlan.Phase.LOADING || Restorations.isWhole(job.getRestore())) {
-                continue;
-            }
-            List<SweepTask> deletions = since(job.getRestore().getBackupTimestamp());
-            List<SweepPlan> straddling = straddling(job.getRestore());
-            // A round's lists are final once the table shows them, so that every page is loaded alike.
-            if (known == null
-                    || known.getRound() != job.getRound()
-                    || known.getRestore().getTimestamp() == 0) {
-                job.getRestoreBuilder()
-                        .clearDeletions()
-                        .addAllDeletions(deletions)
-                        .clearStraddling()
-                        .addAllStraddling(straddling);
-            } else if (!deletions.containsAll(job.getRestore().getDeletionsList())
-                    || !stillStand(job.getRestore().getStraddlingList(), straddling)) {
-                jobs.startOver(job, "a deletion whose keys it left out may have been rewound");
-            }
-        }
-        for (ClusterJob job : jobs.all()) {
-            if (job.getRestore().getTimestamp() != 0 && !Restorations.isWhole(job.getRestore())) {
-                extendSweeps(job);
+        if (jobs.running().stream()
+                .anyMatch(job -> job.hasSweep() || job.getRestore().getRangesCount() > 0)) {
+            Deletions deletions = new Deletions(all().toList(), layout.featureLevel());
+            for (ClusterJob.Builder job : jobs.running()) {
+                if (job.hasSweep()) {
+                    extend(job, deletions);
+                } else if (!Restorations.isWhole(job.getRestore())) {
+                    plan(job, deletions);
+                }
             }
         }
         if (!RecoveryPlans.isRunning(layout.recovery())) {
@@ -86,128 +118,126 @@ public final class LostDeletions {
         }
     }
 
-    private boolean holdsFor(SweepPlan deletion, long backup) {
-        return deletion.getTimestamp() > backup && Deletions.outlasts(deletion, all().toList());
-    }
-
-    /** One that still runs deletes the refilled keys itself, so that observers hear of it. */
-    private Stream<ClusterJob> ended() {
-        return Deletions.standing(all().toList())
-                .filter(job ->
-                        job.getState() == State.DONE || job.getSweep().getTask().getAgain());
-    }
-
-    private List<SweepTask> since(long backup) {
-        return ended().filter(job -> holdsFor(job.getSweep(), backup))
-                .map(Deletions::ordered)
-                .distinct()
-                .toList();
-    }
-
-    /** The commits in another cluster's backup say nothing about this one's deletions. */
-    private List<SweepPlan> straddling(RestorePlan refill) {
-        if (!refill.getOwn()) {
-            return List.of();
-        }
-        List<ClusterJob> all = all().toList();
-        return Stream.concat(
-                        ended().filter(job -> Deletions.straddles(job, refill.getBackupTimestamp(), all))
-                                .map(Deletions::reach),
-                        Deletions.rules(all, refill.getBackupTimestamp())
-                                .filter(rule -> rule.getExpiredBefore() != 0)
-                                .map(Deletions::ofWholePasses))
-                .distinct()
-                .toList();
-    }
-
-    /** A rule may have made more passes since. */
-    private static boolean stillStand(List<SweepPlan> listed, List<SweepPlan> now) {
-        return listed.stream()
-                .allMatch(one -> now.stream()
-                        .anyMatch(other ->
-                                other.getTask().equals(one.getTask()) && other.getTimestamp() >= one.getTimestamp()));
-    }
-
-    /** They are final once the refill has its timestamp, so that every page is loaded alike. */
-    private List<Long> cuts(RestorePlan refill) {
-        if (Restorations.isWhole(refill) || !refill.getOwn() || layout.featureLevel() < RefillCommits.FEATURE_LEVEL) {
-            return List.of();
-        }
-        return RefillCommits.cuts(
-                jobs.running().stream()
-                        .map(ClusterJob.Builder::getSweep)
-                        .filter(sweep -> goesByAge(sweep, refill))
-                        .toList(),
-                refill.getBackupTimestamp());
-    }
-
-    /** Whether the sweep deletes those of the backup's keys that are old enough. A whole restore has made all keys new. */
-    private boolean goesByAge(SweepPlan sweep, RestorePlan refill) {
-        return switch (sweep.getTask().getAction()) {
-            case DELETE ->
-                sweep.getStage() == Stage.SWEEPING
-                        && !sweep.getTask().getAgain()
-                        && Deletions.outlasts(sweep, all().toList());
-            case EXPIRE ->
-                sweep.getStage() != Stage.STOPPING && refill.getOwn() && jobs.horizon() < refill.getBackupTimestamp();
-            case NONE, REWIND, BACKFILL, UNRECOGNIZED -> false;
-        };
-    }
-
-    /** A new round, since a node whose table lacks the refill would pass over its keys. */
-    private void extendSweeps(ClusterJob refill) {
-        for (ClusterJob.Builder job : jobs.running()) {
-            SweepPlan sweep = job.getSweep();
-            List<Long> more = due(sweep, refill).stream()
-                    .filter(commit -> !SweepPlans.covers(sweep, commit))
+    /** The cuts are final once it has its timestamp, and its lists once the table shows that, so that every page is loaded alike. */
+    private void plan(ClusterJob.Builder refill, Deletions deletions) {
+        RestorePlan plan = refill.getRestore();
+        if (plan.getTimestamp() == 0) {
+            List<SweepPlan> sweeps = jobs.running().stream()
+                    .map(ClusterJob.Builder::getSweep)
+                    .filter(sweep -> goesByAge(sweep, deletions))
                     .toList();
-            if (!more.isEmpty()) {
-                job.getSweepBuilder().addAllRefills(more);
-                jobs.startOver(job, "a refill brings back keys that are older than it");
+            RestorePlan cut = plan.toBuilder()
+                    .clearCuts()
+                    .addAllCuts(RefillCommits.cuts(sweeps, plan.getBackupTimestamp()))
+                    .build();
+            refill.getRestoreBuilder()
+                    .clearCuts()
+                    .addAllCuts(deletions.aged(cut).getCutsList());
+        } else if (plan.getPhase() == RestorePlan.Phase.LOADING) {
+            RestorePlan listed = deletions.listedIn(plan);
+            ClusterJob known = Restorations.running(layout.jobs());
+            if (known == null
+                    || known.getRound() != refill.getRound()
+                    || known.getRestore().getTimestamp() == 0) {
+                refill.setRestore(listed);
+            } else if (!new HashSet<>(listed.getDeletionsList()).containsAll(plan.getDeletionsList())
+                    || !stillStand(plan.getStraddlingList(), listed.getStraddlingList())) {
+                jobs.startOver(refill, "a deletion whose keys it left out may have been rewound");
             }
         }
     }
 
-    /** A rule forgets a refill after one whole pass, since it would otherwise read all keys that are older in each. */
-    private List<Long> due(SweepPlan sweep, ClusterJob refill) {
+    /** A rule may have made more passes since. */
+    private static boolean stillStand(List<SweepPlan> listed, List<SweepPlan> now) {
+        Map<SweepTask, Long> reached =
+                now.stream().collect(Collectors.toMap(SweepPlan::getTask, SweepPlan::getTimestamp));
+        return listed.stream().allMatch(one -> reached.getOrDefault(one.getTask(), 0L) >= one.getTimestamp());
+    }
+
+    /** Whether the sweep deletes those of a backup's keys that are old enough. */
+    private static boolean goesByAge(SweepPlan sweep, Deletions deletions) {
+        return switch (sweep.getTask().getAction()) {
+            case DELETE ->
+                sweep.getStage() == Stage.SWEEPING && !sweep.getTask().getAgain() && deletions.outlasts(sweep);
+            case EXPIRE -> sweep.getStage() != Stage.STOPPING;
+            case NONE, REWIND, BACKFILL, UNRECOGNIZED -> false;
+        };
+    }
+
+    /** A new round, since a node whose table lacks a refill would pass over its keys. */
+    private void extend(ClusterJob.Builder job, Deletions deletions) {
+        SweepPlan sweep = job.getSweep();
+        Stream<Long> refilled = jobs.all().stream()
+                .filter(refill -> refill.getRestore().getTimestamp() != 0 && !Restorations.isWhole(refill.getRestore()))
+                .flatMap(refill -> due(sweep, refill, deletions).stream());
+        List<Long> more = Stream.concat(refilled, newlyDue(sweep, deletions))
+                .filter(commit -> !SweepPlans.covers(sweep, commit))
+                .distinct()
+                .toList();
+        if (!more.isEmpty()) {
+            job.getSweepBuilder().addAllRefills(more);
+            jobs.startOver(job, "a refill brings back keys that are older than it");
+        }
+    }
+
+    private static List<Long> due(SweepPlan sweep, ClusterJob refill, Deletions deletions) {
         RestorePlan plan = refill.getRestore();
         if (sweep.getTask().getAction() == Action.BACKFILL && sweep.getStage() == Stage.SWEEPING) {
             return RefillCommits.all(plan);
         }
         boolean isPast = SweepPlans.isRule(sweep.getTask()) && refill.getState() != State.RUNNING;
-        return !isPast && goesByAge(sweep, plan) ? RefillCommits.dueTo(sweep, plan) : List.of();
+        return !isPast && goesByAge(sweep, deletions) ? RefillCommits.dueTo(sweep, deletions.aged(plan)) : List.of();
+    }
+
+    /** Only one whole pass of a rule has each commit of a past refill, since such a pass reads all keys that are older. */
+    private static Stream<Long> newlyDue(SweepPlan rule, Deletions deletions) {
+        if (!SweepPlans.isRule(rule.getTask()) || rule.getStage() != Stage.SWEEPING) {
+            return Stream.of();
+        }
+        List<Long> taken = deletions.refilledBefore(rule.getExpiredBefore());
+        return deletions.refilledBefore(rule.getWrittenBefore()).stream().filter(commit -> !taken.contains(commit));
     }
 
     private void repeat() {
-        if (recovery != RecoveryPlans.id(layout.recovery())) {
-            recovery = RecoveryPlans.id(layout.recovery());
+        if (!recovery.equals(layout.recovery())) {
             due.clear();
             RecoveryPlans.all(layout.recovery())
-                    .filter(plan -> archives.hasSweepsSince(plan.getTimestamp()))
-                    .flatMap(plan -> plan.getDeletionsList().stream().filter(deletion -> !isRepeated(deletion, plan)))
+                    .filter(plan -> Deletions.reachBackTo(plan.getTimestamp(), archives.jobs()))
+                    .flatMap(this::unrepeated)
                     .distinct()
                     .forEach(due::add);
         }
-        while (!due.isEmpty()
-                && jobs.running().stream()
-                                .filter(job -> job.getSweep().getTask().getAgain())
-                                .count()
-                        < AT_ONCE) {
-            SweepPlan.Builder plan = due.remove().toBuilder();
+        recovery = layout.recovery();
+        long running = jobs.running().stream()
+                .filter(job -> job.getSweep().getTask().getAgain())
+                .count();
+        for (SweepPlan deletion : due.stream()
+                .filter(this::isLeftOver)
+                .limit(Math.max(0, AT_ONCE - running))
+                .toList()) {
+            due.remove(deletion);
+            SweepPlan.Builder plan = deletion.toBuilder();
             plan.getTaskBuilder().setAgain(true);
             jobs.begin(ClusterJob.newBuilder()
                     .setSweep(plan.setStage(Stage.SWEEPING)
                             .setWrittenBefore(plan.getTimestamp())
-                            .setLease(layout.recovery().getTimestamp())
-                            .setRecovery(recovery)
+                            .setLease(recovery.getTimestamp())
+                            .setRecovery(RecoveryPlans.id(recovery))
                             .setTallied(true)));
         }
     }
 
-    private boolean isRepeated(SweepPlan deletion, RecoveryPlan recovery) {
-        return all().anyMatch(job -> job.getSweep().getTask().getAgain()
-                && Deletions.reach(job).equals(deletion)
-                && (job.getState() == State.RUNNING || job.getSweep().getLease() >= recovery.getTimestamp()));
+    /** The sweep that refilled keys are due to comes first, so that it counts them. */
+    private boolean isLeftOver(SweepPlan deletion) {
+        return deleting().allMatch(sweep -> Collections.disjoint(sweep.getRefillsList(), deletion.getRefillsList()));
+    }
+
+    private Stream<SweepPlan> unrepeated(RecoveryPlan plan) {
+        Set<SweepPlan> repeated = all().filter(job -> job.getSweep().getTask().getAgain()
+                        && (job.getState() == State.RUNNING || job.getSweep().getLease() >= plan.getTimestamp()))
+                .map(job -> Deletions.reach(job.getSweep()))
+                .collect(Collectors.toSet());
+        return plan.getDeletionsList().stream().filter(deletion -> !repeated.contains(deletion));
     }
 
     private Stream<ClusterJob> all() {

@@ -6,7 +6,6 @@ import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
-import io.lhstore.protocol.table.RefillCommits;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -129,7 +128,7 @@ public final class SweepPasses implements JobKind {
         SweepTask task = job.getSweep().getTask();
         job.clearProgress()
                 .setSweep(SweepPlan.newBuilder()
-                        .setTask(task.toBuilder().clearAgain())
+                        .setTask(task.toBuilder().clearAgain().clearSpared())
                         .setRecovery(recovery()));
         boolean rule = SweepPlans.isRule(task);
         long alike = running.stream()
@@ -139,6 +138,16 @@ public final class SweepPasses implements JobKind {
             return rule
                     ? "a cluster has at most " + MOST_RULES + " expiry rules"
                     : MOST_OTHERS + " sweeps are running already: see `lhstore sweeps`";
+        }
+        for (ClusterJob.Builder other : running) {
+            SweepTask rival = other.getSweep().getTask();
+            if (Deletions.does(job.build(), Action.REWIND)
+                    && Deletions.does(other.build(), Action.REWIND)
+                    && SweepPlans.overlap(task, rival)) {
+                return "nothing was started, since sweep " + other.getId() + " is rewinding some of those keys to "
+                        + rival.getTo()
+                        + ". To wait for it, give that timestamp and its prefixes: see `lhstore sweeps`";
+            }
         }
         String lack = missingHistory(task);
         return lack != null ? "nothing was rewound, since " + lack : missingObserver(task);
@@ -273,9 +282,7 @@ public final class SweepPasses implements JobKind {
         if (tally.isWhole() && rule) {
             tally.record(job);
             plan.setStage(Stage.RESTING).clearRefills();
-            if (layout.featureLevel() >= RefillCommits.FEATURE_LEVEL) {
-                plan.setExpiredBefore(Math.max(plan.getExpiredBefore(), plan.getWrittenBefore()));
-            }
+            plan.setExpiredBefore(Math.max(plan.getExpiredBefore(), plan.getWrittenBefore()));
         } else if (tally.isWhole()) {
             if (!watch.ended && fresh != 0 && watch.askedWhenWhole) {
                 watch.ended = true;

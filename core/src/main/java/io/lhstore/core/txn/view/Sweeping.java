@@ -35,15 +35,17 @@ public final class Sweeping {
 
     /**
      * The versions that a deletion had ended before the bucket was rebuilt without that. It answers no snapshot from
-     * before its rebuilding, so no reader may see them. Any thread may use the test.
+     * before its rebuilding, so no reader may see them. Nor may any see the refilled keys that a running sweep was due to take.
+     * Any thread may use the test.
      */
     static Predicate<Version> hidden(Bucket bucket, Layout table) {
         if (bucket.doubt() == 0) {
             return NONE_HIDDEN;
         }
         List<SweepPlan> deletions = RecoveryPlans.all(table.recovery())
-                .filter(plan -> plan.getTimestamp() != 0 && plan.getTimestamp() <= bucket.doubt())
-                .flatMap(plan -> plan.getDeletionsList().stream())
+                .flatMap(plan -> plan.getDeletionsList().stream()
+                        .filter(deletion -> deletion.getTimestamp() == Deletions.ONLY_REFILLS
+                                || (plan.getTimestamp() != 0 && plan.getTimestamp() <= bucket.doubt())))
                 .toList();
         return deletions.isEmpty()
                 ? NONE_HIDDEN

@@ -1,0 +1,81 @@
+package io.lhstore.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.SweepPlan.Stage;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.NullMarked;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+@NullMarked
+class KeysInDoubtTest {
+    private static final long BACKUP = 100;
+
+    private int featureLevel = FeatureLevel.SUPPORTED;
+
+    @Test
+    void aStoppedDeletionLeavesItsKeysInDoubtUntilAnotherHasTakenThem() {
+        ClusterJob stopped = deletion("site", 200, State.ABANDONED);
+        assertThat(refusal(stopped)).hasMessageContaining("sweep 200");
+        assertThat(refusal(stopped, deletion("si", 300, State.DONE))).isNull();
+        assertThat(refusal(stopped, deletion("si", 300, State.RUNNING))).isNull();
+        assertThat(refusal(deletion("other", 200, State.ABANDONED))).isNull();
+        assertThat(refusal(deletion("site", 50, State.ABANDONED))).isNull();
+    }
+
+    @Test
+    void allAreInDoubtIfTheClusterMayHaveForgottenADeletionSinceTheBackup() {
+        assertThat(refusal(manyFrom(200))).hasMessageContaining("remembers only");
+        assertThat(refusal(manyFrom(50))).isNull();
+    }
+
+    @Test
+    void aPartlyRewoundDeletionLeavesDoubtOnlyDuringAnUpgrade() {
+        ClusterJob.Builder rewind = deletion("site2", 300, State.DONE).toBuilder();
+        rewind.getSweepBuilder().getTaskBuilder().setAction(Action.REWIND).setTo(150);
+        assertThat(refusal(deletion("site", 200, State.DONE), rewind.build())).isNull();
+        featureLevel = 5;
+        assertThat(refusal(deletion("site", 200, State.DONE), rewind.build())).hasMessageContaining("sweep 200");
+    }
+
+    private static ClusterJob[] manyFrom(long timestamp) {
+        return IntStream.range(0, Layout.MOST_RETIRED)
+                .mapToObj(i -> deletion("other" + i, timestamp + 20L * i, State.DONE))
+                .toArray(ClusterJob[]::new);
+    }
+
+    private @Nullable Throwable refusal(ClusterJob... jobs) {
+        RestorePlan refill = RestorePlan.newBuilder().setBackupTimestamp(BACKUP).build();
+        Response.Entry entry = Response.Entry.newBuilder()
+                .setKey(Keys.encode(Keys.utf8("site1"), new byte[0]))
+                .setCommit(10)
+                .build();
+        return catchThrowable(() -> new KeysInDoubt(refill, List.of(jobs), featureLevel).refuse(entry));
+    }
+
+    private static ClusterJob deletion(String prefix, long timestamp, State state) {
+        ClusterJob.Builder job = ClusterJob.newBuilder().setId(timestamp).setState(state);
+        job.getSweepBuilder()
+                .setStage(
+                        state == State.DONE ? Stage.RESTING : state == State.RUNNING ? Stage.SWEEPING : Stage.STOPPING)
+                .setTimestamp(timestamp)
+                .setLease(timestamp + 10)
+                .setEnded(state == State.DONE ? timestamp + 10 : 0)
+                .getTaskBuilder()
+                .setAction(Action.DELETE)
+                .setRowPrefix(ByteString.copyFromUtf8(prefix));
+        return job.build();
+    }
+}

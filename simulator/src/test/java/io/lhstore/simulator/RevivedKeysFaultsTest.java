@@ -1,0 +1,168 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.world.World;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A key that returns from a backup or with a survivor has the fate that it would have had in the lost bucket. */
+@NullMarked
+class RevivedKeysFaultsTest extends LostSweepsScript {
+    private static final List<String> REWOUND =
+            KEYS.stream().filter(key -> key.startsWith("site1")).toList();
+    private static final List<String> OTHERS =
+            KEYS.stream().filter(key -> !REWOUND.contains(key)).toList();
+
+    private long backup;
+    private List<Response.Entry> entries = List.of();
+
+    @Test
+    void keysOfTheRestoredBackupAreAsOldAsTheRestore() {
+        startAndBackUp();
+        end(submit(task(Action.DELETE)));
+        seconds(100);
+        finishLoading(beginRestore(backup), entries);
+        expireOnce(90_000);
+        loseWithoutSurvivor();
+
+        refill(backup, entries);
+        seconds(15);
+        assertThat(values(KEYS)).containsOnly("old");
+        seconds(90);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void soTheyStayExpiredThoughThatBackupIsAnotherClusters() {
+        startAndBackUp();
+        end(submit(task(Action.DELETE)));
+        ownBackups = false;
+        finishLoading(beginRestore(backup), entries);
+        seconds(100);
+        expireOnce(90_000);
+        loseWithoutSurvivor();
+
+        refill(backup, entries);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void refilledKeysExpireWhenTheyWouldHave() {
+        startAndBackUp();
+        long written = world.now();
+        expireOnce(100_000);
+        seconds(50);
+        store("new", REWOUND);
+        backUp();
+        loseWithoutSurvivor();
+        refill(backup, entries);
+
+        runUntil(written, 95);
+        assertThat(values(OTHERS)).containsOnly("old");
+        runUntil(written, 120);
+        assertThat(values(OTHERS)).containsOnly(ABSENT);
+        runUntil(written, 145);
+        assertThat(values(REWOUND)).containsOnly("new");
+        runUntil(written, 165);
+        assertThat(values(REWOUND)).containsOnly(ABSENT);
+    }
+
+    private void runUntil(long start, int seconds) {
+        world.run(start + seconds * 1000L * World.MILLI - world.now());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRefillNeverShowsTheKeysOfARunningSweepEvenIfThatIsStoppedLater(boolean rule) {
+        startAndBackUp();
+        seconds(100);
+        Hold<Request> starts = holdStarts();
+        ClusterJob sweep =
+                submit(rule ? task(Action.EXPIRE).setName("old").setAfterMillis(90_000) : task(Action.DELETE));
+        reach(sweep, now -> now.getSweep().getStage() == SweepPlan.Stage.SWEEPING);
+        loseWithoutSurvivor();
+        Set<ByteString> deleted = watchDeletions();
+
+        refill(backup, entries);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        store("new", REWOUND);
+        stop(reach(sweep, _ -> true));
+        assertThat(values(OTHERS)).containsOnly(ABSENT);
+        starts.release();
+        eventually(
+                "transactions delete them",
+                () -> OTHERS.stream().map(Recorded::encode).allMatch(deleted::contains));
+        assertThat(values(REWOUND)).containsOnly("new");
+    }
+
+    @Test
+    void aSurvivorKeepsOnlyTheRewoundPartOfADeletion() {
+        loseBucketAfter(this::deleteAndRewindSome).release();
+        assertOnlyRewoundKeysLive();
+        seconds(10);
+        assertOnlyRewoundKeysLive();
+    }
+
+    @Test
+    void soDoesARefill() {
+        startAndBackUp();
+        deleteAndRewindSome();
+        loseWithoutSurvivor();
+
+        refill(backup, entries);
+        assertOnlyRewoundKeysLive();
+    }
+
+    private void deleteAndRewindSome() {
+        long before = timestamp();
+        end(submit(task(Action.DELETE)));
+        end(submit(task(Action.REWIND).setTo(before).setRowPrefix(ByteString.copyFromUtf8("site1"))));
+    }
+
+    private void assertOnlyRewoundKeysLive() {
+        assertThat(values(REWOUND)).containsOnly("old");
+        assertThat(values(OTHERS)).containsOnly(ABSENT);
+    }
+
+    @KnownIssue("the deleted keys")
+    void aSurvivorLacksWhatAStoppedDeletionTook() {
+        loseBucketAfter(() -> {
+                    Hold<PeerMessage> reports = hold(
+                            PeerMessage.class, message -> message.getReport().getSweepsCount() > 0);
+                    ClusterJob deletion = submit(task(Action.DELETE));
+                    eventually("they are gone", () -> values(KEYS).stream().allMatch(ABSENT::equals));
+                    order(JobOrder.newBuilder().setRound(deletion.getRound()).setAbandon(true));
+                    reports.stopCatching();
+                    stop(deletion);
+                })
+                .release();
+        assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
+    }
+
+    private void startAndBackUp() {
+        controlNodes = 3;
+        start(3, 1);
+        store("old", KEYS);
+        backUp();
+    }
+
+    private void backUp() {
+        backup = timestamp();
+        entries = scan(backup);
+    }
+}
