@@ -10,9 +10,9 @@ from typing import Any, TypeVar
 from lhstore._columns import Columns, RowListing
 from lhstore._encoding import Key, Name, encode, key_of, naming, pack, read_cursor, unpack, write_cursor
 from lhstore._errors import ConflictError, RefusedError, TooOldError, UnavailableError
-from lhstore._listing import Listing
+from lhstore._listing import Listing, OwnWrites
 from lhstore._net._cluster import Cluster, RecoveredError, back_off, failure
-from lhstore._notices import OBSERVERS_ROW, key_name
+from lhstore._notices import OBSERVERS_ROW, encoded, key_name
 from lhstore._parts import Fetch, Part, Stretch
 from lhstore._reads import Reads
 from lhstore._schema import OK, Message, Request
@@ -45,6 +45,9 @@ class Attempt:
         self.beaten = False
         #: The next attempt will hold a turn that this one lacked.
         self.new_turn = False
+        #: What recipes have left to do before the commit, since their writes can't await a read.
+        self.last_steps: dict[object, Callable[[Attempt, float], Awaitable[None]]] = {}
+        self._kept: dict[Key, bytes | None] = {}
         self._cluster = cluster
         self._admission = admission
         self._turns = turns
@@ -77,11 +80,24 @@ class Attempt:
             raise TooOldError(f"the cursor {since} is from another cluster, or from before a recovery")
         return timestamp
 
-    async def get(self, row: Name, column: Name) -> bytes | None:
+    async def get(self, row: Name, column: Name, deadline: float | None = None) -> bytes | None:
         key = encode(row), encode(column)
         if key in self._open_writes().values:
             return self._writes.values[key]
-        return self._value(key, (await self._read([key], self._cluster.deadline()))[0])
+        (found,) = await self._read([key], deadline or self._cluster.deadline())
+        self._depend_on([key])
+        return self._value(key, found)
+
+    async def get_once(self, key: Key, deadline: float | None) -> bytes | None:
+        """As `get`, but later calls give the first one's answer."""
+        if key not in self._kept:
+            self._kept[key] = await self.get(*key, deadline)
+        return self._kept[key]
+
+    def _depend_on(self, keys: list[Key]) -> None:
+        if self._reads:
+            self._open_writes()
+            self._reads.got(keys)
 
     async def get_all(self, names: Iterable[K]) -> dict[K, bytes]:
         keys = {name: key_of(name) for name in names}
@@ -105,6 +121,7 @@ class Attempt:
                 fitted = len(batch) - len(omitted)
                 size = max(1, min(fitted, len(omitted) // 2))
                 batches += [omitted[i : i + size] for i in range(0, len(omitted), size)]
+        self._depend_on(missing)
         return {name: value for name, key in keys.items() if (value := values[key]) is not None}
 
     def list_row(self, row: Name, columns: Columns) -> RowListing:
@@ -121,12 +138,15 @@ class Attempt:
             for key, value in self._open_writes().values.items()
             if key[0].startswith(rows) and key[1].startswith(columns) and (not part or stretch.includes(key))
         }
+        merge = OwnWrites(own, encoded)
+
+        def named(entries: Iterable[tuple[Key, bytes]]) -> list[tuple[Any, Any, bytes]]:
+            return [(name(row), name(column), value) for (row, column), value in entries]
+
         return Listing(
             partial(stretch.page, self._page, {"row_prefix": rows, "column_prefix": columns}),
-            lambda items: [
-                (name(i.row), name(i.column), unpack(i.value)) for i in items if not own or (i.row, i.column) not in own
-            ],
-            lambda: [(name(row), name(column), value) for (row, column), value in own.items() if value is not None],
+            lambda items: named(merge.into([((i.row, i.column), unpack(i.value)) for i in items])),
+            lambda: named(merge.rest()),
         )
 
     def changes(
@@ -168,6 +188,9 @@ class Attempt:
     def trigger(self, observer: str, row: Name, column: Name) -> None:
         self._open_writes().trigger(observer, (encode(row), encode(column)))
 
+    def all_or_none(self) -> contextlib.AbstractContextManager[None]:
+        return self._open_writes().all_or_none()
+
     def clear(self, notice: bytes) -> None:
         """Makes it an observer's run."""
         self._open_writes().clear(notice)
@@ -188,6 +211,8 @@ class Attempt:
         self._open_writes()
         try:
             deadline = self._cluster.deadline()
+            while self.last_steps:
+                await self.last_steps.popitem()[1](self, deadline)
             start = self._start or await self.start(deadline)
             self._open_writes()
             self._ended = True
@@ -301,7 +326,6 @@ class Attempt:
             read.keys.add(row=row, column=column)
         if self._reads:
             await self._cluster.require_upgraded("a serializable transaction", deadline)
-            self._reads.keys.update(keys)
         if not self._start:
             async with _held(self._starting, deadline):
                 if not self._start and self._at is not None:

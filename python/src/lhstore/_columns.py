@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Any, TypedDict
 
 from lhstore._encoding import Key, Name, encode, unpack
-from lhstore._listing import Listing, Paged
+from lhstore._listing import Listing, OwnWrites, Paged
 from lhstore._reads import Reads, Trail
 from lhstore._schema import Message
 
@@ -81,7 +81,9 @@ class RowListing(Listing[tuple[Any, bytes]]):
         writes: Mapping[Key, bytes | None],
         reads: Reads | None,
     ) -> None:
-        super().__init__(self._fetch_page, self._merge, self._own_rest)
+        own = {column: value for (r, column), value in writes.items() if r == row and column in columns}
+        self._own = OwnWrites(own, bytes, columns.reverse)
+        super().__init__(self._fetch_page, self._merge, self._own.rest)
         self._source = fetch
         self._wanted: dict[str, Any] = {"row": row, "column_prefix": columns.prefix}
         if columns.is_range:
@@ -91,9 +93,6 @@ class RowListing(Listing[tuple[Any, bytes]]):
         self._left = columns.limit
         self._page_keys, self._most_page_keys = _FIRST_PAGE_KEYS, _PAGE_KEYS
         self._last_asked = 0
-        self._own = {column: value for (r, column), value in writes.items() if r == row and column in columns}
-        #: Those that no page has reached, with the nearest last.
-        self._ahead = sorted(self._own, reverse=not columns.reverse)
         self._trail = None
         if not columns.limit:
             self.close()
@@ -103,7 +102,7 @@ class RowListing(Listing[tuple[Any, bytes]]):
 
     def _fetch_page(self, resume: bytes) -> Awaitable[Message]:
         # Each of its own writes may hide a key.
-        self._last_asked = min(self._left + len(self._ahead), self._page_keys, self._most_page_keys)
+        self._last_asked = min(self._left + len(self._own.ahead), self._page_keys, self._most_page_keys)
         self._page_keys = 4 * self._last_asked
         return self._source({**self._wanted, "limit": self._last_asked}, resume)
 
@@ -119,18 +118,7 @@ class RowListing(Listing[tuple[Any, bytes]]):
         return self.fill(len(self._ready) + 1) if len(self._ready) < wanted and not self._fetched_all else None
 
     def _merge(self, items: Message) -> Iterable[tuple[bytes, bytes]]:
-        stored = [(item.column, unpack(item.value)) for item in items]
-        if not (self._ahead and stored):
-            return stored
-        page: dict[bytes, bytes | None] = dict(stored)
-        is_reached = operator.ge if self._reverse else operator.le
-        while self._ahead and is_reached(self._ahead[-1], stored[-1][0]):
-            column = self._ahead.pop()
-            page[column] = self._own[column]
-        return [(column, value) for column, value in sorted(page.items(), reverse=self._reverse) if value is not None]
-
-    def _own_rest(self) -> Iterable[tuple[bytes, bytes]]:
-        return [(column, value) for column in reversed(self._ahead) if (value := self._own[column]) is not None]
+        return self._own.into([(item.column, unpack(item.value)) for item in items])
 
     def take(self, end: type[Exception]) -> tuple[Any, bytes]:
         if not self._ready:
@@ -153,8 +141,15 @@ class RowListing(Listing[tuple[Any, bytes]]):
 class MergedRows(Paged[tuple[Any, bytes]]):
     """The same listing of several rows, as one in the order of the columns. It reads each only as far as it must."""
 
-    def __init__(self, rows: list[RowListing], columns: Columns, name: Callable[[bytes], Name]) -> None:
-        """The rows give their columns as bytes."""
+    def __init__(
+        self,
+        rows: list[RowListing],
+        columns: Columns,
+        name: Callable[[bytes], Name],
+        confirm: Callable[[], Awaitable[object]],
+    ) -> None:
+        """The rows give their columns as bytes. `confirm` raises if they are not the right rows."""
+        self._confirm = confirm
         self._rows = rows
         for row in rows:
             row.be_one_of(len(rows))
@@ -174,6 +169,7 @@ class MergedRows(Paged[tuple[Any, bytes]]):
 
     async def fill(self) -> None:
         """Rows run out at about the same time, so they share one round trip."""
+        await self._confirm()
         await asyncio.gather(*(page for row in self._rows if (page := row.top_up())))
 
     def take(self, end: type[Exception]) -> tuple[Any, bytes]:

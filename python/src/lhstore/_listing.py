@@ -1,9 +1,10 @@
 """A listing, a scan or a list of changes, as it is read page by page."""
 
 import asyncio
+import operator
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from typing import Generic, Self, TypeVar
 
 from lhstore._schema import Message
@@ -83,6 +84,31 @@ class Listing(Paged[T]):
     def close(self) -> None:
         self._fetched_all = True
         self._ready.clear()
+
+
+class OwnWrites(Generic[T]):
+    """Merges a transaction's writes into the stored pages, each at its place, so that a listing can go on after any key."""
+
+    def __init__(self, writes: Mapping[T, bytes | None], place: Callable[[T], bytes], reverse: bool = False) -> None:
+        self._writes = writes
+        self._place = place
+        self._reverse = reverse
+        #: Those that no page has reached, with the nearest last.
+        self.ahead = sorted(writes, key=place, reverse=not reverse)
+
+    def into(self, stored: list[tuple[T, bytes]]) -> list[tuple[T, bytes]]:
+        if not (self.ahead and stored):
+            return stored
+        page: dict[T, bytes | None] = dict(stored)
+        is_reached, end = operator.ge if self._reverse else operator.le, self._place(stored[-1][0])
+        while self.ahead and is_reached(self._place(self.ahead[-1]), end):
+            key = self.ahead.pop()
+            page[key] = self._writes[key]
+        keys = sorted(page, key=self._place, reverse=self._reverse)
+        return [(key, value) for key in keys if (value := page[key]) is not None]
+
+    def rest(self) -> list[tuple[T, bytes]]:
+        return [(key, value) for key in reversed(self.ahead) if (value := self._writes[key]) is not None]
 
 
 class BlockingListing(Generic[T]):

@@ -42,6 +42,11 @@ class Reads:
         self.keys: set[Key] = set()
         self.trails: list[Trail] = []
 
+    def got(self, keys: Collection[Key]) -> None:
+        """If they would break the limit, it notes none, and they must not be shown."""
+        _check(len(self.keys) + len(self.trails) + sum(key not in self.keys for key in keys))
+        self.keys.update(keys)
+
     def guarded_by(self, turns: Collection[Key]) -> set[Key]:
         """The turns that may keep writers away from these reads."""
         listed = {trail.row for trail in self.trails}
@@ -57,5 +62,9 @@ class Reads:
         for trail in self.trails:
             for low, high in trail.spans():
                 add(key={"row": trail.row, "column": low}, to_column=high)
-        if len(commit.reads) > MOST_KEYS:
-            raise LimitError(f"a serializable transaction reads at most {MOST_KEYS} keys and listings")
+        _check(len(commit.reads))
+
+
+def _check(reads: int) -> None:
+    if reads > MOST_KEYS:
+        raise LimitError(f"a serializable transaction reads at most {MOST_KEYS} keys and listings")

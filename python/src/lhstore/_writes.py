@@ -1,6 +1,7 @@
 """A transaction's buffered writes."""
 
-from collections.abc import Collection
+import contextlib
+from collections.abc import Collection, Iterator
 from zlib import crc32
 
 from lhstore._encoding import VALUE_BYTES, Key
@@ -27,6 +28,20 @@ class Writes:
         self.values: dict[Key, bytes | None] = {}
         self.triggers: list[Key] = []
         self._bytes = 0
+        self._undo: contextlib.ExitStack | None = None
+
+    @contextlib.contextmanager
+    def all_or_none(self) -> Iterator[None]:
+        """If the block raises, its writes are taken back. It must not await, nor lie within another such block."""
+        with contextlib.ExitStack() as undo:
+            undo.callback(setattr, self, "_bytes", self._bytes)
+            undo.callback(self.triggers.__delitem__, slice(len(self.triggers), None))
+            self._undo = undo
+            try:
+                yield
+            finally:
+                self._undo = None
+            undo.pop_all()
 
     def put(self, key: Key, value: bytes | bytearray | memoryview) -> None:
         if not isinstance(value, bytes | bytearray | memoryview):
@@ -63,6 +78,10 @@ class Writes:
             raise LimitError(f"a transaction writes at most {MOST_KEYS} keys")
         if size > _MOST_BYTES:
             raise LimitError(f"a transaction has {size} bytes, and the limit is {_MOST_BYTES}")
+        if self._undo and key in self.values:
+            self._undo.callback(self.values.__setitem__, key, self.values[key])
+        elif self._undo:
+            self._undo.callback(self.values.pop, key, None)
         self.values[key] = value
         self._bytes = size
 

@@ -1,19 +1,25 @@
 """What the recipes have in common."""
 
+import asyncio
 import operator
 import os
 import time
-from collections.abc import Generator
+from abc import ABC, abstractmethod
+from collections.abc import Callable, Generator
+from functools import partial
 from typing import Any, Protocol, Self
 
 from lhstore._attempt import Attempt
-from lhstore._errors import LimitError
+from lhstore._columns import Columns, MergedRows
+from lhstore._encoding import Name, encode
+from lhstore._errors import LimitError, RefusedError
 from lhstore.aio._store import Store
 
 LONG = range(-(1 << 63), 1 << 63)
 
 _DEFAULT_ROWS = 16
 _MOST_ROWS = 1024
+_SAMPLE = Columns(limit=32)
 
 
 class Reader(Protocol):
@@ -43,14 +49,20 @@ def long_bytes(number: int) -> bytes:
     return number.to_bytes(8, signed=True)
 
 
-class SpreadOverRows:
-    """The store keeps their number, since a user who took another would miss some. Awaiting it reads or stores that."""
+class SpreadOverRows(ABC):
+    """The store keeps their number, since a user who took another would miss some. Awaiting it reads or stores that.
 
-    def __init__(self, store: Store, header: str, rows: int | None) -> None:
+    A sweep may delete it like any key, so every snapshot and transaction that uses the recipe looks at it again.
+    """
+
+    def __init__(self, store: Store, header: str, stem: str, rows: int | None) -> None:
+        """The `stem` is what the rows have before their number."""
         if rows is not None and not 1 <= operator.index(rows) <= _MOST_ROWS:
             raise ValueError(f"the number of rows must be from 1 to {_MOST_ROWS}")
         self._store = store
         self._header = header
+        self._count_key = encode(header), b"rows"
+        self._stem = encode(stem)
         self._wanted_rows = rows
         self._agreed_rows = 0
 
@@ -61,11 +73,50 @@ class SpreadOverRows:
         self._agreed_rows = rows
         return self
 
+    @abstractmethod
+    def _finds(self, rows: int, row: int, column: bytes) -> bool:
+        """Whether a user of so many rows would find the column in that one."""
+
     async def _agree(self, attempt: Attempt) -> int:
-        if (stored := await attempt.get(self._header, "rows")) is None:
-            stored = b"%d" % (self._wanted_rows or _DEFAULT_ROWS)
-            attempt.put(self._header, "rows", stored)
-        return int(stored)
+        if (stored := await attempt.get(*self._count_key)) is not None:
+            return int(stored)
+        rows = self._wanted_rows or _DEFAULT_ROWS
+
+        async def fits(row: int) -> bool:
+            sample = attempt.list_row(self._row(row), _SAMPLE)
+            return all([self._finds(rows, row, column) async for column, _ in sample])
+
+        if not all(await asyncio.gather(*map(fits, range(_MOST_ROWS)))):
+            raise ValueError(
+                f"the number of rows of {self._header} has been deleted, and was not {rows}:"
+                " open it with the number that it was created with"
+            )
+        attempt.put(*self._count_key, b"%d" % rows)
+        return rows
+
+    async def _confirm(self, attempt: Attempt, deadline: float | None = None) -> bool:
+        """Raises if the snapshot has another number, and says whether it has one."""
+        stored = await attempt.get_once(self._count_key, deadline)
+        if stored is not None and int(stored) != self._rows:
+            raise RefusedError(
+                f"{self._header} was opened with {self._rows} rows,"
+                f" but was deleted and created with {int(stored)} rows: open it again"
+            )
+        return stored is not None
+
+    async def _keep_count(self, attempt: Attempt, deadline: float) -> None:
+        if not await self._confirm(attempt, deadline):
+            attempt.put(*self._count_key, b"%d" % self._rows)
+
+    def _wrote(self, tx: Writer) -> None:
+        tx._attempt.last_steps[self._count_key, self._rows] = self._keep_count
+
+    def _row(self, number: int) -> bytes:
+        return self._stem + b"%d" % number
+
+    def _list_all(self, attempt: Attempt, columns: Columns, name: Callable[[bytes], Name] = bytes) -> MergedRows:
+        rows = [attempt.list_row(self._row(row), columns) for row in range(self._rows)]
+        return MergedRows(rows, columns, name, partial(self._confirm, attempt))
 
     @property
     def _rows(self) -> int:

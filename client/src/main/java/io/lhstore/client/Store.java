@@ -73,6 +73,7 @@ public final class Store implements AutoCloseable {
      * Runs the function in a transaction and commits it. After a conflict it runs the function again on a new snapshot,
      * until the timeout has passed, so the function should have no other effects. It is never rerun if it may have
      * committed. If the function throws, nothing is written. If it commits or rolls back by itself, that stands.
+     * If it catches its own commit's failure and does not roll back, that failure counts as thrown.
      *
      * @return what the function returned in the run that committed
      */

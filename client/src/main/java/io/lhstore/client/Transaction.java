@@ -23,6 +23,9 @@ public interface Transaction extends Snapshot {
      */
     void trigger(String observer, Key key);
 
+    /** Runs steps that write several keys, as the recipes do. If they throw, none of their writes stays. */
+    void allOrNone(Runnable steps);
+
     /**
      * Makes the writes durable and visible, and ends the transaction whether it succeeds or not. Every error but
      * {@link CommitUnknownException} means that it did not and will not commit.

@@ -56,6 +56,8 @@ public final class BlockingTransaction implements Transaction {
     private volatile long start;
     private volatile long committed;
     private volatile boolean ended;
+    /** Why its commit failed, until the caller gives it up by a rollback. */
+    private volatile @Nullable RuntimeException failure;
 
     private BlockingTransaction(Session session, Txn txn, Isolation isolation) {
         this.session = session;
@@ -116,6 +118,10 @@ public final class BlockingTransaction implements Transaction {
                 if (!attempt.ended) {
                     attempt.commit();
                 }
+                RuntimeException caught = attempt.failure;
+                if (caught != null) {
+                    throw caught;
+                }
                 return result;
             } catch (ConflictException | SnapshotTooOldException e) {
                 attempt.ended = true;
@@ -159,11 +165,11 @@ public final class BlockingTransaction implements Transaction {
                 unwritten.add(key.encoded());
             }
         }
-        if (reads != null) {
-            unwritten.forEach(reads::got);
-        }
         List<Optional<ByteString>> stored =
                 unwritten.isEmpty() ? List.of() : session.awaitInTime(engine -> txn.get(unwritten));
+        if (reads != null) {
+            reads.got(unwritten);
+        }
         Map<Key, byte[]> found = new LinkedHashMap<>();
         int read = 0;
         for (Key key : wanted) {
@@ -300,14 +306,29 @@ public final class BlockingTransaction implements Transaction {
     }
 
     @Override
+    public void allOrNone(Runnable steps) {
+        checkOpen();
+        writes.allOrNone(steps);
+    }
+
+    @Override
     public long commit() {
         seal();
+        try {
+            committed = awaitCommit();
+            return committed;
+        } catch (RuntimeException e) {
+            failure = e;
+            throw e;
+        }
+    }
+
+    private long awaitCommit() {
         Errand.Awaited<Long> commit = session.begin(engine -> txn.commit(writes), session.timeoutMillis());
         if (commit.isAbandoned() && commit.dueAt != 0) {
             throw cutShort(commit.dueAt);
         }
-        committed = commit.result();
-        return committed;
+        return commit.result();
     }
 
     /** For a commit whose engine has stopped for good. Without a handle, it has sent nothing. */
@@ -390,6 +411,7 @@ public final class BlockingTransaction implements Transaction {
 
     @Override
     public void rollback() {
+        failure = null;
         if (!ended) {
             ended = true;
             release();

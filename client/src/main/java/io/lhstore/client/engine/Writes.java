@@ -7,6 +7,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -24,6 +25,8 @@ public final class Writes {
     private long bytes;
     private @Nullable ByteString primary;
     private @Nullable Reads reads;
+    /** What takes back each write of the {@link #allOrNone} in progress. */
+    private @Nullable List<Runnable> undo;
 
     /** Makes the transaction serializable: these writes commit only if all that is noted in the result is unchanged. */
     public Reads dependOnReads() {
@@ -43,6 +46,27 @@ public final class Writes {
 
     public void delete(ByteString key) {
         write(key, Optional.empty());
+    }
+
+    /** If the steps throw, the writes that they have made are taken back. */
+    public void allOrNone(Runnable steps) {
+        List<Runnable> outer = undo;
+        List<Runnable> own = new ArrayList<>();
+        long bytesBefore = bytes;
+        undo = own;
+        try {
+            steps.run();
+            if (outer != null) {
+                outer.addAll(own);
+            }
+        } catch (Throwable failure) {
+            Collections.reverse(own);
+            own.forEach(Runnable::run);
+            bytes = bytesBefore;
+            throw failure;
+        } finally {
+            undo = outer;
+        }
     }
 
     /** Deletes the key, and has the transaction decided there. */
@@ -92,6 +116,9 @@ public final class Writes {
         long newBytes = bytes + size(value) + (old == null ? key.size() - Keys.HEADER_BYTES : -size(old));
         LimitExceededException.check("a transaction", values.size() + (fresh ? 1 : 0), Limits.TRANSACTION_KEYS, "keys");
         LimitExceededException.check("a transaction", newBytes, Limits.TRANSACTION_BYTES, "bytes");
+        if (undo != null) {
+            undo.add(() -> values.compute(key, (same, written) -> old));
+        }
         values.put(key, value);
         bytes = newBytes;
     }

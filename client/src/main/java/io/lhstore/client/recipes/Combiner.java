@@ -110,23 +110,18 @@ public final class Combiner {
      */
     public void add(Transaction transaction, Map<Key, Long> amounts) {
         Map<Integer, ByteArrayOutputStream> records = new HashMap<>();
-        List<Key> queued = new ArrayList<>();
-        try {
+transaction.allOrNone(() -> {
             amounts.forEach((key, amount) -> {
                 int queue = (int) Long.remainderUnsigned(Keys.hash(key.encoded()), queues);
                 ByteArrayOutputStream record = records.computeIfAbsent(queue, unused -> new ByteArrayOutputStream());
                 record.writeBytes(encode(key, amount));
                 if (record.size() >= RECORD_BYTES) {
-                    queued.add(enqueue(transaction, queue, record.toByteArray()));
+                    enqueue(transaction, queue, record.toByteArray());
                     records.remove(queue);
                 }
             });
-            records.forEach((queue, record) -> queued.add(enqueue(transaction, queue, record.toByteArray())));
-        } catch (RuntimeException e) {
-            // To replace a write by a deletion takes no more room.
-            queued.forEach(transaction::delete);
-            throw e;
-        }
+            records.forEach((queue, record) -> enqueue(transaction, queue, record.toByteArray()));
+        });
     }
 
     /**
@@ -175,7 +170,7 @@ public final class Combiner {
         }
     }
 
-    private Key enqueue(Transaction transaction, int queue, byte[] record) {
+    private void enqueue(Transaction transaction, int queue, byte[] record) {
         byte[] row = CombinerQueues.row(name, queue);
         long start = transaction.timestamp();
         // No two transactions share a start, and no two records of one transaction share a number.
@@ -188,9 +183,7 @@ public final class Combiner {
                 Key.of(
                         row,
                         ByteBuffer.allocate(Long.BYTES).putLong(start / SLOT).array()));
-        Key key = Key.of(row, column.array());
-        transaction.put(key, record);
-        return key;
+        transaction.put(Key.of(row, column.array()), record);
     }
 
     /** Sums up the slot's additions to at most that many keys, and says whether it left any for another run. */

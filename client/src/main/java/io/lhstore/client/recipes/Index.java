@@ -25,22 +25,26 @@ import java.util.zip.CRC32;
  */
 public final class Index {
     private final String name;
-    private final int rows;
+    private final RowCount count;
     private final String group;
 
     /** Opens the index, and creates it with 16 rows if it is new. Its rows begin with the name and {@code #index}. */
     public Index(Store store, String name) {
-        this(name, RowCount.agree(store, name + "#index", OptionalInt.empty()), "");
+        this(store, name, OptionalInt.empty());
     }
 
     /** The same with 1 to 1,024 rows for each group, which an existing index must have. Every listing reads them all. */
     public Index(Store store, String name, int rows) {
-        this(name, RowCount.agree(store, name + "#index", OptionalInt.of(rows)), "");
+        this(store, name, OptionalInt.of(rows));
     }
 
-    private Index(String name, int rows, String group) {
+    private Index(Store store, String name, OptionalInt wanted) {
+this(name, RowCount.agree(store, name + "#index", stem(name, ""), wanted, (rows, row, term) -> rowOf(term, rows) == row), "");
+}
+
+    private Index(String name, RowCount count, String group) {
         this.name = name;
-        this.rows = rows;
+        this.count = count;
         this.group = group;
     }
 
@@ -49,12 +53,12 @@ public final class Index {
      * few gigabytes needs groups. A new {@code Index} stands for the group with the empty name.
      */
     public Index group(String group) {
-        return new Index(name, rows, group);
+        return new Index(name, count, group);
     }
 
     /** A term has up to 8 KiB. */
     public void put(Transaction transaction, byte[] term, byte[] value) {
-        transaction.put(keyOf(term), value);
+        count.write(transaction, () -> transaction.put(keyOf(term), value));
     }
 
     public void put(Transaction transaction, String term, byte[] value) {
@@ -62,7 +66,7 @@ public final class Index {
     }
 
     public void delete(Transaction transaction, byte[] term) {
-        transaction.delete(keyOf(term));
+        count.write(transaction, () -> transaction.delete(keyOf(term)));
     }
 
     public void delete(Transaction transaction, String term) {
@@ -70,7 +74,8 @@ public final class Index {
     }
 
     public Optional<byte[]> get(Snapshot snapshot, byte[] term) {
-        return snapshot.get(keyOf(term));
+count.confirm(snapshot);
+return snapshot.get(keyOf(term));
     }
 
     public Optional<byte[]> get(Snapshot snapshot, String term) {
@@ -79,22 +84,31 @@ public final class Index {
 
     /** Those terms, in order, as the {@linkplain Key#column columns} of the entries. The rows are read in parallel. */
     public Stream<Entry> list(Snapshot snapshot, Columns terms) {
+count.confirm(snapshot);
         // Only a listing with a limit asks for its first page at once.
         Columns limited = terms.limit(Math.min(terms.limit(), Long.MAX_VALUE - 1));
         return MergedRows.of(
-                IntStream.range(0, rows)
+                IntStream.range(0, count.rows)
                         .mapToObj(i -> snapshot.list(row(i), limited))
                         .toList(),
                 terms);
     }
 
     private Key keyOf(byte[] term) {
+return Key.of(row(rowOf(term, count.rows)), term);
+}
+
+private static long rowOf(byte[] term, int rows) {
         CRC32 hash = new CRC32();
         hash.update(term);
-        return Key.of(row(hash.getValue() % rows), term);
+        return hash.getValue() % rows;
     }
 
     private byte[] row(long number) {
-        return Keys.utf8(name + "#index/" + group + "/" + number);
+        return Keys.utf8(stem(name, group) + number);
+}
+
+private static String stem(String name, String group) {
+return name + "#index/" + group + "/";
     }
 }

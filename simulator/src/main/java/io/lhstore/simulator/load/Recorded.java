@@ -119,7 +119,7 @@ public final class Recorded {
                 values.get(i).ifPresent(value -> present.put(key, value.toStringUtf8()));
                 attempt.read(key, present.get(key));
                 if (reads != null) {
-                    reads.got(encode(key));
+                    reads.got(List.of(encode(key)));
                 }
             }
             return present;

@@ -5,6 +5,7 @@ import io.lhstore.client.LimitExceededException;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.RowSpan;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What one attempt at a serializable transaction has read. Any thread may add to it until the commit. A read that would
- * break a limit throws {@link LimitExceededException}, and must not be shown.
+ * break a limit throws {@link LimitExceededException}, changes nothing, and must not be shown.
  */
 public final class Reads {
     /** A node checks a span in one go, so none is much longer than a page. */
@@ -22,16 +23,15 @@ public final class Reads {
     private final List<RowSpan> listed = new ArrayList<>(0);
     private long bytes;
 
-    public synchronized void got(ByteString key) {
-        if (!keys.contains(key)) {
-            makeRoom(key);
-            keys.add(key);
-        }
+    public synchronized void got(Collection<ByteString> read) {
+        List<ByteString> fresh = read.stream().distinct().filter(key -> !keys.contains(key)).toList();
+        makeRoom(fresh);
+        keys.addAll(fresh);
     }
 
     /** Returns the span's index. */
     public synchronized int listed(RowSpan span) {
-        makeRoom(span.from());
+        makeRoom(List.of(span.from()));
         listed.add(span);
         return listed.size() - 1;
     }
@@ -40,12 +40,13 @@ public final class Reads {
         listed.set(index, span);
     }
 
-    private void makeRoom(ByteString key) {
+    private void makeRoom(List<ByteString> more) {
+ long allBytes = bytes + more.stream().mapToLong(ByteString::size).sum();
         String what = "what a serializable transaction reads";
         LimitExceededException.check(
-                what, keys.size() + listed.size() + 1, Limits.TRANSACTION_KEYS, "keys and listings");
-        LimitExceededException.check(what, bytes + key.size(), Limits.TRANSACTION_BYTES, "bytes of keys");
-        bytes += key.size();
+                what, keys.size() + listed.size() + more.size(), Limits.TRANSACTION_KEYS, "keys and listings");
+        LimitExceededException.check(what, allBytes, Limits.TRANSACTION_BYTES, "bytes of keys");
+        bytes = allBytes;
     }
 
     /** All but the keys that it writes, whose locks vouch for them. */
