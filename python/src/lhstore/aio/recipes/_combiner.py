@@ -66,20 +66,17 @@ class Combiner:
             if len(records[-1]) >= _RECORD_BYTES:
                 records.append(bytearray())
             records[-1] += len(row).to_bytes(2) + row + len(column).to_bytes(2) + column + long_bytes(amount)
-        with contextlib.ExitStack() as undo:
+        with tx._attempt.all_or_none():
             for queue, records in queues.items():
                 for record in records:
-                    # To replace a write by a deletion takes no more room.
-                    undo.callback(tx.delete, *self._enqueue(tx, f"combiner:{self._name}:{queue}", bytes(record)))
-            undo.pop_all()
+                    self._enqueue(tx, f"combiner:{self._name}:{queue}", bytes(record))
 
-    def _enqueue(self, tx: Writer, row: str, record: bytes) -> tuple[str, bytes]:
+    def _enqueue(self, tx: Writer, row: str, record: bytes) -> None:
         """One notification covers a queue's additions of one second, its slot, so a fold never lists older ones."""
         name = unique()
         slot = (millis_of(int.from_bytes(name[:8])) // 1000).to_bytes(8)
         tx.trigger(self._name, row, slot)
         tx.put(row, slot + name, record)
-        return row, slot + name
 
     async def get(self, snapshot: Reader, row: Name, column: Name = b"") -> int:
         """The number as folded so far. After `await_idle` it holds every addition."""

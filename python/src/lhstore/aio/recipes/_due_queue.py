@@ -9,8 +9,8 @@ from datetime import datetime, timedelta
 from typing import Any, Self
 
 from lhstore._attempt import Attempt
-from lhstore._columns import Columns, MergedRows
-from lhstore._encoding import Key, decode, encode
+from lhstore._columns import Columns
+from lhstore._encoding import Key, decode
 from lhstore._errors import Error, LeaseLostError, LimitError
 from lhstore._times import Times
 from lhstore.aio._store import Store
@@ -57,7 +57,7 @@ class DueQueue(SpreadOverRows):
     """See `lhstore.recipes.DueQueue`. Await it before you use it."""
 
     def __init__(self, store: Store, name: str, rows: int | None = None) -> None:
-        super().__init__(store, name + "#queue", rows)
+        super().__init__(store, name + "#queue", name + "#queue/", rows)
         self._times = Times(store._cluster)
 
     def __await__(self) -> Generator[Any, None, Self]:
@@ -71,6 +71,7 @@ class DueQueue(SpreadOverRows):
         name = unique()
         column = _waiting(self._due_millis(due), name.hex(".", 8).encode(), 0)
         tx.put(self._row_names[int.from_bytes(name) % self._rows], column, item)
+        self._wrote(tx)
 
     async def claim(self, most: int, lease: float | timedelta) -> list[Claim]:
         """Claims 1 to 1,000 items for so many seconds, in a transaction of its own. It gives fewer only if no more are due.
@@ -92,6 +93,7 @@ class DueQueue(SpreadOverRows):
                 claims.append(Claim(item, earlier + 1, row, name, due, min(now + millis, _LAST_MILLI)))
                 attempt.delete(row, column)
                 attempt.put(*claims[-1]._key, item)
+                self._wrote(Transaction(attempt))
             return claims
 
         return await self._store._attempts().run(take)
@@ -102,25 +104,28 @@ class DueQueue(SpreadOverRows):
         Raises `LeaseLostError`, and finishes none, if a claim no longer holds.
         """
         keys = [claim._key for claim in ([claims] if isinstance(claims, Claim) else claims)]
+        await self._require_held(tx, keys)
+        with tx._attempt.all_or_none():
+            for key in keys:
+                tx.delete(*key)
+
+    @staticmethod
+    async def _require_held(tx: Writer, keys: list[Key]) -> None:
         held = await tx._attempt.get_all(keys)
         for row, column in keys:
             if (row, column) not in held:
                 raise LeaseLostError(
                     f"the claim {decode(column)} in {decode(row)} has ended, or gone to another worker"
                 )
-        for key in keys:
-            tx.delete(*key)
 
     async def put_back(self, tx: Writer, claim: Claim, due: float | datetime | None = None) -> None:
         """As `finish`, but the item falls due again."""
         column = _waiting(self._due_millis(due), claim._id, claim.claims)
-        await self.finish(tx, claim)
-        try:
+        await self._require_held(tx, [claim._key])
+        with tx._attempt.all_or_none():
+            tx.delete(*claim._key)
             tx.put(claim._row, column, claim.item)
-        except BaseException:
-            # A caller that went on to commit would lose the item.
-            tx._attempt.close()
-            raise
+        self._wrote(tx)
 
     async def extend(self, claim: Claim, lease: float | timedelta) -> Claim:
         """Gives the claim a new lease from now, in a transaction of its own. The result takes its place."""
@@ -130,6 +135,7 @@ class DueQueue(SpreadOverRows):
             await self.finish(tx, claim)
             longer = replace(claim, _lease_end=min(await self._times.now() + millis, _LAST_MILLI))
             tx.put(*longer._key, claim.item)
+            self._wrote(tx)
             return longer
 
         return await self._store.transact(renew)
@@ -154,12 +160,12 @@ class DueQueue(SpreadOverRows):
     def _due_millis(self, due: float | datetime | None) -> int:
         return self._times.reached() if due is None else _millis(due)
 
-    def _list_all(self, attempt: Attempt, columns: Columns) -> MergedRows:
-        return MergedRows([attempt.list_row(row, columns) for row in self._row_names], columns, bytes)
+    def _finds(self, rows: int, row: int, column: bytes) -> bool:
+        return row < rows
 
     @functools.cached_property
     def _row_names(self) -> list[bytes]:
-        return [encode(f"{self._header}/{row}") for row in range(self._rows)]
+        return [self._row(row) for row in range(self._rows)]
 
     @functools.cached_property
     def _spread(self) -> ClaimSpread:

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
-import io.lhstore.client.bulk.WriteRun;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -86,6 +85,48 @@ class BulkCommandsTest {
     }
 
     @Test
+    void anImportThatIsResumedAfterARestoreStartsAgain() {
+        try (LocalCluster own = LocalCluster.at(folder.resolve("restored"))
+                .up(LocalCluster.Options.forTests().nodes(1).replicas(1))) {
+            Cli other = new Cli(folder, own.addresses());
+            String state = "--state=" + folder.resolve("state-restored");
+            String backup = folder.resolve("backup-restored").toString();
+            other.run("put", "row", "old", "0").ok();
+            other.run("backup", backup).ok();
+            other.piped(line("row", "a", 1) + "{}\n", "import", "-", state).fails(2, "line 2");
+            List.of("old", "a")
+                    .forEach(column -> other.run("delete", "row", column).ok());
+            other.run("restore", backup).ok();
+
+            other.piped(line("row", "a", 1) + line("row", "b", 2), "import", "-", "--resume", state)
+                    .ok();
+
+            assertThat(other.run("list", "row").ok()).isEqualTo("a\t1\nb\t2\nold\t0\n");
+        }
+    }
+
+    @Test
+    void anImportThatFailedAsItFinishedIsNotRepeated() throws IOException {
+        String[] command = {"import", "-", "--finish", "--resume", "--state=" + folder.resolve("state-finish")};
+        String file = line("finished", "a", 1);
+        cli.run("put", "combiner:imported", "?", "").ok();
+        assertThat(cli.piped(file, command).code()).isNotZero();
+        cli.run("delete", "combiner:imported", "?").ok();
+        cli.run("put", "finished", "a", "newer").ok();
+
+        try (var bookmarks = Files.list(folder.resolve("state-finish/lhstore/imports"))) {
+            Path bookmark = bookmarks.findAny().orElseThrow();
+            String whole = Files.readString(bookmark);
+            Files.writeString(bookmark, "");
+            cli.piped(file, command).fails(2, bookmark.toString(), "without --resume");
+            Files.writeString(bookmark, whole);
+        }
+        cli.piped(file, command).ok();
+
+        assertThat(cli.run("list", "finished").ok()).isEqualTo("a\tnewer\n");
+    }
+
+    @Test
     void theImportsOfAllPartsAddUpToTheFile() {
         String file = IntStream.range(0, 400)
                 .mapToObj(line -> line("parted" + line % 200, "c", line / 200))
@@ -100,19 +141,19 @@ class BulkCommandsTest {
     }
 
     @Test
-    void pagesNotifyObserversAndLeaveOnlyLargeValuesToATransaction() {
+    void anImportNotifiesObservers() {
         List<Key> keys = IntStream.range(0, 200)
                 .mapToObj(row -> Key.of("paged" + row, "paged"))
                 .toList();
-        WriteRun run = new WriteRun();
-        keys.forEach(key -> run.add(key, new byte[] {1}));
-        run.add(keys.getFirst(), null);
-        run.add(Key.of("large", "paged"), new byte[1 << 20]);
+        String file = IntStream.range(0, 200)
+                        .mapToObj(row -> line("paged" + row, "paged", 1))
+                        .collect(Collectors.joining())
+                + "{\"row\":\"paged0\",\"column\":\"paged\",\"deleted\":true}\n";
         Map<Key, Boolean> present = new ConcurrentHashMap<>();
         try (Store store = Store.connect(cluster.addresses())) {
             store.observers().define("paged", "paged");
 
-            assertThat(store.admin().pages().write(run)).containsExactly(201);
+            cli.piped(file, "import", "-").ok();
 
             try (var _ = store.observers()
                     .run("paged", 16, (tx, key) -> present.put(key, tx.get(key).isPresent()))) {

@@ -8,7 +8,6 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Sweep;
-import io.lhstore.client.bulk.WriteRun;
 import io.lhstore.client.recipes.Combiner;
 import io.lhstore.client.testing.Crashes;
 import java.io.IOException;
@@ -142,19 +141,13 @@ final class SavedCluster implements AutoCloseable {
                 .start(Sweep.Task.delete().rowPrefix("doomed/"))
                 .id();
         Thread.sleep(3000);
-        WriteRun run = new WriteRun();
-        IMPORTED.forEach(key -> run.add(key, AFTER));
-        long checkpoints = count(store, "checkpoints");
-        int leftOver = store.admin().pages().write(run).length;
+        writing(store, IMPORTED).commit();
         Crashes.dieAt(writing(store, ABANDONED), Crashes.Stage.ALL_LOCKS);
         Crashes.dieAt(writing(store, DECIDED), Crashes.Stage.PRIMARY_COMMITTED);
         if (store.admin().locks(100).size() < DECIDED.size() + ABANDONED.size()
                 || store.admin().sweeps().list().stream()
                         .noneMatch(sweep -> sweep.id() == doomed && sweep.state() == Sweep.State.RUNNING)) {
             throw new IllegalStateException("a lock was resolved too soon, or the sweep has ended");
-        }
-        if (leftOver > 0 || count(store, "checkpoints") != checkpoints) {
-            throw new IllegalStateException("the imported pages are not all in the log");
         }
     }
 

@@ -11,7 +11,6 @@ import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -190,7 +189,9 @@ class StandbyFaultsTest extends Script {
         seconds(1);
 
         Recorded txn = begin(reader).serializable();
-        Request page = LoadPage.put(List.of(Recorded.encode(LOW), ByteString.copyFromUtf8("imported")))
+        Request page = Request.newBuilder()
+                .setKey(Recorded.encode(LOW))
+                .setPutPage(Request.PutPage.getDefaultInstance())
                 .setTimestamp(await(on(reader, reader.engine::timestamp)))
                 .build();
         assertThat(await(on(reader, () -> reader.engine.call(null, page, 3000))).getCode())

@@ -1,16 +1,23 @@
 package io.lhstore.cli.bulk;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.lhstore.cli.shared.Point;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
+import io.lhstore.client.Cursor;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.Store;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,20 +33,28 @@ public final class Bookmark {
         static final Place START = new Place(0, 0, 0);
     }
 
-    private final Supplier<Path> stem;
+    /** The cursor is from before the run that came so far, and tells whether the cluster still has that history. */
+    record Saved(
+            long line, long cells, long checksum, @Nullable String cursor) {}
+
+    private final Store store;
+    private final Path folder;
+    private final String part;
     private final boolean resumes;
     private final Consumer<String> say;
     private final CRC32C checksum = new CRC32C();
     private final ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
     private @Nullable Path file;
+    private Cursor began = Cursor.EMPTY;
     private Place earlier = Place.START;
     private Place read = Place.START;
     private Place committed = Place.START;
     private long savedAt = System.nanoTime();
 
-    /** @param stem how the file's name begins. It tells clusters and parts apart */
-    public Bookmark(Supplier<Path> stem, boolean resumes, Consumer<String> say) {
-        this.stem = stem;
+    public Bookmark(Store store, Path folder, String part, boolean resumes, Consumer<String> say) {
+        this.store = store;
+        this.folder = folder;
+        this.part = part;
         this.resumes = resumes;
         this.say = say;
     }
@@ -58,7 +73,7 @@ public final class Bookmark {
         }
         read = new Place(line, read.cells + 1, checksum.getValue());
         if (read.cells == 1) {
-            open(Path.of("%s-%08x".formatted(stem.get(), read.checksum)));
+            open();
         }
         if (read.cells == earlier.cells) {
             if (read.checksum != earlier.checksum) {
@@ -95,29 +110,61 @@ public final class Bookmark {
             return;
         }
         try {
-            Path next = Files.createTempFile(Files.createDirectories(file.getParent()), "next", "");
-            new ObjectMapper().writeValue(next.toFile(), committed);
+            Path next = Files.createTempFile(Files.createDirectories(folder), "next", "");
+            Saved saved = new Saved(committed.line, committed.cells, committed.checksum, began.toString());
+            Files.write(next, new ObjectMapper().writeValueAsBytes(saved), StandardOpenOption.SYNC);
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+            try (FileChannel names = FileChannel.open(folder)) {
+                names.force(true);
+            }
         } catch (IOException e) {
             say.accept("--resume won't know how far this import came, since " + file + " can't be written");
             file = null;
         }
     }
 
-    void discard() throws IOException {
+    public void discard() throws IOException {
         if (file != null && Files.exists(file)) {
             Files.deleteIfExists(file);
         }
     }
 
-    private void open(Path named) throws IOException {
+    private void open() throws IOException {
+        try (Snapshot now = store.snapshot()) {
+            began = now.cursor();
+        }
+        Path named =
+                folder.resolve("%x-%s-%08x".formatted(began.generation(), part.replace("/", "-of-"), read.checksum));
         file = named;
         if (resumes && Files.exists(named)) {
-            earlier = new ObjectMapper().readValue(named.toFile(), Place.class);
+            earlier = placeIn(named);
         } else if (resumes) {
             say.accept("this machine knows of no unfinished import of that input, so it starts at the first line");
         } else {
             discard();
+        }
+    }
+
+    private Place placeIn(Path named) throws IOException {
+        try {
+            Saved saved = new ObjectMapper().readValue(named.toFile(), Saved.class);
+            if (saved.cursor != null && isInHistory(saved.cursor)) {
+                return new Place(saved.line, saved.cells, saved.checksum);
+            }
+        } catch (JsonProcessingException e) {
+            throw new BadInputException(
+                    "the record of the interrupted import, " + named + ", is damaged, so import without --resume");
+        }
+        say.accept("the cluster may have been restored since the interrupted import, so it starts at the first line");
+        return Place.START;
+    }
+
+    private boolean isInHistory(String cursor) {
+        try {
+            new Point.Converter().convert(cursor).since(store);
+            return true;
+        } catch (SnapshotTooOldException e) {
+            return false;
         }
     }
 

@@ -89,13 +89,12 @@ public final class JsonLines {
                                 + " import the file again with --resume to finish",
                         e);
             }
+            bookmark.save();
             if (badLine != null) {
-                bookmark.save();
                 throw new BadInputException(
                         "line %d: %s; imported: the keys before it (%,d); not imported: all from there on"
                                 .formatted(reader.line(), badLine.getMessage(), progress.keys()));
             }
-            bookmark.discard();
             return hasAdditions.get();
         }
     }

@@ -2,9 +2,6 @@ package io.lhstore.cli.bulk;
 
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Store;
-import io.lhstore.client.bulk.PageWriter;
-import io.lhstore.client.bulk.WriteRun;
-import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
@@ -13,21 +10,15 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
-import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
-/** Writes a stream of keys in many batches at once. Of two values for one key, the later stays. */
+/** Writes a stream of keys in many transactions at once. Of two values for one key, the later stays. */
 final class Loader implements AutoCloseable {
-    /** Batches grow from this size, so that a short or slow input is not kept waiting. Beside transactions they keep it. */
-    private static final int TRANSACTION_KEYS = 1000;
-
-    private static final int BATCH_KEYS = 16_000;
-    private static final int BATCH_BYTES = 2 << 20;
-    private static final int BATCHES_AT_ONCE = 6;
+    private static final int BATCH_KEYS = 1000;
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int BATCHES_AT_ONCE = 8;
 
     private static final class Batch {
-        final WriteRun cells = new WriteRun();
-        final List<Cell> additions = new ArrayList<>();
+        final List<Cell> cells = new ArrayList<>();
         final LongArrayList hashes = new LongArrayList();
 
         long bytes;
@@ -48,31 +39,24 @@ final class Loader implements AutoCloseable {
     }
 
     private final Store store;
-    private final PageWriter pages;
     private final Progress progress;
     private final Bookmark bookmark;
     private final Pipeline<Batch> commits = new Pipeline<>(BATCHES_AT_ONCE, this::committed);
     private final Queue<Batch> committing = new ArrayDeque<>();
-    private int batchKeys = TRANSACTION_KEYS;
     private Batch filling = new Batch();
 
     Loader(Store store, Progress progress, Bookmark bookmark) {
         this.bookmark = bookmark;
         this.store = store;
-        pages = store.admin().pages();
         this.progress = progress;
     }
 
     void add(Cell cell, Bookmark.Place place) throws IOException {
-        if (CombinerQueues.isRecord(cell.key().encoded())) {
-            filling.additions.add(cell);
-        } else {
-            filling.cells.add(cell.key(), cell.value());
-        }
+        filling.cells.add(cell);
         filling.hashes.add(Keys.hashOfRow(cell.key().encoded().toByteArray()));
         filling.bytes += cell.bytes();
         filling.last = place;
-        if (filling.hashes.size() >= batchKeys || filling.bytes >= BATCH_BYTES) {
+        if (filling.hashes.size() >= BATCH_KEYS || filling.bytes >= BATCH_BYTES) {
             send();
         }
     }
@@ -93,7 +77,6 @@ final class Loader implements AutoCloseable {
     private void send() throws IOException {
         Batch batch = filling;
         filling = new Batch();
-        batchKeys = pages.hasMetTransactions() ? TRANSACTION_KEYS : Math.min(BATCH_KEYS, batchKeys + batchKeys / 8);
         Arrays.sort(batch.hashes.elements(), 0, batch.hashes.size());
         // Batches in flight commit in any order, so two of them must not share a key.
         if (committing.stream().anyMatch(batch::mayShareKeyWith)) {
@@ -104,15 +87,10 @@ final class Loader implements AutoCloseable {
     }
 
     private Batch write(Batch batch) {
-        Stream<Cell> left = Arrays.stream(pages.write(batch.cells))
-                .mapToObj(write -> new Cell(batch.cells.key(write), batch.cells.value(write)));
-        Stream.concat(left, batch.additions.stream())
-                .gather(Gatherers.windowFixed(TRANSACTION_KEYS))
-                .forEachOrdered(writes -> store.transact(tx -> {
-                    writes.forEach(write -> ImportedAdditions.write(tx, write.key(), write.value()));
-                    return batch;
-                }));
-        return batch;
+        return store.transact(tx -> {
+            batch.cells.forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
+            return batch;
+        });
     }
 
     private void committed(Batch batch) {

@@ -175,28 +175,23 @@ public final class BulkCommands {
             }
             try (InputStream in = file == null ? null : open(file);
                     Store store = cluster.connect()) {
+                var bookmark =
+                        new Bookmark(store, state.resolve("lhstore", "imports"), part, resume, System.err::println);
                 if (in != null) {
-                    load(in, rows, store);
+                    load(in, rows, bookmark, store);
                 }
                 if (finish) {
                     System.err.printf(
                             "gave %,d records of additions to their combiners%n", ImportedAdditions.finish(store));
                 }
+                // Only now, since a run that began again would bring additions that may have been folded.
+                bookmark.discard();
                 return Exit.DONE;
             }
         }
 
-        /** A recovery may have lost what was imported before it, so each generation has its own. */
-        private Path bookmarks(Store store) {
-            try (Snapshot now = store.snapshot()) {
-                long generation = now.cursor().generation();
-                return state.resolve("lhstore", "imports", "%x-%s".formatted(generation, part.replace("/", "-of-")));
-            }
-        }
-
-        private void load(InputStream in, Scan rows, Store store) throws IOException {
+        private void load(InputStream in, Scan rows, Bookmark bookmark, Store store) throws IOException {
             Progress progress = new Progress(System.err, "imported");
-            var bookmark = new Bookmark(() -> bookmarks(store), resume, System.err::println);
             boolean hasAdditions = JsonLines.load(in, rows, bookmark, store, progress);
             System.err.println(progress);
             if (hasAdditions && !finish) {

@@ -192,13 +192,23 @@ public final class JsonLinesReader implements Closeable {
 
     /** Either alphabet, padded or not, in any lines. A space may be a lost "+", so it is not skipped. */
     private byte[] readBase64(String name) throws IOException {
-        String text = json.getText().replace("\n", "").replace("\r", "");
+        String text = json.getText()
+                .replace("\n", "")
+                .replace("\r", "")
+                .replace('-', '+')
+                .replace('_', '/');
+        byte[] bytes;
         try {
-            return Base64.getDecoder().decode(text.replace('-', '+').replace('_', '/'));
+            bytes = Base64.getDecoder().decode(text);
         } catch (IllegalArgumentException e) {
             throw new BadInputException("\"" + name + "\" is not base64, which has only letters, digits and + / or - _,"
                     + " and = only to fill its last group of four");
         }
+        // The decoder ignores left-over bits, which no encoder sets.
+        if (text.length() % 4 != 0 && !Base64.getEncoder().encodeToString(bytes).startsWith(text)) {
+            throw new BadInputException("\"" + name + "\" is cut short: its base64 ends in the middle of a byte");
+        }
+        return bytes;
     }
 
     private byte[] readText(String name) throws IOException {

@@ -94,6 +94,7 @@ class JsonLinesTest {
             {"row":"a","rowBase64":"YQ==","value":"c"}   | the row is given twice
             {"row":"a","valueBase64":"?"}                | "valueBase64" is not base64
             {"row":"a","valueBase64":"YW Jj"}            | "valueBase64" is not base64
+            {"row":"a","valueBase64":"MTIzNDU2Nz"}       | "valueBase64" is cut short
             {"row":"a","valueBase64":"YWJjZ"}            | "valueBase64" is not base64
             {"row":"a","valueBase64":"YQ==YQ=="}         | "valueBase64" is not base64
             {"row":"a","value":"\\ud800"}                | surrogate

@@ -13,7 +13,6 @@ import io.lhstore.client.admin.survey.Outages;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.admin.survey.Voters;
 import io.lhstore.client.backup.ContinuousBackup;
-import io.lhstore.client.bulk.PageWriter;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.feed.Feeds;
@@ -193,11 +192,6 @@ public final class Admin {
 
     public ContinuousBackup continuousBackup() {
         return new ContinuousBackup(cluster, errand -> copying().direct(errand, state -> {}));
-    }
-
-    /** For {@code import}. It needs no admin certificate. */
-    public PageWriter pages() {
-        return new PageWriter(driver);
     }
 
     public Sweeps sweeps() {

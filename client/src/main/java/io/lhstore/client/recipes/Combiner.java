@@ -110,7 +110,7 @@ public final class Combiner {
      */
     public void add(Transaction transaction, Map<Key, Long> amounts) {
         Map<Integer, ByteArrayOutputStream> records = new HashMap<>();
-transaction.allOrNone(() -> {
+        transaction.allOrNone(() -> {
             amounts.forEach((key, amount) -> {
                 int queue = (int) Long.remainderUnsigned(Keys.hash(key.encoded()), queues);
                 ByteArrayOutputStream record = records.computeIfAbsent(queue, unused -> new ByteArrayOutputStream());

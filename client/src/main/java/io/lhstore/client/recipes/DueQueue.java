@@ -86,6 +86,7 @@ public final class DueQueue {
     }
 
     private final Store store;
+    private final RowCount count;
     private final List<byte[]> rows;
     private final ClaimSpread spread;
 
@@ -101,9 +102,9 @@ public final class DueQueue {
 
     private DueQueue(Store store, String name, OptionalInt wanted) {
         this.store = store;
-        rows = IntStream.range(0, RowCount.agree(store, name + "#queue", wanted))
-                .mapToObj(i -> Keys.utf8(name + "#queue/" + i))
-                .toList();
+        String stem = name + "#queue/";
+        count = RowCount.agree(store, name + "#queue", stem, wanted, (all, row, column) -> row < all);
+        rows = IntStream.range(0, count.rows).mapToObj(i -> Keys.utf8(stem + i)).toList();
         spread = new ClaimSpread(rows.size());
     }
 
@@ -123,7 +124,7 @@ public final class DueQueue {
         long number = ADDITIONS.incrementAndGet();
         byte[] row = rows.get(Math.floorMod(new SplittableRandom(start).nextInt() + number, rows.size()));
         String id = Long.toHexString(start) + "." + Long.toHexString(number);
-        transaction.put(keyOf(row, new QueueColumn(id, millis(due), 0, 0)), item);
+        count.write(transaction, () -> transaction.put(keyOf(row, new QueueColumn(id, millis(due), 0, 0)), item));
     }
 
     /**
@@ -138,13 +139,16 @@ public final class DueQueue {
         AtomicBoolean hasRun = new AtomicBoolean();
         return store.transact(tx -> {
             long now = now();
+            count.confirm(tx);
             List<Entry> found = claimable(tx, now, most, spread.window(most, hasRun.getAndSet(true)));
             List<Claim> claims = new ArrayList<>();
             for (Entry entry : ClaimSpread.share(found, most)) {
                 QueueColumn column = QueueColumn.parse(columnOf(entry)).claimedUntil(leaseEnd(now, leaseMillis));
                 Claim claim = new Claim(entry.key().row(), column, entry.value());
-                tx.delete(entry.key());
-                tx.put(claim.key(), claim.item);
+                count.write(tx, () -> {
+                    tx.delete(entry.key());
+                    tx.put(claim.key(), claim.item);
+                });
                 claims.add(claim);
             }
             return claims;
@@ -184,19 +188,15 @@ public final class DueQueue {
                 throw new LeaseLostException(key);
             }
         }
-        keys.forEach(transaction::delete);
+        transaction.allOrNone(() -> keys.forEach(transaction::delete));
     }
 
     /** As {@link #finish(Transaction, Claim)}, but the item falls due again. */
     public void putBack(Transaction transaction, Claim claim, Instant due) {
-        finish(transaction, claim);
-        try {
+        count.write(transaction, () -> {
+            finish(transaction, claim);
             transaction.put(keyOf(claim.row, claim.column.waitingUntil(millis(due))), claim.item);
-        } catch (RuntimeException e) {
-            // A caller that went on to commit would lose the item.
-            transaction.rollback();
-            throw e;
-        }
+        });
     }
 
     /**
@@ -213,13 +213,14 @@ public final class DueQueue {
                     claim.row,
                     new QueueColumn(old.id(), old.due(), old.claims(), leaseEnd(now(), leaseMillis)),
                     claim.item);
-            tx.put(longer.key(), claim.item);
+            count.write(tx, () -> tx.put(longer.key(), claim.item));
             return longer;
         });
     }
 
     /** Whether every item has been finished. */
     public boolean isEmpty(Snapshot snapshot) {
+        count.confirm(snapshot);
         Columns any = Columns.all().limit(1);
         return MergedRows.of(rows.stream().map(row -> snapshot.list(row, any)).toList(), any)
                 .findAny()

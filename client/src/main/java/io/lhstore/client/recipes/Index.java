@@ -39,8 +39,12 @@ public final class Index {
     }
 
     private Index(Store store, String name, OptionalInt wanted) {
-this(name, RowCount.agree(store, name + "#index", stem(name, ""), wanted, (rows, row, term) -> rowOf(term, rows) == row), "");
-}
+        this(
+                name,
+                RowCount.agree(
+                        store, name + "#index", stem(name, ""), wanted, (rows, row, term) -> rowOf(term, rows) == row),
+                "");
+    }
 
     private Index(String name, RowCount count, String group) {
         this.name = name;
@@ -74,8 +78,8 @@ this(name, RowCount.agree(store, name + "#index", stem(name, ""), wanted, (rows,
     }
 
     public Optional<byte[]> get(Snapshot snapshot, byte[] term) {
-count.confirm(snapshot);
-return snapshot.get(keyOf(term));
+        count.confirm(snapshot);
+        return snapshot.get(keyOf(term));
     }
 
     public Optional<byte[]> get(Snapshot snapshot, String term) {
@@ -84,7 +88,7 @@ return snapshot.get(keyOf(term));
 
     /** Those terms, in order, as the {@linkplain Key#column columns} of the entries. The rows are read in parallel. */
     public Stream<Entry> list(Snapshot snapshot, Columns terms) {
-count.confirm(snapshot);
+        count.confirm(snapshot);
         // Only a listing with a limit asks for its first page at once.
         Columns limited = terms.limit(Math.min(terms.limit(), Long.MAX_VALUE - 1));
         return MergedRows.of(
@@ -95,10 +99,10 @@ count.confirm(snapshot);
     }
 
     private Key keyOf(byte[] term) {
-return Key.of(row(rowOf(term, count.rows)), term);
-}
+        return Key.of(row(rowOf(term, count.rows)), term);
+    }
 
-private static long rowOf(byte[] term, int rows) {
+    private static long rowOf(byte[] term, int rows) {
         CRC32 hash = new CRC32();
         hash.update(term);
         return hash.getValue() % rows;
@@ -106,9 +110,9 @@ private static long rowOf(byte[] term, int rows) {
 
     private byte[] row(long number) {
         return Keys.utf8(stem(name, group) + number);
-}
+    }
 
-private static String stem(String name, String group) {
-return name + "#index/" + group + "/";
+    private static String stem(String name, String group) {
+        return name + "#index/" + group + "/";
     }
 }

@@ -58,7 +58,8 @@ final class RowCount {
             return proposed.rows;
         }));
         if (rows != wanted.orElse(rows)) {
-            throw new IllegalArgumentException(header + " was created with " + rows + " rows, and that can't be changed");
+            throw new IllegalArgumentException(
+                    header + " was created with " + rows + " rows, and that can't be changed");
         }
         return new RowCount(header, rows);
     }
@@ -92,8 +93,9 @@ final class RowCount {
         List<Stream<Entry>> samples = IntStream.range(0, MOST)
                 .mapToObj(row -> snapshot.list(Keys.utf8(stem + row), SAMPLE))
                 .toList();
-        if (!IntStream.range(0, MOST).allMatch(row -> samples.get(row)
-                .allMatch(entry -> spread.finds(rows, row, entry.key().column())))) {
+        if (!IntStream.range(0, MOST)
+                .allMatch(row -> samples.get(row)
+                        .allMatch(entry -> spread.finds(rows, row, entry.key().column())))) {
             throw new IllegalArgumentException("the number of rows of " + header + " has been deleted, and was not "
                     + rows + ": open it with the number that it was created with");
         }

@@ -53,10 +53,6 @@ public final class BucketAdmission {
         return refuses(call, judgeLoad());
     }
 
-    public boolean areTransactionsRunning() {
-        return node.bulk.isYielding();
-    }
-
     /** For a standby's page. */
     public boolean admitsLoad() {
         return judgeLoad() == null;

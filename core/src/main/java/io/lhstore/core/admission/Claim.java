@@ -36,8 +36,7 @@ public abstract class Claim implements Call {
             bytes = request.getKey().size()
                     + request.getPrewrite().getPrimary().size()
                     + request.getPrewrite().getValue().size()
-                    + request.getLoad().getPage().size()
-                    + request.getPutPage().getPage().size();
+                    + request.getLoad().getPage().size();
         } else if (priority == Priority.READ || operation.target() == Operation.Target.BUCKET) {
             bytes = Math.max(0, request.getSerializedSize() - SHORT_REQUEST_BYTES);
         } else {
@@ -53,9 +52,8 @@ public abstract class Claim implements Call {
         return priority == Priority.READ || priority == Priority.LOCK;
     }
 
-    /** A page's bytes may be those of many small keys. */
     final int work() {
-        return 1 + bytes / (request.hasPutPage() ? BYTES_PER_WORK / 8 : BYTES_PER_WORK);
+        return 1 + bytes / BYTES_PER_WORK;
     }
 
     @Override

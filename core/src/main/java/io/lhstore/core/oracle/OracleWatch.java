@@ -2,7 +2,6 @@ package io.lhstore.core.oracle;
 
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.PeerContext;
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -16,7 +15,7 @@ import java.util.function.LongConsumer;
  */
 public final class OracleWatch {
     /** Wants an answer that is above {@code above}, to a question from {@code question} on. */
-    private record Waiter(Tenure tenure, long question, long above, boolean isUnique, LongConsumer action) {}
+    private record Waiter(Tenure tenure, long question, long above, LongConsumer action) {}
 
     /** A question is repeated this often, and not when it fails: one to a dead leader takes long to. */
     private static final long ASK_MILLIS = 20;
@@ -47,17 +46,12 @@ public final class OracleWatch {
 
     /** Gives a timestamp that is asked for after this call. */
     public void fresh(Tenure tenure, LongConsumer action) {
-        await(new Waiter(tenure, questions + 1, 0, false, action));
-    }
-
-    /** The same, but nobody else gets it, so that it can be a commit's. */
-    public void unique(Tenure tenure, LongConsumer action) {
-        await(new Waiter(tenure, questions + 1, 0, true, action));
+        await(new Waiter(tenure, questions + 1, 0, action));
     }
 
     /** Gives a timestamp above the floor, which the oracle is asked to step past. */
     public void pass(Tenure tenure, long floor, LongConsumer action) {
-        await(new Waiter(tenure, 0, floor, false, action));
+        await(new Waiter(tenure, 0, floor, action));
     }
 
     private void await(Waiter waiter) {
@@ -85,19 +79,17 @@ public final class OracleWatch {
         nextAskAt = context.now() + ASK_MILLIS;
         long question = ++questions;
         long above = waiters.stream().mapToLong(Waiter::above).max().orElse(0);
-        int count = (int) Math.min(1 + waiters.stream().filter(Waiter::isUnique).count(), Limits.TIMESTAMP_BATCH);
         Request request = Request.newBuilder()
-                .setTimestamps(Request.Timestamps.newBuilder().setCount(count).setAbove(above))
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(1).setAbove(above))
                 .build();
         context.questions.add(new PeerContext.Question(request, answer -> {
             if (answer.getCode() == Response.Code.OK) {
-                answered(question, answer.getTimestamp(), count);
+                answered(question, answer.getTimestamp());
             }
         }));
     }
 
-    private void answered(long question, long timestamp, int count) {
-        int given = 1;
+    private void answered(long question, long timestamp) {
         if (timestamp > newest) {
             newest = timestamp;
             newestAt = context.now();
@@ -105,10 +97,10 @@ public final class OracleWatch {
         List<Waiter> asked = waiters;
         waiters = new ArrayList<>();
         for (Waiter waiter : asked) {
-            if (question < waiter.question || timestamp <= waiter.above || (waiter.isUnique && given == count)) {
+            if (question < waiter.question || timestamp <= waiter.above) {
                 waiters.add(waiter);
             } else if (!waiter.tenure.isOver()) {
-                waiter.action.accept(waiter.isUnique ? timestamp + given++ : timestamp);
+                waiter.action.accept(timestamp);
             }
         }
     }

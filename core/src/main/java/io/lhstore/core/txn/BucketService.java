@@ -49,7 +49,6 @@ public final class BucketService implements Service {
     private final Scans scans;
     private final Rechecks rechecks;
     private final Prewrites prewrites;
-    private final PagePuts puts;
     private final BucketAdmission admission;
     private final Primaries primaries;
     private final CommitCheck commits;
@@ -87,7 +86,6 @@ public final class BucketService implements Service {
         resolver = new Resolver(tenure, cells);
         prewrites = new Prewrites(
                 tenure, cells, lease, marks, new InternalLocks(context, cells, jobs), resolver, gate, admission);
-        puts = new PagePuts(bucket.range(), tenure, cells, lease, marks, shared.oracle, gate, admission);
         primaries = new Primaries(tenure, cells);
         commits = new CommitCheck(tenure, shared.oracle);
         sweep = context.every(Setting.LOCK_PATIENCE_MILLIS);
@@ -110,9 +108,6 @@ public final class BucketService implements Service {
         if (!settler.isIdle() && settler.putsOff(call, () -> serve(call))) {
             return;
         }
-        if (!cells.pages.isEmpty() && awaitsPage(call)) {
-            return;
-        }
         if (request.hasCommit() && commits.putsOff(call, () -> serve(call))) {
             return;
         }
@@ -124,7 +119,7 @@ public final class BucketService implements Service {
             case SCAN, CHANGES -> scans.serve(call);
             case RECHECK -> rechecks.serve(call);
             case LOAD -> loads.serve(call);
-            case PUT_PAGE -> puts.serve(call);
+            case PUT_PAGE -> call.reply(Code.CONFLICT);
             case ASK_ROOM -> admission.askRoom(call);
             case PREWRITE -> prewrites.serve(call);
             case COMMIT -> {
@@ -150,19 +145,6 @@ public final class BucketService implements Service {
             case TURN -> cells.turns.serve(cells.obtain(request.getKey()), call);
             default -> throw new IllegalArgumentException("not for a bucket: " + request.getOperationCase());
         }
-    }
-
-    /** A page has no locks for a read to wait for, and no cells for it to look in. */
-    private boolean awaitsPage(Call call) {
-        Request request = call.request();
-        Batch page = Operation.of(request).stage() == Operation.Stage.READ
-                ? cells.pages.unwrittenFor(
-                        request.hasGet() || request.hasTurn() ? request.getKey() : null, request.getTimestamp())
-                : null;
-        if (page != null) {
-            cells.proposals.afterWritten(page, call, () -> serve(call));
-        }
-        return page != null;
     }
 
     private boolean givesUpWithoutLock(Request request) {
@@ -196,7 +178,6 @@ public final class BucketService implements Service {
             primaries.sweep();
             cells.raiseFence(context.layout.fence());
             cells.forgetSweeps();
-            cells.pages.forgetOld(context.now());
         }
     }
 

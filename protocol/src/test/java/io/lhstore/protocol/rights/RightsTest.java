@@ -12,7 +12,6 @@ import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.request.ClientTag;
@@ -61,10 +60,7 @@ class RightsTest {
             case GET -> passFor(READ, "key: KEY get {}", "key: NOTICE get {}");
             case RECHECK -> passFor(READ, "key: KEY recheck {}");
             case LIST_SPAN -> passFor(READ, "key: OWN scan { prefix: KEY backwards: true }");
-            case PUT_PAGE ->
-                Stream.concat(
-                        passFor(WRITE, "key: OWN put_page { page: PAGE }"),
-                        passFor(NONE, "put_page { page: 'garbled' }"));
+            case PUT_PAGE -> passFor(WRITE, "key: KEY put_page {}");
             case SCAN -> scans("scan");
             case CHANGES -> scans("changes");
             case TURN -> passFor(WRITE, "key: KEY turn {}", "key: KEY turn { release: true }");
@@ -147,9 +143,11 @@ class RightsTest {
         ByteString queue = Keys.encode(CombinerQueues.row("c", 0), new byte[CombinerQueues.COLUMN_BYTES]);
         for (byte row : new byte[] {'a', 'b'}) {
             byte[] record = CombinerQueues.parked(new byte[] {0, 1, row, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1});
-            Request.Builder page = LoadPage.put(List.of(queue, ByteString.copyFrom(record)));
+            Request.Builder lock = Request.newBuilder()
+                    .setKey(queue)
+                    .setPrewrite(Request.Prewrite.newBuilder().setPrimary(queue).setValue(ByteString.copyFrom(record)));
 
-            assertThat(guard.answer(page.build()) == null).isEqualTo(row == 'a');
+            assertThat(guard.answer(lock.build()) == null).isEqualTo(row == 'a');
         }
     }
 
@@ -183,7 +181,7 @@ class RightsTest {
                         Prewrite.primary Prewrite.value TakeWork.rows Load.page Read.keys Read.turns Page.row
                         Page.column_prefix Page.row_prefix Page.resume Write.key Write.value Outcome.primary
                         Release.turns Renew.turns AskRoom.key Scan.end Recheck.end Page.from_column Page.to_column
-                        Seen.key Seen.to_column Commit.read_turns PutPage.page
+                        Seen.key Seen.to_column Commit.read_turns
                         """.split("\\s+"));
     }
 
@@ -330,13 +328,11 @@ class RightsTest {
     }
 
     private static Request request(String text, String row) {
-        Request.Builder page = LoadPage.put(List.of(key("score:own"), ByteString.EMPTY, key(row), ByteString.EMPTY));
         try {
             return TextFormat.parse(
                     text.replace("ROW", "'" + row + "'")
                             .replace("KEY", quoted(key(row)))
                             .replace("NOTICE", quoted(Notices.notice("o", key(row))))
-                            .replace("PAGE", quoted(page.getPutPage().getPage()))
                             .replace("OWN", quoted(key("score:own"))),
                     Request.class);
         } catch (TextFormat.ParseException e) {

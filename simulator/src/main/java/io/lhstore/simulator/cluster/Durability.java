@@ -132,7 +132,6 @@ final class Durability {
 
     private void asks(Port client, Request request) {
         if (request.hasPrewrite()
-                || request.hasPutPage()
                 || request.getCoordinate().hasCommit()
                 || (request.hasCommit() && !request.getCommit().getSecondary())) {
             asked.put(new Asked(client.number(), request.getId()), request);

@@ -5,7 +5,6 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -126,12 +125,7 @@ public final class LossCheck {
 
     private void asks(Port client, Request request) {
         boolean decides = request.hasCommit() && !request.getCommit().getSecondary();
-        if (request.hasGet()
-                || request.hasScan()
-                || request.hasCheck()
-                || request.hasCoordinate()
-                || decides
-                || request.hasPutPage()) {
+        if (request.hasGet() || request.hasScan() || request.hasCheck() || request.hasCoordinate() || decides) {
             asked.put(new Asked(client.number(), request.getId()), request);
         }
         if (request.hasPrewrite()) {
@@ -147,13 +141,6 @@ public final class LossCheck {
                 writer.writes.put(
                         write.getKey().getEncoded(),
                         write.hasValue() ? Optional.of(write.getValue()) : Optional.empty());
-            }
-        } else if (request.hasPutPage() && !of(request).handedOver) {
-            Transaction writer = of(request);
-            writer.handedOver = true;
-            writer.commitSentAt = cluster.world.now();
-            for (LoadPage entry = new LoadPage(request.getPutPage().getPage()); entry.next(); ) {
-                writer.writes.put(entry.key(), Optional.of(entry.value()).filter(value -> !value.isEmpty()));
             }
         } else if (request.hasRollback()) {
             of(request).aborted = true;
@@ -181,8 +168,7 @@ public final class LossCheck {
                 }
             }
         } else if (response.getCode() == Response.Code.ROLLED_BACK || response.getCode() == Response.Code.CONFLICT) {
-            // A page's refusal says nothing of an earlier copy.
-            of(request).aborted |= !request.hasPutPage();
+            of(request).aborted = true;
         } else if (response.getCode() == Response.Code.OK && request.hasGet()) {
             Optional<ByteString> value = response.hasValue() ? Optional.of(response.getValue()) : Optional.empty();
             reads.add(new Read(request.getKey(), request.getTimestamp(), value, generation));

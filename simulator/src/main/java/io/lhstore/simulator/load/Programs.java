@@ -104,7 +104,8 @@ public final class Programs {
     }
 
     CompletableFuture<?> importOne(Recorded txn) {
-        return txn.putInOnePhase(dice.chance(0.3) ? dice.pick(HOT) : key(), dice.chance(0.2) ? null : value());
+        txn.write(dice.chance(0.3) ? dice.pick(HOT) : key(), dice.chance(0.2) ? null : value());
+        return txn.start();
     }
 
     private CompletableFuture<?> crawl(Recorded txn) {

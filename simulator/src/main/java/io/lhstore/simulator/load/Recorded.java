@@ -15,7 +15,6 @@ import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -223,25 +222,6 @@ public final class Recorded {
                                 : Engine.cause(failure).toString());
             });
         });
-    }
-
-    /** As an import does. One key, since after a lost answer nobody could tell which of several were written. */
-    public CompletableFuture<?> putInOnePhase(String key, @Nullable String value) {
-        attempt.write(key, value);
-        Request.Builder page =
-                LoadPage.put(List.of(encode(key), value == null ? ByteString.EMPTY : ByteString.copyFromUtf8(value)));
-        return start().thenCompose(started -> {
-                    attempt.committing();
-                    attempt.handedOver();
-                    return client.engine.call(page.setTimestamp(started), client.engine.deadline());
-                })
-                .thenAccept(answer -> {
-                    // A refusal says nothing of an earlier copy.
-                    if (answer.getCode() == Response.Code.OK) {
-                        attempt.committed(answer.getTimestamp());
-                    }
-                })
-                .whenComplete((done, failure) -> close());
     }
 
     public CompletableFuture<Long> dieAt(CommitStage stage) {

@@ -152,7 +152,7 @@ public final class Workload {
             return worker.abandon(programs.writer(), dice.pick(List.of(CommitStage.values())));
         }
         if (dice.chance(importShare)) {
-            return programs.importOne(Recorded.begin(worker.client, false));
+            return worker.transact((_, txn) -> programs.importOne(txn), true);
         }
         if (!dice.chance(readShare)) {
             return worker.transact(programs.writer(), dice.chance(0.7)).thenAccept(timestamps::add);

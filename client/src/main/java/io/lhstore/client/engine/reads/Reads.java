@@ -24,7 +24,8 @@ public final class Reads {
     private long bytes;
 
     public synchronized void got(Collection<ByteString> read) {
-        List<ByteString> fresh = read.stream().distinct().filter(key -> !keys.contains(key)).toList();
+        List<ByteString> fresh =
+                read.stream().distinct().filter(key -> !keys.contains(key)).toList();
         makeRoom(fresh);
         keys.addAll(fresh);
     }
@@ -41,7 +42,7 @@ public final class Reads {
     }
 
     private void makeRoom(List<ByteString> more) {
- long allBytes = bytes + more.stream().mapToLong(ByteString::size).sum();
+        long allBytes = bytes + more.stream().mapToLong(ByteString::size).sum();
         String what = "what a serializable transaction reads";
         LimitExceededException.check(
                 what, keys.size() + listed.size() + more.size(), Limits.TRANSACTION_KEYS, "keys and listings");

@@ -14,7 +14,6 @@ public final class Batch {
 
     final Waiters untilApplied = new Waiters();
     final Waiters untilWritten = new Waiters();
-    List<Runnable> whenWritten = List.of();
     EntryWriter commands = new EntryWriter();
     List<Cell> cells = new ArrayList<>();
     long bytes;

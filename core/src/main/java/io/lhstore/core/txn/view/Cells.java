@@ -38,7 +38,6 @@ public final class Cells {
 
     public final Proposals proposals;
     public final Turns turns;
-    public final RecentPages pages = new RecentPages();
 
     private final Bucket bucket;
     private final Tenure tenure;
@@ -105,7 +104,7 @@ public final class Cells {
 
     /** Whether no key is in use, so that the rows show all. */
     public boolean isIdle() {
-        return byKey.isEmpty() && pages.isEmpty();
+        return byKey.isEmpty();
     }
 
     public void tidy(Cell cell) {
@@ -163,7 +162,7 @@ public final class Cells {
 
     /** If false, the key has no commit after this start, and no marker at it. */
     public boolean mayHaveChangedSince(ByteString key, long start) {
-        return Math.max(inherited, recentWrites.bound(key)) >= start || pages.mayHaveChangedSince(key, start);
+        return Math.max(inherited, recentWrites.bound(key)) >= start;
     }
 
     /** Reads a small fact from the rows for a writer. When {@code done} runs, the cell has all that the read may have missed. */
@@ -194,7 +193,7 @@ public final class Cells {
             }
             unpin.run();
         };
-        proposals.whenWritten(pages.last(), () -> tenure.read(call, read, _ -> 0, found, unpin));
+        tenure.read(call, read, _ -> 0, found, unpin);
     }
 
     public Batch lock(Cell cell, Command.Builder command) {

@@ -9,7 +9,6 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -89,17 +88,6 @@ public final class Proposals {
         });
     }
 
-    /** The same for an action that must run even if its call has been answered, and a batch that is not waiting for a call. */
-    void whenWritten(Batch batch, Runnable action) {
-        if (batch.written) {
-            action.run();
-            return;
-        } else if (batch.whenWritten.isEmpty()) {
-            batch.whenWritten = new ArrayList<>();
-        }
-        batch.whenWritten.add(action);
-    }
-
     /** The rows show the batches up to this number. */
     long written() {
         return written;
@@ -141,8 +129,6 @@ public final class Proposals {
             batch.cells.forEach(onWritten);
             batch.cells = List.of();
             batch.untilWritten.release();
-            batch.whenWritten.forEach(Runnable::run);
-            batch.whenWritten = List.of();
         });
         if (wasDecoded) {
             batch.cells.forEach(onDecoded);

@@ -1,0 +1,7 @@
+# An expiry rule hid an index's terms
+
+**Found by** a model tester. Under `expire set --row-prefix 'recent#'`, a new worker found 59 of 200 fresh terms of an index of 64 rows.
+
+**Cause.** The number of rows is written once, so it always expired, and the next opener made it anew with 16.
+
+**Fix, tests and cost.** Those of [the purged queue](purged-queue-hides-items.md), which also says what is left.
