@@ -33,9 +33,6 @@ public final class Limits {
     /** A client asks for room before it sends a value that is so long. */
     public static final int LARGE_VALUE_BYTES = 1 << 20;
 
-    /** Of a page of writes that commit in one phase. */
-    public static final int PUT_PAGE_BYTES = 1 << 20;
-
     /** The most keys on which one transaction takes turns. */
     public static final int TURNS = 1024;
 

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongBiFunction;
 
 /**
- * Goes through a page of a restore or an import: each key and then its value, both after their length as a varint. The page stays
+ * Goes through a page of a restore, or of an import in an old log: each key and then its value, both after their length as a varint. The page stays
  * one string of bytes from the loader to every replica's log, and what is read from it shares its memory.
  */
 public final class LoadPage {
@@ -58,13 +58,6 @@ public final class LoadPage {
             entries.forEach(entry -> load.addCommits(entry.getCommit()));
         }
         return Request.newBuilder().setKey(entries.get(0).getKey()).setLoad(load);
-    }
-
-    /** A request that lacks only its start. Keys and values take turns, in key order. */
-    public static Request.Builder put(List<ByteString> parts) {
-        return Request.newBuilder()
-                .setKey(parts.get(0))
-                .setPutPage(Request.PutPage.newBuilder().setPage(pack(parts)));
     }
 
     private static ByteString pack(List<ByteString> parts) {
@@ -154,11 +147,6 @@ public final class LoadPage {
     /** A copy of it, which does not keep the page in memory. */
     public ByteString ownKey() {
         return UnsafeByteOperations.unsafeWrap(key.toByteArray());
-    }
-
-    /** The offset of the next entry. */
-    public int end() {
-        return in.getTotalBytesRead();
     }
 
     /** Empty for a restore's pending notification, and for an import's deletion. */

@@ -23,7 +23,7 @@ public enum Operation {
     ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askRoom),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::prewrite),
     LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, Validation::load),
-    PUT_PAGE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::putPage),
+    PUT_PAGE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::keyed),
     COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::commit),
     ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::keyed),
     CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, Validation::keyed),

@@ -20,7 +20,6 @@ import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The checks of each {@link Operation}. Each says what is wrong with a request, or returns null. */
@@ -186,21 +185,7 @@ public final class Validation {
     }
 
     public static @Nullable String load(RequestOrBuilder request) {
-        return page(
-                request,
-                request.getLoad().getPage(),
-                (key, value) -> value.isEmpty() == KeyKind.of(key).isInternal());
-    }
-
-    static @Nullable String putPage(RequestOrBuilder request) {
-        ByteString page = request.getPutPage().getPage();
-        String problem = page.size() > Limits.PUT_PAGE_BYTES ? "the page is too long" : header(request);
-        return problem != null ? problem : page(request, page, (key, value) -> KeyKind.of(key) == KeyKind.USER);
-    }
-
-    private static @Nullable String page(
-            RequestOrBuilder request, ByteString entries, BiPredicate<ByteString, ByteString> mayHaveValue) {
-        LoadPage page = new LoadPage(entries);
+        LoadPage page = new LoadPage(request.getLoad().getPage());
         try {
             if (!page.next() || !page.key().equals(request.getKey())) {
                 return "a load starts with the key of its request";
@@ -209,7 +194,7 @@ public final class Validation {
             do {
                 if (!Keys.isValid(page.key()) || Keys.ORDER.compare(previous, page.key()) >= 0) {
                     return "a key of the load is malformed or out of order";
-                } else if (!mayHaveValue.test(page.key(), page.value())
+                } else if (page.value().isEmpty() != KeyKind.of(page.key()).isInternal()
                         || page.value().size() > Limits.STORED_VALUE_BYTES) {
                     return "a value of the load is malformed or too long";
                 }

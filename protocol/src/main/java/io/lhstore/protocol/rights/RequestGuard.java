@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Coordinator;
@@ -14,7 +13,6 @@ import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Function;
@@ -64,7 +62,7 @@ public final class RequestGuard {
             // A check may roll back. Nodes ask about the locks that a client meets, so it needs no right to their
             // primaries.
             case TURN, RENEW_TURN, ASK_ROOM, COMMIT, ROLLBACK, CHECK, RENEW -> rights.mayWrite(key);
-            case PUT_PAGE -> mayWriteAll(request.getPutPage().getPage());
+            case PUT_PAGE -> rights.mayWrite(request.getKey());
             case COORDINATE, COORDINATE_COMMIT -> allows(request.getCoordinate());
             case TAKE_WORK, ENLIST ->
                 !rights.write().isEmpty()
@@ -121,15 +119,6 @@ public final class RequestGuard {
 
     private boolean mayRead(List<KeyName> keys) {
         return keys.stream().allMatch(key -> rights.mayRead(Coordinator.keyOf(key)));
-    }
-
-    private boolean mayWriteAll(ByteString page) {
-        try {
-            LoadPage entries = new LoadPage(page);
-            return entries.skipWhile(key -> mayPut(key, entries.value())) == page.size();
-        } catch (UncheckedIOException garbled) {
-            return false;
-        }
     }
 
     /** Whoever folds a combiner's queue may have more rights, and writes the keys that its records name. */
