@@ -13,4 +13,4 @@ The clock of the operator's machine says how wrong the nodes are now, and not ho
 
 **What was changed.** Another loop of the leader's own process no longer counts as a witness, since it reads the same clock.
 
-**Test.** `RecoveryFaultsTest.soItDoesThoughAllClocksRunAhead`, which is expected to fail.
+**Test.** `TimeOfDayTest.aRecoveryReportsTheTrueTimeThoughAllClocksWereAhead`, which is expected to fail.

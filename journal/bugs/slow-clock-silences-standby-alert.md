@@ -8,6 +8,6 @@
 
 **Fix.** Nodes count by most clocks, `status` by most nodes, and both rules take the median. An observer's age counts up to the oracle's present. See [the design](../time-of-day.md).
 
-**Test.** `StandbyFaultsTest.itsSnapshotHasTheTrueTimeThoughTimestampsAreAheadAndAClockIsSlow`. No test covers the observer's age.
+**Test.** `StandbyFaultsTest.itsSnapshotHasTheTrueTimeThoughTimestampsAreAheadAndAClockIsSlow`, and `ObserverFaultsTest.aBacklogAgesThoughTimestampsAreAhead`.
 
 **Cost.** None.

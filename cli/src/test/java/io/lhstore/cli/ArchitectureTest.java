@@ -15,6 +15,7 @@ import com.tngtech.archunit.library.dependencies.SliceAssignment;
 import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import io.lhstore.client.Store;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Parameters;
 import java.util.Arrays;
 import java.util.regex.Pattern;
@@ -189,6 +190,25 @@ class ArchitectureTest {
                         .filter(access -> access.getOrigin().isConstructor() && !access.isDeclaredInLambda())
                         .map(access -> access.getDescription()))
                 .isEmpty();
+    }
+
+    /** Timestamps can be far ahead of the time. These classes only measure spans, or allow for that. Others ask {@code Times}. */
+    @Test
+    void fewClassesReadMillisecondsFromATimestamp() {
+        assertThat(PROGRAM.get(Timestamps.class).getMethod("millis", long.class).getCallsOfSelf().stream()
+                        .map(call -> call.getOriginOwner())
+                        .filter(caller -> !caller.getPackageName().startsWith("io.lhstore.bench"))
+                        .map(caller -> caller.getSimpleName()))
+                .isNotEmpty()
+                .isSubsetOf(
+                        "Timestamps",
+                        "Times",
+                        "Timeline",
+                        "OracleWatch",
+                        "FeedCatalog",
+                        "SweepPasses",
+                        "RescueCommand",
+                        "RecoveryPlans");
     }
 
     @Test

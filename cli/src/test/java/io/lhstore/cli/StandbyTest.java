@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.lhstore.client.Cursor;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -53,10 +55,26 @@ class StandbyTest {
                     .hasMessageContaining("standby");
             assertThat(standby.admin().status().standby()).hasFieldOrPropertyWithValue("state", "following");
 
+            Cursor copied;
+            try (Snapshot last = source.snapshot()) {
+                copied = new Cursor(now, last.cursor().generation());
+            }
+            assertThatThrownBy(() -> standby.admin().standby().promote(new Cursor(now, copied.generation() + 1)))
+                    .hasMessageContaining("not of the source");
+            try (Store impatient = west.builder()
+                    .tls(admin(west))
+                    .timeout(Duration.ofSeconds(2))
+                    .connect()) {
+                assertThatThrownBy(() -> impatient.admin().standby().promote(new Cursor(2 * now, copied.generation())))
+                        .isInstanceOf(UnavailableException.class);
+            }
+            assertThat(standby.admin().standby().status().orElseThrow().state()).isEqualTo("following");
+
             east.kill(1);
             west.kill(1);
             west.start(1);
-            assertThat(cli.run("standby", "promote", "--tls=" + admin(west)).ok())
+            assertThat(cli.run("standby", "promote", "--after=" + copied, "--tls=" + admin(west))
+                            .ok())
                     .startsWith("promoted, with snapshot ");
 
             try (Snapshot snapshot = standby.snapshot()) {

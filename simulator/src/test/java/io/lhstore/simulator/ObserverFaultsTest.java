@@ -12,6 +12,7 @@ import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -55,6 +56,20 @@ class ObserverFaultsTest extends Script {
         world.run(3 * SECOND);
 
         assertThat(handled).isEqualTo(taken);
+    }
+
+    @Test
+    void aBacklogAgesThoughTimestampsAreAhead() {
+        startObserved(3);
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder().setAdvanceOracle(timestamp() + Timestamps.ofMillis(3_600_000))));
+        put("a/", "1");
+        seconds(20);
+        var _ = leader(0).inspect();
+        seconds(4);
+
+        assertThat(leader(0).inspect().getCondition().getObservers(0).getAgeMillis())
+                .isBetween(20_000L, 25_000L);
     }
 
     @Test

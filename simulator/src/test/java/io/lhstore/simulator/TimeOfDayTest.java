@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import io.lhstore.client.Times;
+import io.lhstore.client.admin.Loss;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Clock;
 import io.lhstore.simulator.world.Host;
@@ -94,6 +97,28 @@ class TimeOfDayTest extends Script {
 
         assertAllAreFound();
         down.start();
+    }
+
+    @KnownIssue("the start of the period in doubt")
+    void aRecoveryReportsTheTrueTimeThoughAllClocksWereAhead() {
+        cluster.hosts().forEach(host -> host.clock().shiftWall(HOUR));
+        seconds(1);
+        put("early/", "kept");
+        seconds(1);
+        List<Host> lost = followers(0);
+        List<Integer> ids = lost.stream().map(this::id).toList();
+        lost.forEach(Host::destroy);
+        long lostMillis = trueMillis();
+        ids.forEach(_ -> cluster.add(Member.Role.ANY));
+        Rescuer rescuer = new Rescuer(cluster);
+        rescuer.recover(ids);
+
+        assertThat(rescuer.rebuilt.stream()
+                                .mapToLong(Loss::sinceMillis)
+                                .max()
+                                .orElseThrow())
+                .as("the start of the period in doubt")
+                .isLessThanOrEqualTo(lostMillis);
     }
 
     private void sample(int count) {

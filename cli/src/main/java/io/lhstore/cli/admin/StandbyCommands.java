@@ -3,6 +3,7 @@ package io.lhstore.cli.admin;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
+import io.lhstore.client.Cursor;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.standby.StandbyStatus;
 import java.io.IOException;
@@ -71,11 +72,23 @@ public final class StandbyCommands {
     @Command(
             name = "promote",
             description = "Keep the last whole snapshot, and take writes. It needs no source.",
-            footer = "  lhstore standby promote")
+            footer = {
+                "  lhstore standby promote",
+                "  lhstore standby promote --after 1886838258834341907@5d1c0e6a92b7f348"
+            })
     static final class Promote extends AdminCommand {
+        @Option(
+                names = "--after",
+                paramLabel = "CURSOR",
+                description =
+                        "For a planned switch: first wait until it has all that the source had committed before this cursor.")
+        @Nullable
+        String after;
+
         @Override
         public int run(Admin admin) {
-            StandbyStatus status = admin.standby().promote();
+            StandbyStatus status =
+                    after == null ? admin.standby().promote() : admin.standby().promote(Cursor.parse(after));
             System.out.println(status);
             status.sweeps()
                     .forEach(

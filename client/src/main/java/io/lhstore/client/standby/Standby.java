@@ -1,5 +1,6 @@
 package io.lhstore.client.standby;
 
+import io.lhstore.client.Cursor;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
@@ -60,13 +61,13 @@ public final class Standby {
                     || !standby.getStopped().isEmpty()
                     || standby.getPromoting()) {
                 throw new RefusedException(
-                        now.getFailure().isEmpty() ? "this standby is " + StandbyStatus.of(now) : now.getFailure());
+                        now.getFailure().isEmpty() ? "this standby is " + statusOf(now) : now.getFailure());
             } else if (standby.getNewest() == 0 || now.getRestore().getPhase() == RestorePlan.Phase.UNDOING) {
                 throw new UnavailableException(
                         "the copying has not begun, and the cluster keeps trying until `lhstore standby abandon`. It is "
-                                + StandbyStatus.of(now));
+                                + statusOf(now));
             }
-            return StandbyStatus.of(now);
+            return statusOf(now);
         });
     }
 
@@ -89,7 +90,7 @@ public final class Standby {
 
     /** Empty unless this cluster is a standby, or was one and has not been restored into since. */
     public Optional<StandbyStatus> status() {
-        return job().map(StandbyStatus::of);
+        return job().map(this::statusOf);
     }
 
     /**
@@ -104,7 +105,7 @@ public final class Standby {
                 JobOrder.newBuilder().setPromote(true),
                 job -> job.getRestore().getStandby().getServing() && System.nanoTime() - began > SETTLING_NANOS);
         if (ended.getState() != ClusterJob.State.DONE && ended.getState() != ClusterJob.State.RUNNING) {
-            throw new RefusedException("this standby is " + StandbyStatus.of(ended));
+            throw new RefusedException("this standby is " + statusOf(ended));
         }
         // A node with an old table would still give out the standby's snapshot, which is too old now.
         long version = cluster.confirmedLayout().version();
@@ -114,8 +115,32 @@ public final class Standby {
                             && !node.getCondition().getControlSilent())) {
                 throw new UnavailableException("it is promoted, but some nodes have yet to hear of that");
             }
-            return StandbyStatus.of(ended);
+            return statusOf(ended);
         });
+    }
+
+    /**
+     * A planned switch: waits until it has all that the source had committed before that cursor, and promotes it then.
+     *
+     * @throws UnavailableException if it has not got that far within the timeout. It goes on following
+     * @throws RefusedException if it never will, or the cursor is not the source's
+     */
+    public StandbyStatus promote(Cursor after) {
+        cluster.patiently(() -> {
+            ClusterJob job = job().orElseThrow(() -> new RefusedException("this cluster is no standby"));
+            StandbyStatus status = statusOf(job);
+            String lack = "this standby lacks commits from before that cursor, so nothing was changed. It is " + status;
+            if (after.generation() != job.getRestore().getStandby().getGeneration()) {
+                throw new RefusedException(
+                        "the cursor " + after + " is not of the source that this standby has copied");
+            } else if (status.timestamp() >= after.timestamp()) {
+                return status;
+            }
+            throw status.state().matches("copying|following")
+                    ? new UnavailableException(lack)
+                    : new RefusedException(lack);
+        });
+        return promote();
     }
 
     /** Drops all that it has copied, and leaves an ordinary, empty cluster. */
@@ -131,6 +156,10 @@ public final class Standby {
     private ClusterJob end(JobOrder.Builder order, Predicate<ClusterJob> isEnough) {
         ClusterJob job = job().orElseThrow(() -> new RefusedException("this cluster is no standby"));
         return jobs.await(job, running -> jobs.order(running, order), isEnough);
+    }
+
+    private StandbyStatus statusOf(ClusterJob job) {
+        return StandbyStatus.of(job, cluster.nowMillis());
     }
 
     private Optional<ClusterJob> job() {

@@ -30,10 +30,6 @@ public record StandbyStatus(
         List<String> sweeps) {
     private static final long HEALTHY_LAG_MILLIS = 60_000;
 
-    public static StandbyStatus of(ClusterJob job) {
-        return of(job, System.currentTimeMillis());
-    }
-
     public static StandbyStatus of(ClusterJob job, long nowMillis) {
         StandbyPlan plan = job.getRestore().getStandby();
         String state = state(job);
