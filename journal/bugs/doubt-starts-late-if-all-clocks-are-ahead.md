@@ -2,7 +2,7 @@
 
 **Found by** a model, by reading.
 
-**How it shows.** `recover` says that writes since some time may be lost, and an earlier one is lost.
+**How it shows.** `recover` says that writes since some time may be lost, and an earlier one is lost. Its list of finished sweeps that may be undone goes by the same time.
 
 **Cause.** A bucket's leader stamps its writes with the earliest of its own clock and all that it hears. If each of those is ahead, so is the stamp.
 While one of three replicas is silent, two clocks can be all.

@@ -63,7 +63,7 @@ class ObserverFaultsTest extends Script {
         startObserved(3);
         send(Request.newBuilder()
                 .setAdmin(AdminRequest.newBuilder().setAdvanceOracle(timestamp() + Timestamps.ofMillis(3_600_000))));
-        put("a/", "1");
+        put(keyIn(0, 3, "a"), "1");
         seconds(20);
         var _ = leader(0).inspect();
         seconds(4);

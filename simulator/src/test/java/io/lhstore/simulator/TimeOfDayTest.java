@@ -113,10 +113,7 @@ class TimeOfDayTest extends Script {
         Rescuer rescuer = new Rescuer(cluster);
         rescuer.recover(ids);
 
-        assertThat(rescuer.rebuilt.stream()
-                                .mapToLong(Loss::sinceMillis)
-                                .max()
-                                .orElseThrow())
+        assertThat(rescuer.rebuilt.stream().mapToLong(Loss::sinceMillis).max().orElseThrow())
                 .as("the start of the period in doubt")
                 .isLessThanOrEqualTo(lostMillis);
     }
