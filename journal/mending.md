@@ -139,6 +139,6 @@ Writes were 3 to 8% dearer in each pair. These runs are too short and too noisy 
   but a table's stamps don't bound its commits from below. Trying each bit against the block's 32-bit checksum repairs one flip in place, but would pass about one in 100,000 otherwise damaged blocks of 4 KiB as sound, unless tables get a second checksum.
 - A stretch with no sound copy stays until the cluster is restored elsewhere. Sweeps and the shelf of its bucket do not get past it, and a rewind does not get past a single lost key either, since it can't know the old value. [Other sweeps do](bugs/sweep-stops-at-lost-value.md).
 - A replica that is so far behind that it needs a snapshot is no donor for a table's hole, or for over 2,048 values of one file: nothing shows that it has all that was lost. If the bucket needs it for a majority, the bucket waits. Nor is one that a recovery passes over.
-- A mend carries up to 10.7 MiB of one key's history. Older versions stay a hole until the safe point has passed them.
+- A key's history [travels in parts](mends-of-any-size.md), and is written in one step. It needs room on the disk twice, and the node's other writes wait for that step.
 - A node of the last release does not answer, so during an upgrade a mend waits for a second new replica. Below level 5, a replica that has missed a split does not ask before it gives up its rows.
 - A read that fails with an error of the device, and a flipped bit in a table's format version, still stop the node with its data kept.

@@ -316,7 +316,7 @@ final class RocksRows implements Rows, AutoCloseable {
         return database.call(() -> {
             synchronized (exports) {
                 RangeExport export = new RangeExport(
-                        database, reader, values, ledger, span, writer.pin(), safePoint, commitsOnly, exports::remove);
+                        database, reader, values, span, writer.pin(), safePoint, commitsOnly, exports::remove);
                 exports.add(export);
                 return export;
             }

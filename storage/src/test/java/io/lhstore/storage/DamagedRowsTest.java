@@ -19,6 +19,7 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -332,6 +333,74 @@ class DamagedRowsTest {
         written.removeIf(row -> newest.get(RowChunks.keyOf(row)).value() == null);
         newest.replaceAll((_, version) -> version.value() == null ? null : version);
         mend();
+        assertWhole();
+    }
+
+    /** The donor has none of them, so its page is all of the hole. */
+    @Test
+    void aMendTakesOnlyAsManyDeletedKeysAtOnceAsTheHeapHasRoomFor() {
+        write(IntStream.range(0, 20_000)
+                .mapToObj(i -> version(key("row", noise(800) + i), 10, ""))
+                .toList());
+        rows.flush();
+        rows.write(++sequence, List.of(new Hole(Span.of(Range.ALL), 10)));
+        written.clear();
+        newest.replaceAll((_, _) -> null);
+
+        mend();
+        assertThat(refusedKeys().size()).isBetween(10_000, 15_000);
+        mend();
+        mend();
+        assertWhole();
+    }
+
+    @Test
+    void aWideMendWritesOnlyTheLargeValuesThatAreDamaged() throws Exception {
+        writeTable(i -> version(keyOf(i), 10, noise(8000)));
+        writeTable(i -> version(keyOf(i), 20, noise(8000)));
+        long before = Disk.bytesIn(path.resolve("current/values"));
+        rows.write(++sequence, List.of(new Hole(Span.of(Range.ALL), 20)));
+        flipBitIn((Version) written.getFirst());
+        mend();
+        rows.flush();
+        assertThat(Disk.bytesIn(path.resolve("current/values")) - before).isBetween(8000L, 9000L);
+
+        for (long round = 1; round < 40; round++) {
+            rows.collect(5);
+            rows.erase(round * 60_000, 60_000);
+            Thread.sleep(5);
+        }
+        restart();
+        assertWhole();
+    }
+
+    /** The cleaner has taken the value for dead, as it may in a hole. */
+    @Test
+    void aMendKeepsNoValueInAFileThatIsAboutToBeFreed() throws Exception {
+        writeTable(i -> version(keyOf(i), 10, noise(8000)));
+        Path file = files(".values").getFirst();
+        Version first = newest.get(keyOf(1));
+        writeTable(i -> version(keyOf(i), 20, null));
+        collectUntil(5, rows::isFreeingSpace);
+        for (int call = 0; call < 20; call++) {
+            rows.collect(5);
+        }
+        rows.write(++sequence, List.of(new Mend(Span.of(first.key()), List.of(first))));
+        for (long commit = 1 << 20; Files.exists(file); commit += 1000) {
+            write(List.of(version(keyOf(0), commit, "time passes")));
+            rows.collect(commit);
+        }
+        assertThat(rows.read(first.key(), NOW)).isEqualTo(first);
+    }
+
+    @Test
+    void aMendWhoseRowsCannotBeReadRemovesNothing() {
+        write(List.of(version(keyOf(0), 10, "kept")));
+        Iterable<RowChange> unreadable = () -> {
+            throw new HoleException(keyOf(0));
+        };
+        rows.flush();
+        rows.write(++sequence, List.of(new Mend(Span.of(keyOf(0)), unreadable)));
         assertWhole();
     }
 

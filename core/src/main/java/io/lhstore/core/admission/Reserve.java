@@ -27,6 +27,7 @@ public final class Reserve implements SnapshotRoom {
     private final Rows rows;
     private long freeBytes = -1;
     private long lockBytes;
+    private long unloggedBytes;
 
     /** The writes that were on their way to the disk at the last measurement. */
     private long unwrittenBytes;
@@ -37,7 +38,7 @@ public final class Reserve implements SnapshotRoom {
     /** The first measurement comes before the log is replayed, which takes no room. */
     private boolean isReplayUnmeasured;
 
-    // The log's bytes at the last measurement, when the disk last had room, and when there was last nothing to free.
+    // The bytes written at the last measurement, when the disk last had room, and when there was last nothing to free.
     private long measuredAt;
     private long roomAt;
     private long freedAt;
@@ -55,7 +56,7 @@ public final class Reserve implements SnapshotRoom {
     }
 
     public void observeFreeSpace(long bytes) {
-        measuredAt = log.appendedBytes();
+        measuredAt = writtenBytes();
         if (freeBytes < 0) {
             // An earlier run's deletions may have taken what is missing.
             freedAt = measuredAt - Math.max(0, reserveBytes - bytes) / 2;
@@ -77,6 +78,15 @@ public final class Reserve implements SnapshotRoom {
     void observeLocks(long bytes) {
         lockBytes = bytes;
         review();
+    }
+
+    /** Rows that go to the disk past the log, as a mend's do, take room like any others. */
+    public void noteUnlogged(long bytes) {
+        unloggedBytes += bytes;
+    }
+
+    private long writtenBytes() {
+        return log.appendedBytes() + unloggedBytes;
     }
 
     /** As last observed. */
@@ -111,7 +121,7 @@ public final class Reserve implements SnapshotRoom {
     }
 
     private long aheadBytes() {
-        long unmeasured = isReplayUnmeasured ? 0 : log.appendedBytes() - measuredAt;
+        long unmeasured = isReplayUnmeasured ? 0 : writtenBytes() - measuredAt;
         return owedBytes + 2 * unmeasured + lockBytes;
     }
 
@@ -123,7 +133,7 @@ public final class Reserve implements SnapshotRoom {
     /** Whether deletions have taken their share on that node, and more must wait until that is won back. */
     boolean holdsDeletionsBack(int node) {
         return node == context.self()
-                ? disk.isFull() && log.appendedBytes() - freedAt > freeBytes / FREE_PER_DELETED
+                ? disk.isFull() && writtenBytes() - freedAt > freeBytes / FREE_PER_DELETED
                 : context.peers.holdsDeletionsBack(node, context.now());
     }
 
@@ -146,8 +156,8 @@ public final class Reserve implements SnapshotRoom {
 
     @Override
     public boolean hasRoomFor(long bytes) {
-        long free = freeBytes - unwrittenBytes - 2 * (log.appendedBytes() - measuredAt) - lockBytes;
-        long taken = log.appendedBytes() - roomAt;
+        long free = freeBytes - unwrittenBytes - 2 * (writtenBytes() - measuredAt) - lockBytes;
+        long taken = writtenBytes() - roomAt;
         return !disk.isFull() || bytes <= Math.max(free - reserveBytes / 2, free / FREE_PER_CAUGHT_UP - taken);
     }
 }

@@ -2,7 +2,6 @@ package io.lhstore.core.io;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Range;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One change to the {@link Rows}. After a restart, changes since the checkpoint are made again, in the same order. */
@@ -36,9 +35,12 @@ public sealed interface RowChange {
 
     /**
      * Replaces all versions and holes in the span by these versions and holes, and adds these markers. No read sees a part
-     * of it, also after a crash. It is in no log: if a crash loses it, the holes are back.
+     * of it, also after a crash. It is in no log: if a crash loses it, the holes are back. Of a span with very many
+     * keys, only the first may be mended.
+     *
+     * @param rows are read twice, and need not fit the heap. If that throws a {@link HoleException}, the span stays a hole.
      */
-    record Mend(Span span, List<RowChange> rows) implements RowChange {}
+    record Mend(Span span, Iterable<RowChange> rows) implements RowChange {}
 
     /** Replaces the stored checkpoint. */
     record SaveCheckpoint(Encoding checkpoint) implements RowChange {}

@@ -1,6 +1,7 @@
 package io.lhstore.core.mend;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Holes;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
@@ -9,109 +10,129 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.MendAnswer;
-import java.util.ArrayDeque;
+import io.lhstore.protocol.wire.MendAnswer.Verdict;
+import io.lhstore.protocol.wire.MendRequest;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.NullMarked;
 import org.jspecify.annotations.Nullable;
 
-/** One page for a mend: the beginning of a span, up to where it is full or this replica is damaged too. Runs on a worker. */
+/**
+ * One page for a mend: the beginning of a span, up to where it is full or this replica is damaged too. It has all that
+ * its keys have, in as many parts as that takes. Runs on a worker.
+ */
+@NullMarked
 final class Donation {
-    /**
-     * A mend replaces a key's versions in one step, so they travel in one frame. Of a longer history, the oldest stay a
-     * hole, which ends when the safe point has passed them.
-     */
-    private static final int KEY_BYTES = Limits.FRAME_BYTES / 3;
-
-    private static final int MARKER_BYTES = Limits.FRAME_BYTES / 8;
     private static final int ROW_OVERHEAD_BYTES = 32;
 
+    /** A frame has room for this, one more chunk, and the largest value. */
+    private static final int MOST_PART_BYTES = Limits.FRAME_BYTES / 8 * 3;
+
+    private final Rows.Export export;
+    private final MendRequest request;
     private final int pageBytes;
-    private final List<RowChange> rows = new ArrayList<>();
-
-    /** Those of the last key, which are not in {@link #rows} yet. */
-    private final Deque<Version> history = new ArrayDeque<>();
-
+    private final int partBytes;
     private Span span;
-    private long bytes;
-    private long historyBytes;
+    private ByteString lastKey = ByteString.EMPTY;
+    private long versionBytes;
     private long markerBytes;
-    private @Nullable Hole leftOut;
     private @Nullable Hole firstHole;
 
-    Donation(Span span, int pageBytes) {
+    Donation(Rows.Export export, Span span, MendRequest request, int pageBytes) {
+        this.export = export;
         this.span = span;
+        this.request = request;
         this.pageBytes = pageBytes;
+        partBytes = takesParts() ? Math.min(2 * pageBytes, MOST_PART_BYTES) : MOST_PART_BYTES;
     }
 
-    /** @param through that of the asker's hole */
-    MendAnswer.Builder read(Rows.Export export, long through) {
-        for (List<RowChange> chunk = export.next(pageBytes); !chunk.isEmpty(); chunk = export.next(pageBytes)) {
-            chunk.forEach(this::add);
+    private boolean takesParts() {
+        return request.getPatienceMillis() != 0;
+    }
+
+    /** Whether rows with that hole are of no use to the asker. */
+    private boolean isSpoiledBy(Hole hole) {
+        return !request.getTakesEarlierHole() || hole.through() >= request.getThrough();
+    }
+
+    static MendAnswer.Builder damaged(Hole hole) {
+        return MendAnswer.newBuilder()
+                .setVerdict(Verdict.DAMAGED)
+                .setTo(hole.span().to())
+                .setThrough(Math.max(1, hole.through()));
+    }
+
+    /**
+     * The next part. It has that {@code rest}, or else it is the last, and this is closed.
+     *
+     * @param known the rows' holes, which the export would give only after all the parts
+     */
+    MendAnswer.Builder read(long rest, Holes known) {
+        List<RowChange> rows = new ArrayList<>();
+        for (long full = versionBytes + markerBytes + partBytes; versionBytes + markerBytes < full; ) {
+            List<RowChange> chunk = export.next(pageBytes);
+            if (chunk.isEmpty()) {
+                close();
+                return verdict(rows);
+            }
+            chunk.forEach(row -> add(row, rows));
             export.endAt(span.to());
         }
-        endHistory();
-        Hole useless = leftOut != null && leftOut.through() >= through ? leftOut : null;
-        for (Hole hole : new Hole[] {firstHole, useless}) {
-            if (hole != null && hole.span().contains(span.from())) {
-                return MendAnswer.newBuilder()
-                        .setVerdict(MendAnswer.Verdict.DAMAGED)
-                        .setTo(hole.span().to());
-            }
-            span = hole == null ? span : span.endingAt(hole.span().from());
+        Hole hole = known.at(span.from());
+        if (hole != null && isSpoiledBy(hole)) {
+            close();
+            return damaged(new Hole(span.within(hole.span()), hole.through()));
+        } else if (takesParts()) {
+            return with(rows).setTo(span.to()).setRest(rest);
+        }
+        close();
+        return MendAnswer.newBuilder().setVerdict(Verdict.UNABLE);
+    }
+
+    private void add(RowChange row, List<RowChange> rows) {
+        if (row instanceof Hole hole && firstHole == null) {
+            firstHole = hole;
+        }
+        ByteString key = RowChunks.keyOf(row);
+        if (!span.contains(key)) {
+            return;
+        }
+        boolean isBeyondPage = row instanceof Version
+                ? versionBytes >= pageBytes && !key.equals(lastKey)
+                : markerBytes >= pageBytes && !key.equals(span.from());
+        if (isBeyondPage) {
+            span = span.endingAt(key);
+            return;
+        }
+        rows.add(row);
+        if (row instanceof Version version) {
+            lastKey = key;
+            versionBytes += version.bytes() + ROW_OVERHEAD_BYTES;
+        } else {
+            markerBytes += key.size() + ROW_OVERHEAD_BYTES;
+        }
+    }
+
+    private MendAnswer.Builder verdict(List<RowChange> rows) {
+        Hole hole = firstHole;
+        boolean isInHole = hole != null && hole.span().contains(span.from());
+        if (hole != null && isInHole && isSpoiledBy(hole)) {
+            return damaged(hole);
+        } else if (hole != null) {
+            span = span.endingAt(isInHole ? hole.span().to() : hole.span().from());
         }
         rows.removeIf(row -> !RowChunks.isIn(span, row));
-        if (leftOut != null && leftOut.span().overlaps(span)) {
-            rows.add(leftOut);
+        if (hole != null && isInHole) {
+            rows.add(new Hole(span, hole.through()));
         }
-        return markerBytes > 2L * MARKER_BYTES
-                ? MendAnswer.newBuilder().setVerdict(MendAnswer.Verdict.UNABLE)
-                : MendAnswer.newBuilder()
-                        .setVerdict(MendAnswer.Verdict.SOUND)
-                        .setTo(span.to())
-                        .setRows(RowChunks.of(rows).toByteString());
+        return with(rows).setVerdict(Verdict.SOUND).setTo(span.to());
     }
 
-    private void add(RowChange row) {
-        if (row instanceof Hole hole) {
-            firstHole = firstHole == null ? hole : firstHole;
-        } else if (row instanceof Version version) {
-            addVersion(version);
-        } else if (RowChunks.isIn(span, row) && markerBytes <= 2L * MARKER_BYTES) {
-            ByteString key = RowChunks.keyOf(row);
-            if (markerBytes > MARKER_BYTES && !key.equals(span.from())) {
-                span = span.endingAt(key);
-            } else {
-                markerBytes += key.size() + ROW_OVERHEAD_BYTES;
-                rows.add(row);
-            }
-        }
+    private static MendAnswer.Builder with(List<RowChange> rows) {
+        return MendAnswer.newBuilder().setRows(RowChunks.of(rows).toByteString());
     }
 
-    private void addVersion(Version version) {
-        if (!history.isEmpty() && !history.getLast().key().equals(version.key())) {
-            endHistory();
-            span = bytes >= pageBytes || leftOut != null ? span.endingAt(version.key()) : span;
-        }
-        if (span.contains(version.key())) {
-            history.add(version);
-            historyBytes += bytesOf(version);
-        }
-        while (historyBytes > KEY_BYTES) {
-            Version oldest = history.removeFirst();
-            historyBytes -= bytesOf(oldest);
-            leftOut = new Hole(Span.of(oldest.key()), oldest.commit());
-        }
-    }
-
-    private void endHistory() {
-        rows.addAll(history);
-        bytes += historyBytes;
-        history.clear();
-        historyBytes = 0;
-    }
-
-    private static long bytesOf(Version version) {
-        return version.bytes() + ROW_OVERHEAD_BYTES;
+    void close() {
+        export.close();
     }
 }

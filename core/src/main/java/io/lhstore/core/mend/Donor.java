@@ -1,6 +1,8 @@
 package io.lhstore.core.mend;
 
+import io.lhstore.core.io.Holes;
 import io.lhstore.core.io.KeptRows;
+import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Replica;
@@ -9,6 +11,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.MendAnswer;
+import io.lhstore.protocol.wire.MendAnswer.Verdict;
 import io.lhstore.protocol.wire.MendRequest;
 import io.lhstore.protocol.wire.PeerMessage;
 import java.util.HashSet;
@@ -19,7 +22,13 @@ import java.util.function.Consumer;
 
 /** Answers other nodes' {@link Fetch}es from this node's replicas, whether they lead or not. */
 final class Donor {
+    /** The next part is kept for so many times the asker's patience, since that must first store the last. */
+    private static final int KEPT_FOR = 8;
+
     private record Waiting(MendRequest request, long until) {}
+
+    /** @param header what its last part says if the rows are sound */
+    private record Unfinished(Donation donation, MendAnswer header, long until) {}
 
     private final Context context;
     private final Replicas replicas;
@@ -31,6 +40,9 @@ final class Donor {
 
     private final Set<Integer> readingFor = new HashSet<>();
 
+    /** By the {@code rest} of their last parts. Each holds up the node's clean-up, so none waits for ever. */
+    private final Map<Long, Unfinished> unfinished = new TreeMap<>();
+
     Donor(Context context, Replicas replicas, OldRows oldRows, Keeper keeper) {
         this.keeper = keeper;
         this.oldRows = oldRows;
@@ -39,14 +51,30 @@ final class Donor {
     }
 
     void receive(int from, MendRequest request) {
-        waiting.put(from, new Waiting(request, context.now() + context.settings.get(Setting.ELECTION_MILLIS)));
-        tick();
+        Unfinished begun = unfinished.remove(request.getRest());
+        if (begun != null) {
+            read(from, request, begun.donation, begun.header);
+        } else if (request.getRest() == 0) {
+            waiting.put(from, new Waiting(request, context.now() + context.settings.get(Setting.ELECTION_MILLIS)));
+            tick();
+        }
     }
 
     void tick() {
         if (!waiting.isEmpty()) {
             waiting.entrySet().removeIf(entry -> serve(entry.getKey(), entry.getValue()));
         }
+        if (!unfinished.isEmpty()) {
+            unfinished.values().removeIf(this::closeIfAbandoned);
+        }
+    }
+
+    private boolean closeIfAbandoned(Unfinished begun) {
+        if (context.now() <= begun.until) {
+            return false;
+        }
+        context.rows.inBulk(_ -> begun.donation.close(), () -> {});
+        return true;
     }
 
     /** Returns false if the request has to wait. */
@@ -61,7 +89,11 @@ final class Donor {
                 && readingFor.add(node)) {
             long applied = replica.raft().applied();
             Span span = new Span(request.getFrom(), request.getTo()).within(Span.of(range));
-            context.rows.export(span, export -> read(node, request, applied, span, export, MendAnswer.Verdict.SOUND));
+            MendAnswer header = MendAnswer.newBuilder()
+                    .setVerdict(Verdict.SOUND)
+                    .setApplied(applied)
+                    .build();
+            context.rows.export(span, begin(node, request, span, header));
             return true;
         } else if (context.now() < asked.until) {
             return false;
@@ -75,18 +107,22 @@ final class Donor {
             oldRows.noteKept();
         }
         if (!hasNone && wanted.isOneKey() && readingFor.add(node)) {
-            Consumer<Rows.Export> read = export -> read(node, request, 0, wanted, export, MendAnswer.Verdict.EARLIER);
+            MendAnswer header =
+                    MendAnswer.newBuilder().setVerdict(Verdict.EARLIER).build();
             if (kept == null) {
-                context.rows.export(wanted, read);
+                context.rows.export(wanted, begin(node, request, wanted, header));
             } else {
-                context.rows.inBulk(rows -> rows.kept().read(kept, wanted), read);
+                context.rows.inBulk(rows -> rows.kept().read(kept, wanted), begin(node, request, wanted, header));
             }
             return true;
         }
         // Only an operator can read what was set aside, and it goes once the bucket has moved away.
-        MendAnswer.Verdict verdict =
-                hasNone && !context.disk.hasDamagedData() ? MendAnswer.Verdict.DAMAGED : MendAnswer.Verdict.UNABLE;
-        send(node, request, MendAnswer.newBuilder().setVerdict(verdict).setTo(request.getTo()));
+        send(
+                node,
+                request,
+                hasNone && !context.disk.hasDamagedData()
+                        ? Donation.damaged(new Hole(wanted, Long.MAX_VALUE))
+                        : MendAnswer.newBuilder().setVerdict(Verdict.UNABLE));
         return true;
     }
 
@@ -95,22 +131,30 @@ final class Donor {
         return range != null && replica.machine() != null && Span.of(range).overlaps(span);
     }
 
-    private void read(
-            int node, MendRequest request, long applied, Span span, Rows.Export export, MendAnswer.Verdict ifSound) {
+    private Consumer<Rows.Export> begin(int node, MendRequest request, Span span, MendAnswer header) {
         int bytes = context.settings.getInt(Setting.BATCH_BYTES);
+        return export -> read(node, request, new Donation(export, span, request, bytes), header);
+    }
+
+    private void read(int node, MendRequest request, Donation donation, MendAnswer header) {
+        boolean isCurrent = header.getVerdict() == Verdict.SOUND;
+        long rest = context.random.nextLong() | 1;
         context.rows.inBulk(
-                _ -> {
-                    try (export) {
-                        return new Donation(span, bytes).read(export, request.getThrough());
+                rows -> donation.read(rest, isCurrent ? rows.holes() : Holes.NONE), (MendAnswer.Builder part) -> {
+                    if (request.getRest() == 0) {
+                        readingFor.remove(node);
                     }
-                },
-                (MendAnswer.Builder answer) -> {
-                    readingFor.remove(node);
-                    if (answer.getVerdict() == MendAnswer.Verdict.SOUND) {
-                        answer.setVerdict(ifSound);
+                    if (part.getRest() != 0) {
+                        unfinished.put(
+                                rest,
+                                new Unfinished(
+                                        donation, header, context.now() + KEPT_FOR * request.getPatienceMillis()));
+                    } else if (part.getVerdict() == Verdict.SOUND) {
+                        part.mergeFrom(header)
+                                .setSafePoint(context.safePoint())
+                                .setDeletionsFrom(context.deletionsFrom());
                     }
-                    answer.setApplied(applied).setSafePoint(context.safePoint());
-                    send(node, request, answer.setDeletionsFrom(context.deletionsFrom()));
+                    send(node, request, part);
                 });
     }
 

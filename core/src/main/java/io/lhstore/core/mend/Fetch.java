@@ -2,28 +2,31 @@ package io.lhstore.core.mend;
 
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Hole;
+import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.SharedRows;
-import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.MendAnswer;
+import io.lhstore.protocol.wire.MendAnswer.Verdict;
 import io.lhstore.protocol.wire.MendRequest;
-import io.lhstore.protocol.wire.PeerMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Mends the beginning of one hole, for which it asks the bucket's other voters in turn.
+ * Mends the beginning of one hole, for which it asks the bucket's other replicas in turn.
  *
  * <p>The bucket goes on meanwhile. So this notes every change to the span from its own beginning on, and takes only rows
  * that are at least as new as that beginning. Once this replica has applied as much as they show, they and the noted
@@ -34,44 +37,54 @@ final class Fetch implements SharedRows.Watcher {
 
     record Mended(long bytes) implements Outcome {}
 
-    /** The other voters have said that they have no sound copy either, except for these. */
-    record Failed(Span span, List<Integer> unheard) implements Outcome {}
+    /** The other replicas have said that they have no sound copy either, except for these. */
+    record Failed(Span span, long through, List<Integer> unheard) implements Outcome {}
 
     /** The bucket has been split, cleared or replaced. */
     record Overtaken() implements Outcome {}
 
-    /** In election periods: how long an answer may take, and then this replica to catch up with it. */
-    static final int PATIENCE = 4;
+    /** If so much is written to the keys while an answer's parts arrive, it spares the heap and is tried again. */
+    private static final long MOST_NOTED_BYTES = Limits.FRAME_BYTES;
 
     private final Context context;
+    private final Patience patience;
     private final Replica replica;
     private final @Nullable Machine machine;
     private final @Nullable Range range;
     private final long through;
     private final long appliedAtFirst;
-    private final Deque<Integer> voters;
+    private final Deque<Integer> unasked;
+
+    /** Those whose holes end before this one, by that end. They are asked again if nobody is whole. */
+    private final TreeMap<Long, Integer> lessDamaged = new TreeMap<>();
+
     private final List<Integer> unheard = new ArrayList<>();
     private final List<Supplier<List<RowChange>>> noted = new ArrayList<>();
+    private long notedBytes;
     private Span span;
     private boolean isCleared;
+    private @Nullable Question question;
 
-    // Of the question to the first of the voters, once it has been asked.
-    private long id;
+    // Once the question has brought rows: what is made of them, and until when this replica may catch up with them.
+    private @Nullable Splice splice;
     private long deadline;
-    private @Nullable MendAnswer answer;
 
-    Fetch(Context context, Replica replica, Hole hole) {
+    Fetch(Context context, Patience patience, Replica replica, Hole hole) {
         this.context = context;
+        this.patience = patience;
         this.replica = replica;
         machine = replica.machine();
         range = replica.range();
         span = hole.span();
         through = hole.through();
         appliedAtFirst = replica.raft().applied();
-        voters = new ArrayDeque<>(replica.raft().configuration().getVotersList().stream()
-                .filter(node -> node != context.self())
-                .sorted(Comparator.comparingLong(node -> -context.peers.heardAt(node)))
+        Configuration members = replica.raft().configuration();
+        unasked = new ArrayDeque<>(members.getVotersList().stream()
+                .sorted(Comparator.comparingLong(patience::lastWaitFor)
+                        .thenComparingLong(node -> -context.peers.heardAt(node)))
                 .toList());
+        unasked.addAll(members.getLearnersList());
+        unasked.remove(context.self());
         context.rows.watch(this);
     }
 
@@ -81,6 +94,8 @@ final class Fetch implements SharedRows.Watcher {
             isCleared |= Span.of(clear.range()).overlaps(span);
         } else if (RowChunks.isIn(span, change)) {
             noted.add(() -> List.of(change));
+            boolean isAmidParts = question != null && question.bytes() > 0;
+            notedBytes += isAmidParts && change instanceof Version version ? version.bytes() : 0;
         }
     }
 
@@ -94,30 +109,10 @@ final class Fetch implements SharedRows.Watcher {
         return span.overlaps(Span.of(range));
     }
 
-    void receive(int from, MendAnswer received) {
-        if (id != 0 && received.getId() == id && voters.element() == from && answer == null) {
-            deadline = context.now() + patienceMillis();
-            if (received.getVerdict() == MendAnswer.Verdict.EARLIER) {
-                splice(from, received);
-            } else {
-                answer = received;
-            }
+    void receive(MendAnswer part) {
+        if (question != null) {
+            question.receive(part);
         }
-    }
-
-    private void splice(int from, MendAnswer earlier) {
-        Consumer<MendAnswer> done =
-                whole -> receive(from, whole.toBuilder().setId(earlier.getId()).build());
-        context.rows.export(
-                span,
-                own -> context.rows.inBulk(
-                        rows -> {
-                            try (own) {
-                                return Splice.of(earlier, through, rows, own);
-                            }
-                        },
-                        done,
-                        _ -> done.accept(Splice.NO_USE)));
     }
 
     /** Null while it goes on. */
@@ -126,6 +121,7 @@ final class Fetch implements SharedRows.Watcher {
         Outcome outcome = step();
         if (outcome != null) {
             context.rows.watch(null);
+            context.rows.afterWritten(this::closeQuestion);
         }
         return outcome;
     }
@@ -134,68 +130,82 @@ final class Fetch implements SharedRows.Watcher {
     private @Nullable Outcome step() {
         if (isCleared || replica.machine() != machine || range == null || !range.equals(replica.range())) {
             return new Overtaken();
+        } else if (question == null) {
+            return askNext();
         }
-        if (answer != null && answer.getVerdict() != MendAnswer.Verdict.UNABLE) {
-            span = span.endingAt(answer.getTo());
+        MendAnswer answer = question.answer();
+        span = question.span();
+        if (answer == null) {
+            return notedBytes > MOST_NOTED_BYTES ? new Failed(span, through, List.of(context.self())) : null;
+        } else if (answer.getVerdict() == Verdict.SOUND || answer.getVerdict() == Verdict.EARLIER) {
+            return take(question, answer);
+        } else if (answer.getVerdict() != Verdict.DAMAGED || answer.getThrough() == 0) {
+            unheard.add(question.node);
+        } else if (answer.getThrough() < through) {
+            lessDamaged.put(answer.getThrough(), question.node);
         }
-        if (answer != null && answer.getVerdict() == MendAnswer.Verdict.SOUND) {
-            if (replica.raft().applied() >= answer.getApplied()) {
-                return mendWith(answer);
-            } else if (context.now() > deadline) {
-                return new Failed(span, List.of(context.self()));
-            }
-        } else if (answer != null || (id != 0 && context.now() > deadline)) {
-            passOver(answer != null && answer.getVerdict() == MendAnswer.Verdict.DAMAGED);
-        }
-        return id == 0 ? askNext() : null;
-    }
-
-    private void passOver(boolean isDamaged) {
-        int voter = voters.remove();
-        if (!isDamaged) {
-            unheard.add(voter);
-        }
-        id = 0;
-        answer = null;
+        return askNext();
     }
 
     private @Nullable Outcome askNext() {
-        if (voters.isEmpty()) {
-            return new Failed(span, unheard);
+        closeQuestion();
+        boolean isLastResort = unasked.isEmpty();
+        if (isLastResort && lessDamaged.isEmpty()) {
+            return new Failed(span, through, unheard);
         }
-        id = context.random.nextLong() | 1;
-        deadline = context.now() + patienceMillis();
         MendRequest.Builder request = MendRequest.newBuilder()
-                .setId(id)
                 .setBucket(replica.group())
                 .setFrom(span.from())
                 .setTo(span.to())
                 .setApplied(appliedAtFirst)
-                .setThrough(through);
-        context.outbox.send(
-                voters.element(),
-                PeerMessage.newBuilder().setMendRequest(request).build());
+                .setThrough(through)
+                .setTakesEarlierHole(isLastResort);
+        int node = isLastResort ? lessDamaged.pollFirstEntry().getValue() : unasked.remove();
+        question = new Question(context, patience, node, request);
         return null;
     }
 
-    private Outcome mendWith(MendAnswer sound) {
-        context.raiseSafePoint(sound.getSafePoint(), sound.getDeletionsFrom());
-        List<RowChange> rows = new ArrayList<>();
-        RowChunks.decode(sound.getRows()).forEach(row -> context.rows.receive(row, rows::add));
-        Span mended = span;
-        List<Supplier<List<RowChange>>> since = List.copyOf(noted);
-        context.rows.changeLater(1, sound.getRows().size(), () -> {
-            List<RowChange> all = new ArrayList<>(rows);
-            since.stream()
-                    .flatMap(changes -> changes.get().stream())
-                    .filter(change -> RowChunks.isIn(mended, change))
-                    .forEach(all::add);
-            return List.of(new RowChange.Mend(mended, all));
-        });
-        return new Mended(sound.getRows().size());
+    private void closeQuestion() {
+        if (question != null) {
+            question.close();
+        }
+        if (splice != null) {
+            splice.close();
+        }
+        splice = null;
     }
 
-    private long patienceMillis() {
-        return PATIENCE * context.settings.get(Setting.ELECTION_MILLIS);
+    private @Nullable Outcome take(Question donor, MendAnswer answer) {
+        if (splice == null) {
+            splice = new Splice(context, donor, answer.getVerdict() == Verdict.EARLIER, through);
+            deadline = context.now() + patience.leastMillis();
+        }
+        if (splice.state() == Splice.State.READING) {
+            return null;
+        } else if (splice.state() == Splice.State.NO_USE) {
+            unheard.add(donor.node);
+            return askNext();
+        } else if (replica.raft().applied() < answer.getApplied()) {
+            return context.now() > deadline ? new Failed(span, through, List.of(context.self())) : null;
+        }
+        context.raiseSafePoint(answer.getSafePoint(), answer.getDeletionsFrom());
+        mendWith(splice.rows(), donor.bytes());
+        return new Mended(donor.bytes());
+    }
+
+    private void mendWith(List<Parcel.Piece> pieces, long bytes) {
+        UnaryOperator<List<RowChange>> received = context.rows.receiver();
+        Span mended = span;
+        List<Parcel.Piece> all = new ArrayList<>();
+        pieces.forEach(piece -> all.add(() -> received.apply(piece.get())));
+        for (Supplier<List<RowChange>> since : noted) {
+            all.add(() -> since.get().stream()
+                    .filter(change -> RowChunks.isIn(mended, change))
+                    .toList());
+        }
+        RowChange mend = new RowChange.Mend(
+                mended,
+                () -> all.stream().flatMap(piece -> piece.get().stream()).iterator());
+        context.rows.changeLater(1, (int) Math.min(bytes, Limits.FRAME_BYTES), () -> List.of(mend));
     }
 }

@@ -60,6 +60,7 @@ final class Keeper {
     private final Replicas replicas;
     private final Reserve reserve;
     private final OldRows oldRows;
+    private final Patience patience;
     private final Period review;
 
     /** Oldest first. */
@@ -70,7 +71,8 @@ final class Keeper {
     /** One at a time, since a donor keeps only each node's last request. */
     private @Nullable NewerRows fetching;
 
-    Keeper(Context context, Replicas replicas, Reserve reserve, OldRows oldRows) {
+    Keeper(Context context, Replicas replicas, Reserve reserve, OldRows oldRows, Patience patience) {
+        this.patience = patience;
         this.context = context;
         this.replicas = replicas;
         this.reserve = reserve;
@@ -162,12 +164,15 @@ final class Keeper {
     }
 
     private void fetch(Kept kept) {
-        fetching = new NewerRows(context, oldRows, kept.copy);
+        fetching = new NewerRows(context, patience, oldRows, kept.copy);
         fetchNext(kept, fetching);
     }
 
     private void fetchNext(Kept kept, NewerRows source) {
-        source.next(page -> append(kept, page, () -> fetchNext(kept, source), () -> fetching = null));
+        source.next(page -> append(kept, page, () -> fetchNext(kept, source), () -> {
+            source.close();
+            fetching = null;
+        }));
     }
 
     void receive(MendAnswer answer) {

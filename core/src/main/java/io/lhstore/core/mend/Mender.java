@@ -45,6 +45,7 @@ public final class Mender implements Mending {
     private final Context context;
     private final Replicas replicas;
     private final Reserve reserve;
+    private final Patience patience;
     private final Donor donor;
     private final RowCheck check;
     private final Voucher voucher;
@@ -58,7 +59,9 @@ public final class Mender implements Mending {
     /** What no replica gave, with the time of the next try in place of a timestamp. */
     private Holes resting = Holes.NONE;
 
+    /** What no replica has. Later damage to the same keys is not, until that has been asked for too. */
     private Holes lost = Holes.NONE;
+
     private @Nullable Fetch fetch;
     private boolean isWriting;
     private long nextAt;
@@ -70,7 +73,8 @@ public final class Mender implements Mending {
         check = new RowCheck(context);
         voucher = new Voucher(context, replicas);
         oldRows = new OldRows(context, this::isRemoved);
-        keeper = new Keeper(context, replicas, reserve, oldRows);
+        patience = new Patience(context);
+        keeper = new Keeper(context, replicas, reserve, oldRows, patience);
         donor = new Donor(context, replicas, oldRows, keeper);
         periodMillis = context.settings.get(Setting.ELECTION_MILLIS);
     }
@@ -88,9 +92,10 @@ public final class Mender implements Mending {
     }
 
     public void receive(int from, MendAnswer answer) {
+        patience.observe(from, answer);
         keeper.receive(answer);
         if (fetch != null) {
-            fetch.receive(from, answer);
+            fetch.receive(answer);
             proceed();
         }
     }
@@ -123,12 +128,12 @@ public final class Mender implements Mending {
 
     @Override
     public List<Span> lostIn(Span span) {
-        return lost.within(span).stream().map(Hole::span).toList();
+        return stillLost(span).stream().map(Hole::span).toList();
     }
 
     @Override
     public boolean isLost(Span span) {
-        return firstBeyond(lost.within(span), span) == null;
+        return firstBeyond(stillLost(span), span) == null;
     }
 
     @Override
@@ -168,7 +173,11 @@ public final class Mender implements Mending {
             fetch = null;
             conclude(outcome);
         }
-        if (fetch == null && !isWriting && !holes.isEmpty() && context.now() >= nextAt && !reserve.isAtFloor()) {
+        if (fetch == null
+                && !isWriting
+                && !holes.isEmpty()
+                && context.now() >= nextAt
+                && reserve.hasRoomForNextPart()) {
             beginNext();
         }
     }
@@ -186,8 +195,15 @@ public final class Mender implements Mending {
             }
             holes = current;
             resting = stillDamaged(resting);
-            lost = stillDamaged(lost);
+            lost = new Holes(stillLost(Span.of(Range.ALL)));
         }
+    }
+
+    /** It goes by the rows, whose holes may have grown since the last tick. */
+    private List<Hole> stillLost(Span span) {
+        return context.rows.holes().within(span).stream()
+                .flatMap(hole -> lost.within(hole.span()).stream().filter(gone -> gone.through() >= hole.through()))
+                .toList();
     }
 
     private Holes stillDamaged(Holes noted) {
@@ -223,7 +239,7 @@ public final class Mender implements Mending {
         Replica holder = replicas.holding(Keys.position(span.from()));
         Range range = holder == null ? null : holder.range();
         if (holder != null && range != null) {
-            fetch = new Fetch(context, holder, new Hole(span.within(Span.of(range)), through));
+            fetch = new Fetch(context, patience, holder, new Hole(span.within(Span.of(range)), through));
             proceed();
         } else {
             clearUnclaimed(span);
@@ -262,17 +278,18 @@ public final class Mender implements Mending {
     private void conclude(Fetch.Outcome outcome) {
         switch (outcome) {
             case Fetch.Mended(long bytes) -> {
+                reserve.noteUnlogged(bytes);
                 context.count(Counter.MENDS);
                 context.counters.add(Counter.MENDED_BYTES, bytes);
                 nextAt = context.now() + 1000 * bytes / CopyPace.steadyBytesPerSecond(context.settings);
                 awaitWrite();
             }
-            case Fetch.Failed(Span span, List<Integer> unheard) -> {
+            case Fetch.Failed(Span span, long through, List<Integer> unheard) -> {
                 boolean isLost = unheard.stream().allMatch(this::isRemoved);
                 if (isLost && lost.at(span.from()) == null) {
                     LOG.error("no replica has a sound copy of {}", KeyText.of(span));
                 }
-                lost = isLost ? lost.with(new Hole(span, 0)) : lost.without(span);
+                lost = isLost ? lost.with(new Hole(span, through)) : lost.without(span);
                 rest(span, isLost && unheard.isEmpty() ? PERIODS_IF_LOST * periodMillis : periodMillis);
             }
             case Fetch.Overtaken _ -> {}

@@ -4,15 +4,15 @@ import io.lhstore.core.io.KeptRows.Copy;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.pace.CopyPace;
-import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.MendAnswer;
+import io.lhstore.protocol.wire.MendAnswer.Verdict;
 import io.lhstore.protocol.wire.MendRequest;
-import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Placement;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.NullMarked;
@@ -22,22 +22,28 @@ import org.jspecify.annotations.Nullable;
 @NullMarked
 final class NewerRows {
     private final Context context;
+    private final Patience patience;
     private final OldRows oldRows;
     private final long applied;
     private Span left;
     private @Nullable Consumer<@Nullable List<RowChange>> reader;
 
-    /** Of the question that is out, or 0. */
-    private long id;
+    private @Nullable Question question;
 
-    /** When that is given up, or else when the next may go. */
+    /** What the question has brought, and the reader has yet to get. */
+    private final Deque<Parcel.Piece> pieces = new ArrayDeque<>();
+
+    private boolean isAnswered;
+
+    /** When the next question may go. */
     private long dueAt;
 
     /** How many replicas have failed to give this page. */
     private int failures;
 
-    NewerRows(Context context, OldRows oldRows, Copy old) {
+    NewerRows(Context context, Patience patience, OldRows oldRows, Copy old) {
         this.context = context;
+        this.patience = patience;
         this.oldRows = oldRows;
         applied = old.applied();
         left = Span.of(old.range());
@@ -47,13 +53,63 @@ final class NewerRows {
     /** Gives an empty page at the end, and null if no replica gave it. */
     void next(Consumer<@Nullable List<RowChange>> done) {
         reader = done;
+        if (!pieces.isEmpty()) {
+            tick();
+        }
     }
 
     void tick() {
-        if (reader != null && context.now() >= dueAt) {
-            failures += id == 0 ? 0 : 1;
+        if (reader == null || (question != null && !isAnswered && !takeAnswer(question))) {
+            return;
+        } else if (!pieces.isEmpty()) {
+            read(pieces.remove(), reader);
+            return;
+        }
+        close();
+        if (context.now() >= dueAt) {
             ask();
         }
+    }
+
+    /** Returns false if there is none yet. */
+    private boolean takeAnswer(Question asked) {
+        MendAnswer answer = asked.answer();
+        if (answer == null) {
+            return false;
+        }
+        isAnswered = true;
+        dueAt = context.now() + 1000 * asked.bytes() / CopyPace.steadyBytesPerSecond(context.settings);
+        if (answer.getVerdict() == Verdict.SOUND && asked.lacksThrough() == 0) {
+            failures = 0;
+            left = left.startingAt(asked.span().to());
+            context.raiseSafePoint(answer.getSafePoint(), answer.getDeletionsFrom());
+            pieces.addAll(asked.rows(_ -> true));
+        } else {
+            failures++;
+        }
+        return true;
+    }
+
+    private void read(Parcel.Piece piece, Consumer<@Nullable List<RowChange>> waiting) {
+        reader = null;
+        context.rows.inBulk(
+                _ -> piece.get(),
+                (List<RowChange> page) -> {
+                    if (page.isEmpty()) {
+                        next(waiting);
+                    } else {
+                        waiting.accept(page);
+                    }
+                },
+                _ -> waiting.accept(null));
+    }
+
+    void close() {
+        if (question != null) {
+            question.close();
+        }
+        question = null;
+        isAnswered = false;
     }
 
     private void ask() {
@@ -76,39 +132,25 @@ final class NewerRows {
     }
 
     private void send(int node, int bucket) {
-        id = context.random.nextLong() | 1;
-        dueAt = context.now() + Fetch.PATIENCE * context.settings.get(Setting.ELECTION_MILLIS);
         MendRequest.Builder request = MendRequest.newBuilder()
-                .setId(id)
                 .setBucket(bucket)
                 .setFrom(left.from())
                 .setTo(left.to())
                 .setApplied(applied)
                 .setThrough(Long.MAX_VALUE);
-        context.outbox.send(
-                node, PeerMessage.newBuilder().setMendRequest(request).build());
+        question = new Question(context, patience, node, request);
     }
 
-    void receive(MendAnswer answer) {
-        if (id == 0 || answer.getId() != id) {
-            return;
-        }
-        dueAt = context.now() + 1000L * answer.getRows().size() / CopyPace.steadyBytesPerSecond(context.settings);
-        if (answer.getVerdict() == MendAnswer.Verdict.SOUND) {
-            id = 0;
-            failures = 0;
-            left = left.startingAt(answer.getTo());
-            context.raiseSafePoint(answer.getSafePoint(), answer.getDeletionsFrom());
-            if (!answer.getRows().isEmpty()) {
-                deliver(RowChunks.decode(answer.getRows()));
-            }
+    void receive(MendAnswer part) {
+        if (question != null) {
+            question.receive(part);
+            tick();
         }
     }
 
     private void deliver(@Nullable List<RowChange> page) {
         Consumer<@Nullable List<RowChange>> waiting = reader;
         reader = null;
-        id = 0;
         if (waiting != null) {
             waiting.accept(page);
         }

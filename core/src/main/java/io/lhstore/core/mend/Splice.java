@@ -1,56 +1,129 @@
 package io.lhstore.core.mend;
 
+import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.chunks.RowChunks;
-import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.wire.MendAnswer;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.NullMarked;
 
 /**
- * Joins one key's history from a replica that is behind to this one's later versions. A key's versions come in order, so a
- * donor that has the version with which the hole ends has all before it. Runs on a worker.
+ * Joins this replica's versions to a donor's that are whole only between two commits: after the donor's own hole, or, if
+ * it is behind, up to the end of this replica's. A key's versions come in order, so a donor that has the version with which
+ * a hole ends has all before it. A donor that is current and whole needs nothing joined.
  */
 @NullMarked
 final class Splice {
-    static final MendAnswer NO_USE = MendAnswer.getDefaultInstance();
+    enum State {
+        READING,
+        READY,
+        NO_USE
+    }
 
-    private Splice() {}
+    private final Context context;
+    private final Question donor;
+    private final long through;
 
-    /** What a donor would have answered that is as far as the export, or {@link #NO_USE}. */
-    static MendAnswer of(MendAnswer earlier, long through, Rows rows, Rows.Export own) {
-        List<RowChange> joined = new ArrayList<>(RowChunks.decode(earlier.getRows()));
-        joined.removeIf(row -> row instanceof Version version && version.commit() > through);
-        if (joined.stream().noneMatch(row -> isStillListed(row, through, rows))) {
-            return NO_USE;
+    // The donor's versions count after the one commit, and through the other.
+    private final long low;
+    private final long high;
+
+    private final Parcel own;
+    private State state = State.READING;
+
+    /** @param through that of this replica's hole */
+    Splice(Context context, Question donor, boolean isBehind, long through) {
+        this.context = context;
+        this.donor = donor;
+        this.through = through;
+        low = donor.lacksThrough();
+        high = isBehind ? through : Long.MAX_VALUE;
+        own = new Parcel(context);
+        if (low != 0 && low >= through) {
+            state = State.NO_USE;
+        } else if (isBehind) {
+            context.rows.export(donor.span(), this::checkAndRead);
+        } else if (low != 0) {
+            context.rows.export(donor.span(), this::read);
+        } else {
+            state = State.READY;
         }
-        long bytes = 0;
-        for (List<RowChange> chunk = own.next(1); !chunk.isEmpty(); chunk = own.next(1)) {
-            for (RowChange row : chunk) {
-                if (row instanceof Version version && version.commit() > through) {
-                    joined.add(version);
-                    bytes += version.bytes();
-                }
-                if (bytes > Limits.FRAME_BYTES || (row instanceof Hole hole && hole.through() > through)) {
-                    return NO_USE;
-                }
-            }
-        }
-        return earlier.toBuilder()
-                .setVerdict(MendAnswer.Verdict.SOUND)
-                .setRows(RowChunks.of(joined).toByteString())
-                .clearApplied()
-                .build();
+    }
+
+    State state() {
+        return state;
+    }
+
+    private void checkAndRead(Rows.Export export) {
+        List<Parcel.Piece> last = donor.rows(row -> isBetween(row, through - 1, through));
+        context.rows.inBulk(rows -> isStillListed(last, rows), (Boolean isListed) -> goOnIf(isListed, export));
     }
 
     /** If more than its value is gone here, so may be a deletion after it, and the key would come back. */
-    private static boolean isStillListed(RowChange row, long commit, Rows rows) {
-        return row instanceof Version version
-                && version.commit() == commit
-                && rows.outcome(version.key(), version.start()) == commit;
+    private boolean isStillListed(List<Parcel.Piece> last, Rows rows) {
+        try {
+            return last.stream()
+                    .flatMap(piece -> piece.get().stream())
+                    .anyMatch(row ->
+                            row instanceof Version version && rows.outcome(version.key(), version.start()) == through);
+        } catch (HoleException _) {
+            return false;
+        }
+    }
+
+    private void read(Rows.Export export) {
+        int bytes = context.settings.getInt(Setting.BATCH_BYTES);
+        context.rows.inBulk(_ -> export.next(bytes), (List<RowChange> chunk) -> {
+            if (chunk.isEmpty()) {
+                end(State.READY, export);
+            } else if (state != State.READING
+                    || chunk.stream().anyMatch(row -> row instanceof Hole hole && hole.through() > through)) {
+                end(State.NO_USE, export);
+            } else {
+                List<RowChange> kept = chunk.stream()
+                        .filter(row -> row instanceof Version && !isBetween(row, low, high))
+                        .toList();
+                own.add(RowChunks.of(kept).toByteString(), hadRoom -> goOnIf(hadRoom, export));
+            }
+        });
+    }
+
+    private void goOnIf(boolean isOfUse, Rows.Export export) {
+        if (isOfUse) {
+            read(export);
+        } else {
+            end(State.NO_USE, export);
+        }
+    }
+
+    private void end(State last, Rows.Export export) {
+        state = last;
+        context.rows.inBulk(_ -> export.close(), () -> {});
+    }
+
+    /** What the span must hold, each key's versions in order. They can be read until this is closed. */
+    List<Parcel.Piece> rows() {
+        List<Parcel.Piece> all = new ArrayList<>(own.pieces(row -> isBetween(row, 0, low)));
+        all.addAll(donor.rows(row -> !(row instanceof Version) || isBetween(row, low, high)));
+        all.addAll(own.pieces(row -> isBetween(row, high, Long.MAX_VALUE)));
+        if (low != 0) {
+            List<RowChange> left = List.of(new Hole(donor.span(), low));
+            all.add(() -> left);
+        }
+        return all;
+    }
+
+    private static boolean isBetween(RowChange row, long after, long last) {
+        return row instanceof Version version && version.commit() > after && version.commit() <= last;
+    }
+
+    void close() {
+        state = State.NO_USE;
+        own.release();
     }
 }

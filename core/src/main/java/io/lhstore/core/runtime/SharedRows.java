@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -170,12 +171,8 @@ public final class SharedRows {
 
     /** From a snapshot, whose sender may not have made its markers yet. */
     public void receiveLater(Range range, int bytes, Supplier<List<RowChange>> later) {
-        Excused excused = layout.excused();
-        Supplier<List<RowChange>> received = () -> {
-            List<RowChange> all = new ArrayList<>();
-            later.get().forEach(change -> receive(change, excused, all::add));
-            return all;
-        };
+        UnaryOperator<List<RowChange>> receiver = receiver();
+        Supplier<List<RowChange>> received = () -> receiver.apply(later.get());
         if (watcher != null && watcher.watches(range)) {
             watcher.changedLater(received);
         }
@@ -183,16 +180,19 @@ public final class SharedRows {
         changeBytes += bytes;
     }
 
-    /** The same for changes that are made elsewhere. */
-    public void receive(RowChange change, Consumer<RowChange> changes) {
-        receive(change, layout.excused(), changes);
-    }
-
-    private static void receive(RowChange change, Excused excused, Consumer<RowChange> changes) {
-        if (change instanceof RowChange.Version version && excused.concerns(version.start())) {
-            changes.accept(markerOf(version));
-        }
-        changes.accept(change);
+    /** Adds those markers to another node's rows. Any thread may use it. */
+    public UnaryOperator<List<RowChange>> receiver() {
+        Excused excused = layout.excused();
+        return received -> {
+            List<RowChange> all = new ArrayList<>();
+            for (RowChange change : received) {
+                if (change instanceof RowChange.Version version && excused.concerns(version.start())) {
+                    all.add(markerOf(version));
+                }
+                all.add(change);
+            }
+            return all;
+        };
     }
 
     private static RowChange markerOf(RowChange.Version version) {

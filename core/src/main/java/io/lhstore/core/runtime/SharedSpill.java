@@ -9,10 +9,11 @@ import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.raft.SpilledEntries;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Moves log entries and parts of snapshots to the {@link io.lhstore.core.io.Spill} and back, off the node's thread. */
+/** Moves log entries and parts of snapshots and mends to the {@link io.lhstore.core.io.Spill} and back, off the node's thread. */
 public final class SharedSpill {
     /** A byte of a tail takes room for itself and for the row that it writes, and must leave a byte free. */
     private static final int ROOM_PER_TAIL_BYTE = 3;
@@ -85,9 +86,14 @@ public final class SharedSpill {
      * a snapshot whose tail is refused must be sent again.
      */
     public void park(ByteString part, Consumer<@Nullable Parked> done) {
+        park(part, roomNeeded() - reserveBytes + tailsRoom, done);
+    }
+
+    /** The same for a part that must leave only so much free above the reserve. */
+    public void park(ByteString part, long leftBytes, Consumer<@Nullable Parked> done) {
         Parked parked = new Parked(part.size());
         List<LogEntry> entries = List.of(LogEntry.newBuilder().setCommand(part).build());
-        long roomNeeded = roomNeeded() + tailsRoom + part.size();
+        long roomNeeded = reserveBytes + leftBytes + part.size();
         environment.workers().run(Lane.BULK, () -> put(parked.number, entries, roomNeeded), stored -> {
             spilledBytes += stored ? part.size() : 0;
             done.accept(stored ? parked : null);
@@ -117,10 +123,16 @@ public final class SharedSpill {
 
         /** Gives null if the disk has lost it. */
         public void take(Consumer<@Nullable ByteString> done) {
-            environment.workers().run(Lane.BULK, () -> environment.spill().get(number, 0, bytes), entries -> {
+            environment.workers().run(Lane.BULK, () -> Optional.ofNullable(read()), part -> {
                 release();
-                done.accept(entries.isEmpty() ? null : entries.getFirst().getCommand());
+                done.accept(part.orElse(null));
             });
+        }
+
+        /** The same on a worker's thread, as often as needed before the release. */
+        public @Nullable ByteString read() {
+            List<LogEntry> entries = environment.spill().get(number, 0, bytes);
+            return entries.isEmpty() ? null : entries.getFirst().getCommand();
         }
 
         public void release() {

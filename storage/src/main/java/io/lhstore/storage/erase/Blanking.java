@@ -61,6 +61,7 @@ final class Blanking {
         Part part = parts.getFirst();
         Records file = records == null ? new Records(values, part.file) : records;
         Blanks blanks = new Blanks(part.file.id);
+        writer.beginErasing(part.file);
         while (budget > 0 && file.offset() < part.end && values.has(part.file)) {
             budget = findDead(file, part.end, floor, budget, blanks);
         }
@@ -68,6 +69,7 @@ final class Blanking {
             writer.flushRemovals(floor);
             values.erase(blanks);
         }
+        part.file.isBeingErased = false;
         records = file;
         if (file.offset() == part.end || !values.has(part.file)) {
             parts.removeFirst();

@@ -13,7 +13,6 @@ import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.View;
-import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.values.ValueLog;
 import io.lhstore.storage.values.ValuesAhead;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -39,7 +38,6 @@ public final class RangeExport implements Rows.Export {
     private final VersionReader reader;
     private final ValueLog values;
     private final ValuesAhead valuesAhead;
-    private final HoleLedger ledger;
     private final Range range;
     private final RowWriter.Pinned pinned;
     private final long safePoint;
@@ -64,7 +62,6 @@ public final class RangeExport implements Rows.Export {
             Database database,
             VersionReader reader,
             ValueLog values,
-            HoleLedger ledger,
             Span span,
             RowWriter.Pinned pinned,
             long safePoint,
@@ -73,7 +70,6 @@ public final class RangeExport implements Rows.Export {
         this.database = database;
         this.reader = reader;
         this.values = values;
-        this.ledger = ledger;
         this.span = span;
         keysLeft = span;
         nextNote = span.from().toByteArray();
@@ -107,7 +103,7 @@ public final class RangeExport implements Rows.Export {
         database.salvaging(() -> fill(chunk));
         if (chunk.changes.isEmpty() && !hasGivenHoles) {
             hasGivenHoles = true;
-            return List.copyOf(ledger.since(pinned.holes()).within(span));
+            return List.copyOf(pinned.holes().holes().within(span));
         }
         return chunk.changes;
     }
@@ -171,7 +167,7 @@ public final class RangeExport implements Rows.Export {
                 commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : stored.load(values);
         if (change != null) {
             chunk.add(change, stored.key);
-        } else if (ledger.since(pinned.holes()).isWholeFrom(stored.key, stored.commit())) {
+        } else if (pinned.holes().holes().isWholeFrom(stored.key, stored.commit())) {
             reader.noteLost(stored);
         }
     }

@@ -2,6 +2,7 @@ package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Encoding;
+import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Clear;
 import io.lhstore.core.io.RowChange.Hole;
@@ -10,6 +11,7 @@ import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.memory.CommitBounds;
 import io.lhstore.storage.memory.LookAhead;
@@ -41,7 +43,7 @@ import org.rocksdb.Snapshot;
 /** Puts the node's changes and the collector's in one order, gives each its stamp, and stages them. */
 public final class RowWriter {
     /** RocksDB as of a stamp, once the changes up to it have been drained. */
-    record Pinned(long stamp, HoleLedger.Moment holes, CompletableFuture<Snapshot> snapshot) {}
+    record Pinned(long stamp, HoleLedger.Watch holes, CompletableFuture<Snapshot> snapshot) {}
 
     private static final int TRIES_BETWEEN_DRAINS = 3;
 
@@ -74,6 +76,9 @@ public final class RowWriter {
     private volatile long lastDeletionStamp;
 
     private @Nullable Rewrites watched;
+
+    /** Present during a mend. */
+    private @Nullable ReplacedRows replaced;
 
     // What belongs to the active stage.
     private final List<Clears.Clear> stagedClears = new ArrayList<>();
@@ -186,15 +191,30 @@ public final class RowWriter {
         }
     }
 
+    private void mend(Span span, Iterable<RowChange> rows) throws RocksDBException {
+        replaced = database.salvaging(() -> new ReplacedRows(database, values, span));
+        try {
+            replace(replaced, rows);
+        } catch (HoleException _) {
+            // What is left of the span is a hole, and is fetched again.
+        } finally {
+            replaced = null;
+        }
+    }
+
     /** Each key gets a tombstone, and then its versions under new stamps. Until the end, all of the span is a hole. */
-    private void mend(Span span, List<RowChange> rows) throws RocksDBException {
-        List<Version> versions = rows.stream()
-                .filter(Version.class::isInstance)
-                .map(Version.class::cast)
-                .toList();
-        ledger.add(new Hole(span, versions.stream().mapToLong(Version::commit).reduce(stamp, Math::max)));
-        Set<ByteString> keys = database.salvaging(() -> StoredVersions.keysIn(database, span));
-        versions.forEach(version -> keys.add(version.key()));
+    private void replace(ReplacedRows own, Iterable<RowChange> rows) throws RocksDBException {
+        Span span = own.span;
+        Set<ByteString> keys = own.keys;
+        long newest = stamp;
+        for (RowChange row : rows) {
+            if (row instanceof Version version && span.contains(version.key())) {
+                keys.add(version.key());
+                own.willCompare(version);
+                newest = Math.max(newest, version.commit());
+            }
+        }
+        ledger.add(new Hole(span, newest));
         for (ByteString key : keys) {
             FlatKey flat = new FlatKey(key);
             makeRoom();
@@ -211,8 +231,8 @@ public final class RowWriter {
         List<Hole> left = new ArrayList<>();
         for (RowChange row : rows) {
             if (row instanceof Hole hole) {
-                left.add(hole);
-            } else {
+                left.add(new Hole(hole.span().within(span), hole.through()));
+            } else if (RowChunks.isIn(span, row)) {
                 write(row);
             }
         }
@@ -327,6 +347,11 @@ public final class RowWriter {
         });
     }
 
+    /** On return no mend is half done, and none gives a record of the file to a new version. */
+    public synchronized void beginErasing(ValueFile file) {
+        file.isBeingErased = true;
+    }
+
     public synchronized void stopWatching() {
         watched = null;
     }
@@ -373,7 +398,12 @@ public final class RowWriter {
     private void stage(FlatKey key, Version version, boolean mayBeReadSoon) {
         makeRoom();
         long next = nextStamp(version.commit());
-        Stored.encode(version, next, values, value.clear());
+        Stored own = replaced == null ? null : replaced.soundCopyOf(version);
+        if (own == null) {
+            Stored.encode(version, next, values, value.clear());
+        } else {
+            value.clear().put(own.withStamp(next).encoded());
+        }
         staging.active().add(key, next, value.flip());
         reader.written(key, value, mayBeReadSoon);
     }
@@ -517,6 +547,6 @@ public final class RowWriter {
 
     public synchronized Pinned pin() {
         rotate();
-        return new Pinned(stamp, ledger.now(), staging.afterDrain(database.rocks::getSnapshot));
+        return new Pinned(stamp, ledger.new Watch(ledger.now()), staging.afterDrain(database.rocks::getSnapshot));
     }
 }

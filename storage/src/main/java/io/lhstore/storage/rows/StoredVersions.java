@@ -3,14 +3,11 @@ package io.lhstore.storage.rows;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.Span;
-import io.lhstore.protocol.Keys;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.View;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -70,17 +67,6 @@ final class StoredVersions implements AutoCloseable {
             stored.close();
             throw e;
         }
-    }
-
-    /** Also those that end in a tombstone, which only a cache may still have of a block that was blanked. */
-    static Set<ByteString> keysIn(Database database, Span span) throws RocksDBException {
-        Set<ByteString> keys = new TreeSet<>(Keys.ORDER);
-        try (StoredVersions stored = in(database, span, View.NEWEST)) {
-            for (ByteString key; (key = stored.key()) != null; stored.next(key)) {
-                keys.add(key);
-            }
-        }
-        return keys;
     }
 
     void seek(ByteString key) throws RocksDBException {

@@ -48,10 +48,12 @@ public final class ValueSalvage {
             DamagedStretches damaged = new DamagedStretches(values, file);
             if (!damaged.isEmpty()) {
                 LOG.warn("{} is damaged in {}", values.path(file.id), damaged);
+                writer.beginErasing(file);
                 writer.drain();
                 database.salvaging(() -> holesIn(file, damaged)).forEach(ledger::add);
                 writer.flush();
                 values.erase(damaged.blanks());
+                file.isBeingErased = false;
             }
         } catch (IOException e) {
             throw values.failure(e);

@@ -52,17 +52,31 @@ public final class HoleLedger {
     }
 
     /** All that there were at any time from then until now. */
-    @SuppressWarnings("LockNotBeforeTry") // It only waits for the holder.
     public Holes since(Moment then) {
-        if (losing.isLocked()) {
-            losing.lock();
-            losing.unlock();
+        return new Watch(then).holes();
+    }
+
+    /** The same as {@link #since} for a reader that asks often. It passes each moment once, and keeps none alive. */
+    public final class Watch {
+        private Moment passed;
+        private Holes holes;
+
+        public Watch(Moment then) {
+            passed = then;
+            holes = then.holes;
         }
-        Holes holes = then.holes;
-        for (Moment moment = then, next; (next = moment.next) != null; moment = next) {
-            holes = moment.added == null ? holes : holes.with(moment.added);
+
+        @SuppressWarnings("LockNotBeforeTry") // It only waits for the holder.
+        public Holes holes() {
+            if (losing.isLocked()) {
+                losing.lock();
+                losing.unlock();
+            }
+            for (Moment next; (next = passed.next) != null; passed = next) {
+                holes = passed.added == null ? holes : holes.with(passed.added);
+            }
+            return holes;
         }
-        return holes;
     }
 
     /** Whether the key has been in no hole since then. It never waits, and says no if it would have to. */

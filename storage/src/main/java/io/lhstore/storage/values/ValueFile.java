@@ -43,6 +43,9 @@ public final class ValueFile {
     /** 0, or a stamp from which on no read leads here. */
     public volatile long retiredAt;
 
+    /** From before it is decided which of its records to erase, until they are erased. */
+    public volatile boolean isBeingErased;
+
     /** Whether it takes no more values. Guarded by the value log. */
     boolean sealed;
 

@@ -325,6 +325,12 @@ public final class ValueLog implements AutoCloseable {
         return files.containsKey(file.id);
     }
 
+    /** Whether a new version may point to the address. Not if the cleaner or erasure may have taken it for dead. */
+    public synchronized boolean mayPointTo(long address) {
+        ValueFile file = fileOf(address);
+        return file != null && !file.sealed && !file.isBeingErased;
+    }
+
     /** Makes sure that the file takes no more values. */
     public synchronized void seal(ValueFile file) {
         writeBuffer(heads[shards.indexOf(file.range.first())]);
