@@ -12,4 +12,4 @@ and they had restarted, which must not stop a bucket.
 A control group waits for `node trust` in the same way after a power loss that empties one disk of three, or two of five. That test has both as expected to fail.
 
 Only a witness outside the group could tell these runs apart, and it would have to store every commit's index before the answer. That is one more replica, which is what five replicas give.
-A witness that hears of commits later would notice some such losses, but never the latest. None has been built.
+A witness that hears of commits later notices most such losses, but never the latest. [Nodes now do that](../old-copies.md).

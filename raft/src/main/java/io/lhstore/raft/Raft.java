@@ -102,6 +102,13 @@ public final class Raft {
         standing = emptied ? Standing.EMPTIED : Standing.RESTARTED;
     }
 
+    /** As {@link #setEmptied}, at any time: it stops leading, and no marker that is under way can prove it. */
+    public void countAsEmptied() {
+        becomeFollower();
+        setEmptied(true);
+        boot = random.nextLong();
+    }
+
     public long applied() {
         return applied;
     }

@@ -69,7 +69,7 @@ final class Nemesis {
 
     void start() {
         if (faults.contains(Fault.OLD_DISK) || faults.contains(Fault.EMPTY_DISKS)) {
-            diskLoss.keepCopying();
+            diskLoss.beginCopying();
         }
         if (!faults.isEmpty()) {
             wires.tap(this::watch);

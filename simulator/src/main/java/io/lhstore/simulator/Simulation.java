@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.cluster.Agents;
 import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.cluster.DiskLoss;
 import io.lhstore.simulator.cluster.Fault;
 import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.cluster.Scenario;
@@ -94,6 +95,7 @@ public final class Simulation {
             } else {
                 new Simulation(world, scenarios).play(seed % LINKED_EVERY == 0, seed % RESIZED_EVERY == 3);
             }
+            DiskLoss.checkAccusations(world);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             world.trace("run", () -> "** failed: " + e);
             failure = e;

@@ -199,6 +199,7 @@ class BenchFaultsTest extends Script {
         forgetful.replaceDisk(old);
         restart(cluster.running());
         forgetful.start();
+        trustBesideEmptied(host -> !host.equals(forgetful));
 
         assertThat(get(key)).isEqualTo("kept");
         assertThat(counter("snapshots_installed")).isPositive();
@@ -476,6 +477,7 @@ class BenchFaultsTest extends Script {
         deposed.clock().setRate(100);
 
         assertValueOrRetry(await(read), "new");
+        trustBesideEmptied(witness::equals);
     }
 
     @Test

@@ -131,6 +131,7 @@ class FormerMembersFaultsTest extends Script {
         assertNobodyServes(control);
         tables.stopCatching();
         newcomers.forEach(Host::start);
+        trustBesideEmptied(newcomers::contains);
         assertThat(get("k/")).isEqualTo("after");
     }
 
@@ -159,6 +160,7 @@ class FormerMembersFaultsTest extends Script {
 
         assertNobodyServes(0);
         third.start();
+        trustBesideEmptied(host -> !host.equals(survivor));
         assertThat(get("k/")).isEqualTo("after");
     }
 

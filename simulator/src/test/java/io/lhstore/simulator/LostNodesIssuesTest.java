@@ -122,7 +122,7 @@ class LostNodesIssuesTest extends Script {
     }
 
     @KnownIssue("the value that is read")
-    void twoOldDisksOfThreeLoseNoCommitUnnoticed() {
+    void twoOldDisksThatNobodyHasHeardSinceLoseNoCommit() {
         controlNodes = 3;
         start(3, 1);
         commitUnrecorded("old");
@@ -138,8 +138,44 @@ class LostNodesIssuesTest extends Script {
         }
         others.forEach(Host::start);
         away.start();
-        seconds(10);
 
+        assertTheCommitIsRead();
+    }
+
+    @KnownIssue("the value that is read")
+    void trustInAnOldDiskThatNobodyHasHeardSinceLosesNoCommit() {
+        start(3, 1);
+        commitUnrecorded("old");
+        cluster.host(3).crash();
+        commitAndRollBack(cluster.host(1));
+        cluster.host(2).replaceDisk(Disk.empty());
+        cluster.hosts().forEach(Host::start);
+        trustBesideEmptied(_ -> true);
+
+        assertTheCommitIsRead();
+    }
+
+    @KnownIssue("the value that is read")
+    void anOldDiskOfOneReplicaServesNothingOutOfReach() {
+        replicas = 1;
+        start(1, 1);
+        commitUnrecorded("old");
+        commitAndRollBack(cluster.host(1));
+        cluster.host(1).start();
+
+        assertTheCommitIsRead();
+    }
+
+    /** Leaves all nodes stopped. */
+    private void commitAndRollBack(Host host) {
+        Disk copy = host.disk().copy();
+        commitUnrecorded("acknowledged");
+        cluster.hosts().forEach(Host::crash);
+        host.replaceDisk(copy);
+    }
+
+    private void assertTheCommitIsRead() {
+        seconds(10);
         assertThat(send(getAt(KEY, timestamp())).getValue().toStringUtf8())
                 .as("the value that is read")
                 .isEqualTo("acknowledged");

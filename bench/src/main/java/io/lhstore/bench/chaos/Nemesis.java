@@ -57,6 +57,9 @@ final class Nemesis {
     private static final int FRAMES_PER_LOSS = 300;
     private static final Duration FAILOVER = Duration.ofMillis(2500);
 
+    /** A paused process still ends the system calls that it is in. */
+    private static final Duration LAST_WRITES = Duration.ofSeconds(1);
+
     private final LocalCluster cluster;
     private final Switchboard network;
     private final Admin admin;
@@ -151,7 +154,7 @@ final class Nemesis {
             case DEAFEN -> network.cut((from, to) -> to == node);
             case MUTE -> network.cut((from, to) -> from == node);
             case FLAKY -> network.cut((from, to) -> ThreadLocalRandom.current().nextInt(FRAMES_PER_LOSS) == 0);
-            case WIPE -> loseDisk(node, () -> Folders.delete(cluster.data(node)));
+            case WIPE -> loseDisk(node, () -> {}, () -> Folders.delete(cluster.data(node)));
             case OLD_DISK -> restoreOldDisk(node);
             case FLIP_ROWS -> flippedBits.inRows(cluster.data(node));
             case FLIP_ROWS_OF_TWO ->
@@ -203,21 +206,26 @@ final class Nemesis {
     }
 
     private void restoreOldDisk(int node) {
-        if (!Files.exists(oldCopy(node))) {
-            kill(node);
-            Folders.copy(cluster.data(node), oldCopy(node));
-            restart(node);
-            Patience.awaitHealth(admin);
-            rest(2000);
-        }
-        loseDisk(node, () -> Folders.copy(oldCopy(node), cluster.data(node)));
+        loseDisk(node, () -> copyIfNeeded(node), () -> Folders.copy(oldCopy(node), cluster.data(node)));
         Folders.delete(oldCopy(node));
     }
 
+    /** The node that lags is cut off by now, so it can't tell the age of this copy. */
+    private void copyIfNeeded(int node) {
+        if (!Files.exists(oldCopy(node))) {
+            cluster.pause(node);
+            Patience.sleep(LAST_WRITES);
+            Folders.copy(cluster.data(node), oldCopy(node));
+            cluster.resume(node);
+            Patience.sleep(FAILOVER);
+        }
+    }
+
     /** The case that plain Raft gets wrong: the node forgets commits, and then meets only one that missed them. */
-    private void loseDisk(int node, Runnable loss) {
+    private void loseDisk(int node, Runnable preparation, Runnable loss) {
         int lagging = anyMemberBut(node);
         separate(List.of(lagging));
+        preparation.run();
         Patience.sleep(FAILOVER);
         kill(node);
         loss.run();

@@ -54,6 +54,7 @@ final class Checkpoints {
     private final Reserve reserve;
     private final Membership membership;
     private final Starts starts;
+    private final OldCopies oldCopies;
     private final HighWater highWater;
     private final long everyBytes;
     private final long fullEveryBytes;
@@ -77,11 +78,13 @@ final class Checkpoints {
             Replicas replicas,
             Membership membership,
             Starts starts,
+            OldCopies oldCopies,
             HighWater highWater,
             Reserve reserve) {
         this.reserve = reserve;
         this.highWater = highWater;
         this.starts = starts;
+        this.oldCopies = oldCopies;
         this.context = context;
         this.environment = environment;
         this.replicas = replicas;
@@ -98,6 +101,7 @@ final class Checkpoints {
         membership.ownership.restore(checkpoint.getOwner());
         context.setLineage(checkpoint.getLineage());
         checkpoint.getStartsList().forEach(starts::restore);
+        oldCopies.restore(checkpoint.getFolders());
         follow(checkpoint.getTable());
         context.raiseSafePoint(checkpoint.getSafePoint(), checkpoint.getDeletionsFrom());
         highWater.restore(checkpoint.getHighWater());
@@ -143,6 +147,7 @@ final class Checkpoints {
         if (!context.log.wantsSync()) {
             return;
         }
+        oldCopies.addToBatch();
         boolean erases = context.clock.now() >= eraseAt;
         if (saving || !(erases || isDue())) {
             context.log.sync();
@@ -159,6 +164,7 @@ final class Checkpoints {
                 .setHighWater(highWater.save())
                 .setLineage(context.lineage())
                 .addAllStarts(starts.all())
+                .setFolders(oldCopies.save())
                 .setOwner(membership.ownership.owner());
         List<Encoding> saved = replicas.save();
         long sequence = context.log.sync();
@@ -245,6 +251,8 @@ final class Checkpoints {
                 membership.ownership.restore(record.getOwner());
             } else if (record.hasStart()) {
                 starts.restore(record.getStart());
+            } else if (record.hasFolders()) {
+                oldCopies.restore(record.getFolders());
             } else if (record.hasLineage()) {
                 starts.prepareFor(record.getLineage());
                 context.setLineage(record.getLineage());

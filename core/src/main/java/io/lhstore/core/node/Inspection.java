@@ -34,6 +34,7 @@ final class Inspection {
     private final Membership membership;
     private final Succession succession;
     private final Starts starts;
+    private final OldCopies oldCopies;
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Mender mender;
@@ -49,6 +50,7 @@ final class Inspection {
             Membership membership,
             Succession succession,
             Starts starts,
+            OldCopies oldCopies,
             Reporter reporter,
             Checkpoints checkpoints,
             Mender mender,
@@ -62,6 +64,7 @@ final class Inspection {
         this.membership = membership;
         this.succession = succession;
         this.starts = starts;
+        this.oldCopies = oldCopies;
         this.reporter = reporter;
         this.checkpoints = checkpoints;
         this.mender = mender;
@@ -94,6 +97,9 @@ final class Inspection {
                 .addAllWarnings(context.source.warnings())
                 .addAllWarnings(bucketServices.copySlots.warnings(context.now()))
                 .addAllWarnings(succession.warnings());
+        if (membership.isRefilling()) {
+            info.getConditionBuilder().addAllWarnings(oldCopies.warnings());
+        }
         context.hotRows
                 .majority()
                 .row()

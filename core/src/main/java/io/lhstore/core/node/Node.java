@@ -57,6 +57,7 @@ public final class Node {
     private final Compatibility compatibility;
     private final Succession succession;
     private final Starts starts;
+    private final OldCopies oldCopies;
     private final Reporter reporter;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
@@ -92,9 +93,15 @@ public final class Node {
         sweeper = new Sweeper(context, replicas, coordination, admission);
         membership = new Membership(self, seeds, context, replicas);
         starts = new Starts(context, environment.network());
+        oldCopies = new OldCopies(
+                context,
+                replicas,
+                (connection, frame) ->
+                        environment.network().reply(connection, sign(frame).build()));
         succession = new Succession(context, membership, starts);
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
-        checkpoints = new Checkpoints(context, environment, replicas, membership, starts, highWater, admission.reserve);
+        checkpoints = new Checkpoints(
+                context, environment, replicas, membership, starts, oldCopies, highWater, admission.reserve);
         upkeep = new Upkeep(
                 context, replicas, environment.log(), oracleWatch, admission.reserve, admission.bulk::isYielding);
         mender = new Mender(context, replicas, admission.reserve);
@@ -111,6 +118,7 @@ public final class Node {
                 membership,
                 succession,
                 starts,
+                oldCopies,
                 reporter,
                 checkpoints,
                 mender,
@@ -126,11 +134,13 @@ public final class Node {
                 membership,
                 succession,
                 starts,
+                oldCopies,
                 highWater,
                 recovery,
                 activities,
                 inspection);
         checkpoints.recover();
+        oldCopies.noteReplayed();
         if (settings.isOn(Setting.TRUST_DISK)) {
             reception.trustDisk();
         }
@@ -161,6 +171,9 @@ public final class Node {
             return;
         }
         if (ours && from != 0 && from != context.self()) {
+            if (!oldCopies.admits(connection, frame)) {
+                return;
+            }
             context.outbox.haste.heard(frame);
             receiveFromPeer(from, frame);
         } else if (from == 0) {
@@ -212,6 +225,7 @@ public final class Node {
     public void tick(long monotonicMillis, long wallMillis) {
         context.clock.tick(monotonicMillis, wallMillis);
         starts.tick();
+        oldCopies.begin(starts);
         membership.tick();
         if (membership.isMember()) {
             replicas.tick();
@@ -274,7 +288,7 @@ public final class Node {
         replicas.newlySilent().forEach(frame::addSilent);
 
         return compatibility
-                .sign(succession.sign(starts.sign(admission.sign(frame))))
+                .sign(succession.sign(oldCopies.sign(starts.sign(admission.sign(frame)))))
                 .setFrom(context.self())
                 .setFromLoop(context.siblings.index())
                 .setBuckets(context.layout.buckets())

@@ -29,6 +29,7 @@ final class Reception {
     private final Membership membership;
     private final Succession succession;
     private final Starts starts;
+    private final OldCopies oldCopies;
     private final HighWater highWater;
     private final RecoveryDuties recovery;
     private final Activities activities;
@@ -44,6 +45,7 @@ final class Reception {
             Membership membership,
             Succession succession,
             Starts starts,
+            OldCopies oldCopies,
             HighWater highWater,
             RecoveryDuties recovery,
             Activities activities,
@@ -57,6 +59,7 @@ final class Reception {
         this.membership = membership;
         this.succession = succession;
         this.starts = starts;
+        this.oldCopies = oldCopies;
         this.highWater = highWater;
         this.recovery = recovery;
         this.activities = activities;
@@ -143,9 +146,12 @@ final class Reception {
                     "this is node " + context.self() + ", and not the process that the order was meant for");
         }
         order.getLostList().forEach(replicas::giveUp);
+        order.getLostList().forEach(oldCopies::giveUp);
         return !order.getTrust() || trustDisk()
                 ? Response.newBuilder()
-                : refusal(Code.INVALID, "the node started with an empty or damaged disk, which can't be current");
+                : refusal(
+                        Code.INVALID,
+                        "the node started with an empty or damaged disk, or an old copy, which can't be current");
     }
 
     /** The groups that an emptied disk has got back count: the others may be waiting for a recovery that needs them. */

@@ -107,6 +107,12 @@ final class Forks {
         logEmptied();
     }
 
+    void countAsEmptied() {
+        provenLevel = Integer.MAX_VALUE;
+        raft.countAsEmptied();
+        logEmptied();
+    }
+
     void logEmptied() {
         Machine machine = replica.machine();
         intactLevel = machine == null ? 0 : machine.level();

@@ -165,6 +165,12 @@ public final class Replicas {
         replica.advance();
     }
 
+    /** This disk has turned out to lack what the node once held. */
+    public void countAsEmptied() {
+        all.forEach(replica -> replica.forks.countAsEmptied());
+        List.copyOf(all).forEach(Replica::advance);
+    }
+
     /** An operator says that this node is lost for good, so no pair waits for it. */
     public void giveUp(int node) {
         absentees.giveUp(node);
@@ -360,7 +366,7 @@ public final class Replicas {
             case EMPTIED -> replica.forks.setEmptied(record.getEmptied());
             case SALVAGE -> replica.salvageLog();
             case CHANGE_NOT_SET -> {}
-            case TABLE, SAFE_POINT, LINEAGE, START, HIGH_WATER ->
+            case TABLE, SAFE_POINT, LINEAGE, START, FOLDERS, HIGH_WATER ->
                 throw new IllegalArgumentException("not about a replica");
         }
     }

@@ -192,6 +192,12 @@ public final class Outbox {
         }
     }
 
+    /** Takes back Raft's messages that have not left yet. */
+    public void dropRaft() {
+        drafts.forEach(draft -> draft.frame.clearRaft());
+        byNode.values().forEach(draft -> draft.frame.clearRaft());
+    }
+
     /** Serves again what was held back and has room now. */
     public void resumeHeld() {
         flow.resume();

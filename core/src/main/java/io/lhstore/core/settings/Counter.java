@@ -61,6 +61,8 @@ public enum Counter {
     CONFIGURATION_CHANGES,
     /** Times that a group which this node led benched the replicas that were away. */
     BENCHES,
+    /** Times that another node has shown this one's folder to be an old copy. */
+    OLD_COPIES_CAUGHT,
     SPLITS,
     SPLITS_INTO_BLANK_CHILD,
     SPLITS_OVER_TOMBSTONE,

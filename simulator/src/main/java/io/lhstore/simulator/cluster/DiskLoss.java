@@ -3,9 +3,12 @@ package io.lhstore.simulator.cluster;
 import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.wire.FolderWord;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Violation;
+import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -13,12 +16,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The faults in which nodes forget, kept within the guarantee: one strike at a time, until they are proven again. */
 public final class DiskLoss {
     static final Set<Fault> FAULTS = EnumSet.of(
             Fault.EMPTY_DISK, Fault.EMPTY_DISKS, Fault.OLD_DISK, Fault.BIT_FLIP, Fault.ROT, Fault.DESTRUCTION);
+
+    static final String OUTDATED = "folders rolled back or declared lost";
 
     private final Cluster cluster;
     private final Dice dice;
@@ -36,7 +42,25 @@ public final class DiskLoss {
         this.suspects = new ArrayList<>(cluster.hosts());
     }
 
-    public void keepCopying() {
+    /** In half of the runs no node can tell a copy's age, so that the restart rule alone must hold. */
+    public void beginCopying() {
+        if (dice.nextBoolean()) {
+            FolderWord unknown = FolderWord.newBuilder().setId(-1).build();
+            cluster.wires.tap((_, _, frame) ->
+                    frame.hasFolder() ? frame.toBuilder().setFolder(unknown).build() : frame);
+        }
+        keepCopying();
+    }
+
+    /** At the end of a run. */
+    public static void checkAccusations(World world) {
+        ToLongFunction<String> count = event -> world.counts().getOrDefault(event, 0L);
+        Violation.unless(
+                count.applyAsLong("node old_copies_caught") <= count.applyAsLong(OUTDATED),
+                () -> "a current disk was taken for an old copy");
+    }
+
+    private void keepCopying() {
         copy(dice.pick(cluster.hosts()));
         cluster.world.after(dice.scaled(50 * MILLI, 1000 * MILLI), this::keepCopying);
     }
@@ -84,6 +108,7 @@ public final class DiskLoss {
     }
 
     private void rollBack(Host host) {
+        cluster.world.count(OUTDATED, host.loops().size());
         List<List<Disk>> old = copiesOf(host);
         Iterator<Disk> disks = (dice.nextBoolean() ? old.getLast() : dice.pick(old)).iterator();
         host.loops().forEach(loop -> loop.replaceDisk(disks.next().copy()));

@@ -6,6 +6,7 @@ import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Member;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -99,7 +100,13 @@ public final class Outages {
                     + " disk would not know. Start any other nodes; or, only" + trust(doubted);
         }
         boolean mayElect = mayElect(group, configuration);
-        if (!mayElect && !emptied.isEmpty() && !doubted.isEmpty() && down.isEmpty()) {
+        List<Integer> pair = configuration.getBench().getPairList();
+        boolean trustHelps = down.isEmpty()
+                ? !doubted.isEmpty()
+                : configuration.getBench().getPhase() == Bench.Phase.BENCHED
+                        && Collections.disjoint(pair, down)
+                        && !Collections.disjoint(pair, doubted);
+        if (!mayElect && !emptied.isEmpty() && trustHelps) {
             refillWaits = true;
             return "waiting under the restart rule: " + replicas.nodes(emptied) + " came back empty while "
                     + replicas.nodes(doubted) + " restarted, and a restarted disk could be an old copy that lacks"

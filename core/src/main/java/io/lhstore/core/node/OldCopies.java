@@ -1,0 +1,203 @@
+package io.lhstore.core.node;
+
+import io.lhstore.core.replica.Replicas;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.wire.FolderWord;
+import io.lhstore.protocol.wire.Folders;
+import io.lhstore.protocol.wire.Footprint;
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.LogRecord;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.NullMarked;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Catches an old copy of a folder wherever another node has heard something later from it. Frames say how many batches
+ * their sender has synced. A {@link Witness} hears nothing from a new start until that says that it holds what was last
+ * heard. A node whose {@link FolderHistory} lacks it counts as emptied from then on, and keeps its data.
+ *
+ * <p>Only synced batches are told of, so no crash makes a folder look old. To pass proves nothing: the copy may be from
+ * after the witness last heard its node. The restart rule therefore applies all the same.
+ */
+@NullMarked
+final class OldCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(OldCopies.class);
+    private static final int FEATURE_LEVEL = 6;
+
+    /** What was heard is logged with a batch that is synced anyway, at most so often. */
+    private static final int NOTE_MILLIS = 500;
+
+    /** For so long after a start, its frames spare most peers the question. */
+    private static final int VOLUNTEER_MILLIS = 10_000;
+
+    private final Context context;
+    private final Replicas replicas;
+    private final BiConsumer<Long, Frame.Builder> replies;
+    private final FolderHistory history = new FolderHistory();
+    private final Witness witness = new Witness();
+
+    private long replayedBatches;
+    private boolean startedEmpty;
+    private long start;
+    private long volunteerUntil;
+    private long noteAt;
+    private boolean logged;
+    private boolean durable;
+
+    /** Frames name this folder. It lags behind the history's until all is out of the way that was said as the old one. */
+    private int shownId;
+
+    /** @param replies sends on a connection, since the address may lead to another process, or be in no table here */
+    OldCopies(Context context, Replicas replicas, BiConsumer<Long, Frame.Builder> replies) {
+        this.context = context;
+        this.replicas = replicas;
+        this.replies = replies;
+    }
+
+    void restore(Folders saved) {
+        history.restore(saved);
+        saved.getHeardList().forEach(witness::restore);
+    }
+
+    Folders save() {
+        return history.save().addAllHeard(witness.all()).build();
+    }
+
+    void noteReplayed() {
+        replayedBatches = context.log.durableSequence();
+        startedEmpty = context.self() == 0;
+    }
+
+    /** Call once this start has its number. Only the first call counts. */
+    void begin(Starts starts) {
+        if (start == 0) {
+            start = starts.own().getNumber();
+            volunteerUntil = context.now() + VOLUNTEER_MILLIS;
+            if (startedEmpty) {
+                history.beginAnew(newId(), 0);
+            }
+            history.add(start, replayedBatches);
+            shownId = history.id();
+        }
+    }
+
+    /** Call just before a batch is synced. */
+    void addToBatch() {
+        if (start == 0 || context.layout.featureLevel() < FEATURE_LEVEL) {
+            return;
+        }
+        if (!logged) {
+            logHistory();
+        }
+        if (context.now() >= noteAt) {
+            noteAt = context.now() + NOTE_MILLIS;
+            logNews();
+        }
+    }
+
+    /** An operator says that this node is lost for good. */
+    void giveUp(int node) {
+        witness.giveUp(node);
+        logNews();
+    }
+
+    private void logNews() {
+        List<Footprint> news = witness.takeNews();
+        if (!news.isEmpty()) {
+            log(Folders.newBuilder().addAllHeard(news));
+        }
+    }
+
+    /** After {@link Starts#sign}. */
+    Frame.Builder sign(Frame.Builder frame) {
+        if (frame.getStart() == 0 || frame.hasFolder()) {
+            return frame;
+        }
+        return frame.setFolder(context.now() < volunteerUntil ? word().setHolds(history.previous()) : word());
+    }
+
+    /** Whether a frame that {@link Starts} admits may be acted on. */
+    boolean admits(long connection, Frame frame) {
+        if (frame.getFolder().hasAsks()) {
+            answer(connection, frame);
+            return false;
+        }
+        Footprint question = witness.hear(frame);
+        if (question != null && !frame.getFolder().getAnswers()) {
+            reply(
+                    connection,
+                    frame,
+                    Frame.newBuilder().setFolder(FolderWord.newBuilder().setAsks(question)));
+        }
+        return !witness.doubts(frame.getFrom()) && !frame.getFolder().getAnswers();
+    }
+
+    /** For a node that is being filled. */
+    List<String> warnings() {
+        return history.caughtBy() == 0 ? List.of() : List.of("its " + verdict());
+    }
+
+    private String verdict() {
+        return "data folder is an old copy, or was declared lost, as node %d has shown. It keeps its data, but counts as empty until it has caught up"
+                .formatted(Loops.nodeOf(history.caughtBy(), context.layout));
+    }
+
+    private void answer(long connection, Frame frame) {
+        Footprint asked = frame.getFolder().getAsks();
+        if (shownId != history.id() || asked.getNode() != context.self()) {
+            return;
+        }
+        if (history.lacks(asked, context.log.durableSequence())) {
+            countAsEmptied(frame.getFrom());
+        } else {
+            reply(
+                    connection,
+                    frame,
+                    Frame.newBuilder()
+                            .setStart(start)
+                            .setFolder(word().setHolds(asked).setAnswers(true)));
+        }
+    }
+
+    private void countAsEmptied(int accuser) {
+        context.count(Counter.OLD_COPIES_CAUGHT);
+        replicas.countAsEmptied();
+        history.beginAnew(newId(), accuser);
+        history.add(start, context.log.durableSequence());
+        LOG.warn("This node's {}", verdict());
+        logHistory();
+        context.log.afterSync(() -> {
+            context.outbox.dropRaft();
+            shownId = history.id();
+        });
+    }
+
+    private void logHistory() {
+        logged = true;
+        log(history.save());
+        context.log.afterSync(() -> durable = true);
+    }
+
+    private int newId() {
+        return context.random.nextInt(1, Integer.MAX_VALUE);
+    }
+
+    private FolderWord.Builder word() {
+        return FolderWord.newBuilder()
+                .setId(shownId)
+                .setFound(replayedBatches)
+                .setBatch(durable ? context.log.durableSequence() : 0);
+    }
+
+    private void reply(long connection, Frame to, Frame.Builder reply) {
+        replies.accept(connection, reply.setToLoop(to.getFromLoop()));
+    }
+
+    private void log(Folders.Builder folders) {
+        context.log.append(LogRecord.newBuilder().setFolders(folders).build());
+    }
+}
