@@ -229,7 +229,11 @@ final class Mover {
             split(replica);
         } else {
             int preferred = mayTakeOver(wanted.getFirst(), placement) ? wanted.getFirst() : context.self();
-            if (preferred != context.self() && leader.isHealthy(preferred) && isReady(preferred, replica)) {
+            // Every transaction waits for the oracle's hand-over, which takes some seven syncs in a row.
+            boolean stalls = replica.group() == Groups.ORACLE
+                    && placement.getTargetCount() == 0
+                    && replica.raft().allowanceMillis() > electionMillis();
+            if (preferred != context.self() && !stalls && leader.isHealthy(preferred) && isReady(preferred, replica)) {
                 handOver(replica, leader, placement, preferred);
             }
         }
