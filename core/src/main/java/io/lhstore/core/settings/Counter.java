@@ -20,8 +20,6 @@ public enum Counter {
     COORDINATED_COMMITS,
     /** Its other work for such clients: reads, pages and outcomes. */
     COORDINATED_STEPS,
-    /** Keys that were committed in pages, with no locks. */
-    IMPORTED_KEYS,
     CONFLICTS,
     /** Keys and listings that were checked for the commits of serializable transactions. */
     RECHECKS,

@@ -121,6 +121,7 @@ public final class Outages {
                     + ". If this lasts, check the disks and the network between the nodes.";
         }
         if (up - blank.size() < majority || doubted.isEmpty()) {
+            refillWaits |= !emptied.isEmpty();
             return "waiting under the restart rule: " + replicas.nodes(blank)
                     + " came back empty or needs a snapshot, so "
                     + replicas.nodes(down) + " may have the only copy of some commits. Start " + replicas.nodes(down)
