@@ -268,8 +268,12 @@ final class BackupJob {
                         state -> state.addWarnings("no hold keeps this backup open to --since: " + e.getMessage()));
             }
         }
-        Contents own =
-                Contents.of(plan, millis, gaps.list().stream().map(Gap::encoded).toList(), written);
+        Contents own = Contents.of(
+                plan,
+                millis,
+                gaps.list().stream().map(Gap::encoded).toList(),
+                layout.parameters().getRevokedList(),
+                written);
         finish(holds, own.seal(archive));
     }
 

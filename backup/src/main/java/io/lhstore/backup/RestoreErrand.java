@@ -40,6 +40,7 @@ final class RestoreErrand {
     private final boolean attended;
     private final Errand errand;
     private final Tally tally;
+    private final Reading point;
     private final Chain chain;
     private final Contents contents;
     private final RestorePlan plan;
@@ -51,6 +52,7 @@ final class RestoreErrand {
         this.tally = tally;
         attended = crew instanceof LocalBackups;
         restores = store.admin().restores();
+        this.point = point;
         chain = point.chain();
         contents = chain.newest();
         plan = plan(point.identity());
@@ -156,7 +158,7 @@ final class RestoreErrand {
         }
     }
 
-    private ClusterJob begin(long firstJob) {
+    private ClusterJob begin(long firstJob) throws IOException {
         ClusterJob last = restores.newest().orElse(null);
         if (last != null && last.getCommand() == errand.getId()) {
             // This node has taken over from another, and must not begin again what was abandoned meanwhile.
@@ -168,6 +170,9 @@ final class RestoreErrand {
             } else if (!isRunning(last)) {
                 throw new IllegalArgumentException(Restorations.occupied(plan));
             }
+        }
+        if (Restorations.isWhole(plan) && !isRunning(last)) {
+            store.admin().copying().revoke(point.revoked(tally));
         }
         return restores.submit(
                 ClusterJob.newBuilder()

@@ -44,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  * @param millis the Unix time of its snapshot; 0 before feature level 6
  * @param keys in its own files, deletions among them
  * @param gaps what it left out; it is whole only if there is none
+ * @param revoked the serial numbers of the certificates that the cluster refused when the backup ended
  * @param parts in the order of their names; from format 2 on, their ranges follow one another and cover all positions
  */
 public record Contents(
@@ -57,6 +58,7 @@ public record Contents(
         long keys,
         List<KeyGap> gaps,
         List<Observer> observers,
+        List<String> revoked,
         List<Part> parts) {
     /** Its column prefix is in hexadecimal, and null if only triggers notify it. */
     public record Observer(String name, @Nullable String columnPrefix) {}
@@ -85,6 +87,10 @@ public record Contents(
     private static final HexFormat HEX = HexFormat.of();
 
     public static Contents of(Plan plan, long millis, List<KeyGap> gaps, List<Part> parts) {
+        return of(plan, millis, gaps, List.of(), parts);
+    }
+
+    public static Contents of(Plan plan, long millis, List<KeyGap> gaps, List<String> revoked, List<Part> parts) {
         return new Contents(
                 FORMAT,
                 plan.cluster(),
@@ -96,6 +102,7 @@ public record Contents(
                 parts.stream().mapToLong(Part::keys).sum(),
                 gaps,
                 plan.observers(),
+                revoked,
                 parts.stream().sorted(Comparator.comparing(Part::file)).toList());
     }
 
@@ -113,6 +120,7 @@ public record Contents(
                 parts.stream().mapToLong(Part::keys).sum(),
                 List.of(),
                 List.of(),
+                newest.revoked,
                 parts);
     }
 
@@ -210,6 +218,7 @@ public record Contents(
                     manifest.path("keys").asLong(),
                     gaps,
                     list(manifest.path("observers"), Observer.class),
+                    list(manifest.path("revoked"), String.class),
                     parts);
         } catch (JsonProcessingException e) {
             throw new DamagedBackupException(archive, MANIFEST, "is not a manifest");
@@ -329,6 +338,9 @@ public record Contents(
             manifest.putPOJO("parent", parent);
         }
         manifest.putPOJO("observers", observers);
+        if (!revoked.isEmpty()) {
+            manifest.putPOJO("revoked", revoked);
+        }
         ArrayNode leftOut = manifest.putArray("leftOut");
         gaps.forEach(gap -> leftOut.addObject()
                 .put("first", HEX.toHexDigits(gap.getFirst()))

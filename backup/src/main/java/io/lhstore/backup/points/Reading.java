@@ -70,6 +70,24 @@ public final class Reading implements AutoCloseable {
         return chain;
     }
 
+    /** The certificates that the newest point refuses. One is often revoked only after the harm that a restore undoes. */
+    public List<String> revoked(Tally tally) throws IOException {
+        if (!continuous) {
+            return Contents.read(archive).revoked();
+        }
+        for (Catalog.Link later : points.read().points().reversed()) {
+            if (later.timestamp() <= chain.newest().timestamp()) {
+                break;
+            }
+            try {
+                return Contents.read(points.folder(later.id())).revoked();
+            } catch (IOException | IllegalArgumentException e) {
+                tally.update(state -> state.addWarnings("the newest revocations may be missing: " + e.getMessage()));
+            }
+        }
+        return chain.newest().revoked();
+    }
+
     /** Tells the point from any other, for people too. No merge changes it. */
     public String identity() {
         Contents newest = chain.newest();

@@ -398,9 +398,15 @@ public final class Admin {
         return configure(change);
     }
 
-    /** Nodes end the connections of that client's or administrator's certificate, and refuse it for good. */
+    /**
+     * Returns once every node has ended the connections of that client's or administrator's certificate and refuses it for
+     * good, and every standby has recorded that.
+     *
+     * @throws UnavailableException naming those that have not confirmed it by the timeout. They will hear of it later
+     */
     public void revoke(BigInteger serialNumber) {
         configure(AdminRequest.Configure.newBuilder().addRevoke(serialNumber.toString(16)));
+        RevocationSpread.await(cluster);
     }
 
     private Configuration configure(AdminRequest.Configure.Builder change) {

@@ -220,4 +220,12 @@ public final class Copying {
                 ? new UnavailableException(silence)
                 : new RefusedException(unfit.values().iterator().next());
     }
+
+    /** Records that the certificates with these serial numbers are refused. */
+    public void revoke(List<String> serials) {
+        if (!serials.isEmpty()) {
+            cluster.order(AdminRequest.newBuilder()
+                    .setConfigure(AdminRequest.Configure.newBuilder().addAllRevoke(serials)));
+        }
+    }
 }

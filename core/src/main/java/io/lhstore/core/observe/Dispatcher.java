@@ -142,9 +142,13 @@ public final class Dispatcher {
 
     private void serveHere(Request request, Consumer<Response.Builder> answer) {
         TakeWork asked = request.getTakeWork();
-        asked.getHoldingList().forEach(this::renew);
-        asked.getReleasedList().forEach(this::release);
-        asked.getFailedList().forEach(this::fail);
+        asked.getHoldingList().stream().filter(ticket -> mayHold(asked, ticket)).forEach(this::renew);
+        asked.getReleasedList().stream()
+                .filter(ticket -> mayHold(asked, ticket))
+                .forEach(this::release);
+        asked.getFailedList().stream()
+                .filter(failure -> mayHold(asked, failure.getTicket()))
+                .forEach(this::fail);
         Waiter waiter =
                 new Waiter(request.getId(), answer, asked.getLimit(), context.now() + WAIT_MILLIS, asked.getRowsList());
         Market market = market(asked.getObserver());
@@ -314,6 +318,13 @@ public final class Dispatcher {
         job.dueAt = context.now() + TICKET_MILLIS;
         tickets.put(job.ticket, job);
         return job.ticket;
+    }
+
+    /** Tickets are easy to guess. */
+    private boolean mayHold(TakeWork worker, long ticket) {
+        Job job = tickets.get(ticket);
+        return job != null
+                && (worker.getRowsCount() == 0 || Rights.covers(worker.getRowsList(), job.notification.notice()));
     }
 
     private void renew(long ticket) {

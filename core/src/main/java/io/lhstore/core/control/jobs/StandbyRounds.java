@@ -7,6 +7,7 @@ import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -21,8 +22,10 @@ import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.StandbyPlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Locale;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -145,6 +148,9 @@ final class StandbyRounds {
         job.clearTrouble();
         if (Restorations.running(source.getJobsList()) != null) {
             job.setTrouble("the source is being restored, or is a standby itself");
+        } else if (!Set.copyOf(layout.parameters().getRevokedList())
+                .containsAll(source.getParameters().getRevokedList())) {
+            revoke(source.getParameters().getRevokedList());
         } else if (feed == null && plan.getNewest() == 0) {
             FeedOrder.Builder create = feedOrder();
             create.getCreateBuilder().setTimestamp(timestamp).setLimitMillis(FeedStates.DEFAULT_LIMIT.toMillis());
@@ -166,6 +172,19 @@ final class StandbyRounds {
         source.getHoldsList().stream()
                 .filter(hold -> hold.getName().startsWith(name() + "-") && hold.getTimestamp() < plan.getNewest())
                 .forEach(hold -> tell(hold(hold.getTimestamp(), 0)));
+    }
+
+    /** No snapshot is begun or confirmed until this is done, so the source can tell from the feed that it is. */
+    private void revoke(List<String> serials) {
+        Request.Builder order = admin(AdminRequest.newBuilder()
+                .setConfigure(AdminRequest.Configure.newBuilder().addAllRevoke(serials)));
+        context.questions.add(new PeerContext.Question(order.build(), whenReviewed(answer -> {
+            if (answer.getCode() == Response.Code.OK) {
+                askAt = Long.MIN_VALUE;
+            } else {
+                job.setTrouble("the source's revocations can't be taken over: " + answer.getDetail());
+            }
+        })));
     }
 
     private void keepNext(Table source) {
@@ -234,7 +253,7 @@ final class StandbyRounds {
     }
 
     private String name() {
-        return "standby-%016x-%d".formatted(layout.parameters().getCluster(), job.getId());
+        return StandbyFeeds.name(layout.parameters().getCluster(), job.getId());
     }
 
     private FeedOrder.Builder feedOrder() {
