@@ -28,6 +28,41 @@ def test_parts_share_a_feed_and_changes_come_until_they_are_acknowledged(cluster
     assert take(store.feed(row), row) == []
 
 
+def test_a_feed_that_is_created_again_takes_no_word_of_its_earlier_readers(cluster, store, row):
+    store.transact(lambda tx: tx.put(row, "", b"1"))
+    start = store.transact(lambda tx: tx.cursor())
+    store.transact(lambda tx: tx.put(row, "", b"2"))
+    cluster.run("feed", "create", row, "--from", start, "--cluster", cluster.addresses)
+    feed = store.feed(row)
+    with feed.read() as batch:
+        cluster.run("feed", "drop", row, "--cluster", cluster.addresses)
+        cluster.run("feed", "create", row, "--from", start, "--cluster", cluster.addresses)
+        for acknowledge in (batch.acknowledge, lambda: feed.acknowledge(batch.cursor())):
+            with pytest.raises(lhstore.RefusedError, match="read it again"):
+                acknowledge()
+    assert take(feed, row) == [(row, b"2")]
+
+
+def test_nobody_reads_keys_that_an_acknowledgement_has_passed_over(cluster, store, row):
+    cluster.run("feed", "create", row, "--from", "0", "--cluster", cluster.addresses)
+    feed = store.feed(row)
+    with feed.read() as batch:
+        for end in "ab":
+            assert list(batch.changes(row_prefix=row + end)) == []
+        batch.acknowledge()
+    assert take(feed, row + "b", acknowledge=False) == []
+    for prefix, acknowledge in ((row + "c", False), (row + "a", True)):
+        with pytest.raises(lhstore.RefusedError, match="a feed of their own"):
+            take(feed, prefix, acknowledge)
+
+
+def test_the_position_of_a_new_feed_is_a_cursor(cluster, store, row):
+    store.transact(lambda tx: tx.put(row, "", b"1"))
+    cluster.run("feed", "create", row, "--from", "0", "--cluster", cluster.addresses)
+    with store.snapshot() as now:
+        assert list(now.changes(store.feed(row).position(), row_prefix=row)) == [(row, "", b"1")]
+
+
 def test_asyncio_acknowledges_a_saved_cursor(cluster, store, row):
     cluster.run("feed", "create", row, "--cluster", cluster.addresses)
     store.transact(lambda tx: tx.put(row, "c", b"1"))

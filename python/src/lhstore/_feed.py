@@ -4,7 +4,8 @@ from functools import partial
 from typing import Any
 
 from lhstore._attempt import Attempt
-from lhstore._encoding import Name, read_cursor, write_cursor
+from lhstore._encoding import Name, encode, read_cursor, write_cursor
+from lhstore._errors import RefusedError
 from lhstore._listing import Listing
 from lhstore._net._cluster import Cluster
 from lhstore._parts import Stretch, positions
@@ -32,9 +33,9 @@ class Position:
         state = await self.state()
         return write_cursor(_oldest(state), state.generation)
 
-    async def acknowledge(self, cursor: str, since: int = 0) -> None:
+    async def acknowledge(self, cursor: str, **reader: Any) -> None:
         timestamp, generation = read_cursor(cursor)
-        await self._ask(acknowledge={**self._bounds, "timestamp": timestamp}, generation=generation, since=since)
+        await self._ask(acknowledge={**self._bounds, "timestamp": timestamp}, generation=generation, **reader)
 
     async def _ask(self, **order: Any) -> Message:
         return await self._cluster.ask(Request(admin={"feed": {"name": self._name, **order}}))
@@ -47,6 +48,8 @@ class Round:
         self.attempt = attempt
         self._position = position
         self._state: Message = None
+        #: The prefixes of rows and columns that its reader has asked for.
+        self._filters: set[tuple[bytes, bytes]] = set()
 
     async def open(self) -> None:
         # In this order, so that no position is above the snapshot.
@@ -56,6 +59,13 @@ class Round:
 
     def changes(self, row_prefix: Name, column_prefix: Name) -> Listing[tuple[Any, Any, bytes | None]]:
         state = self._opened()
+        rows, columns = encode(row_prefix), encode(column_prefix)
+        covered = (rows.startswith(f.row_prefix) and columns.startswith(f.column_prefix) for f in state.filters)
+        if state.filters and not any(covered):
+            raise RefusedError(
+                f"the feed {state.name} is acknowledged by a reader of other prefixes: give these keys a feed of their own"
+            )
+        self._filters.add((rows, columns))
         passes = [(part, part.timestamp, False) for part in state.parts]
         # An earlier reader may have taken keys that have been deleted since, and died before it acknowledged them.
         passes += [(part, state.kept_from, True) for part in state.parts if not part.timestamp]
@@ -79,8 +89,10 @@ class Round:
         return self.attempt.list_changes(fetch, row_prefix, column_prefix)
 
     async def acknowledge(self) -> None:
-        since = _oldest(self._opened())
-        await self._position.acknowledge(await self.attempt.cursor(), since)
+        state = self._opened()
+        filters = [{"row_prefix": rows, "column_prefix": columns} for rows, columns in self._filters]
+        cursor = await self.attempt.cursor()
+        await self._position.acknowledge(cursor, since=_oldest(state), created=state.created, filters=filters)
 
     def _opened(self) -> Message:
         if self._state is None:

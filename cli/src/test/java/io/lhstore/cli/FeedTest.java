@@ -86,6 +86,77 @@ class FeedTest {
     }
 
     @Test
+    void aFeedThatIsCreatedAgainTakesNoWordOfItsEarlierReaders() {
+        put("again1");
+        admin.admin().feeds().create("again", Cursor.EMPTY, Duration.ofDays(1));
+        Feed feed = store.feed("again").rowPrefix("again");
+        try (Feed.Batch first = feed.read()) {
+            first.acknowledge();
+            admin.admin().feeds().drop("again");
+            admin.admin().feeds().create("again", Cursor.EMPTY, Duration.ofDays(1));
+
+            try (Feed.Batch next = first.next()) {
+                assertThatThrownBy(next::acknowledge).hasMessageContaining("read it again");
+            }
+            assertThatThrownBy(() -> feed.acknowledge(first.cursor())).hasMessageContaining("read it again");
+        }
+        assertThat(take(feed)).hasSize(1);
+    }
+
+    @Test
+    void nobodyReadsKeysThatAnAcknowledgementHasPassedOver() {
+        admin.admin().feeds().create("filtered");
+        put("filtered-a", "filtered-b");
+        String summary = run("client", "changes --feed filtered --row-prefix filtered-a")
+                .err()
+                .strip();
+        String cursor = summary.substring(summary.lastIndexOf(' ') + 1);
+        run("client", "feed ack filtered --part 1/1 " + cursor).ok();
+
+        Feed feed = store.feed("filtered");
+        assertThatThrownBy(() -> feed.rowPrefix("filtered-b").read()).hasMessageContaining("a feed of their own");
+        assertThatThrownBy(() -> take(feed.rowPrefix("filtered-ab"))).hasMessageContaining("a feed of their own");
+        assertThat(take(feed.rowPrefix("filtered-a"))).isEmpty();
+        run("client", "changes --from " + cursor).ok();
+    }
+
+    @Test
+    void aSecondPrefixNeverWidensAScan() {
+        put("narrow1", "narrow2");
+        Scan narrow = Scan.all().rowPrefix("narrow1");
+        try (Snapshot now = store.snapshot()) {
+            assertThat(now.scan(narrow.rowPrefix("narrow"))).hasSize(1);
+        }
+        assertThatThrownBy(() -> narrow.rowPrefix("narrow2")).isInstanceOf(IllegalArgumentException.class);
+    }
+
+    @Test
+    void onlyAnAdministratorMovesAStandbysFeed() {
+        String name = "standby-0123456789abcdef-7";
+        admin.admin().feeds().create(name);
+
+        assertThatThrownBy(() -> take(store.feed(name))).hasMessageContaining("admin certificate");
+    }
+
+    @Test
+    void aReaderEndsOrCutsTheLastLineOfItsFile() throws IOException, InterruptedException {
+        admin.admin().feeds().create("torn");
+        put("torn1");
+        String command = "changes --feed torn --row-prefix torn";
+        String line = run("client", command).ok();
+        for (String before : List.of(line + "{\"row\":\"" + "}".repeat(100_000), line.strip())) {
+            Path out = Files.writeString(folder.resolve("torn"), before);
+
+            cli.process(List.of(as("client", command)))
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(out.toFile()))
+                    .start()
+                    .waitFor();
+
+            assertThat(Files.readString(out)).isEqualTo(line + line);
+        }
+    }
+
+    @Test
     void importTakesWhatTheCommandPrints() {
         run("admin", "feed create piped").ok();
         put("piped1");

@@ -55,7 +55,9 @@ public final class Scan {
         LimitExceededException.check("a row prefix", prefix.length, Limits.ROW_BYTES, "bytes");
         return new Scan(
                 from,
-                filter.toBuilder().setRowPrefix(ByteString.copyFrom(prefix)).build(),
+                filter.toBuilder()
+                        .setRowPrefix(narrower(filter.getRowPrefix(), prefix))
+                        .build(),
                 gaps);
     }
 
@@ -63,11 +65,21 @@ public final class Scan {
         return rowPrefix(Keys.utf8(prefix));
     }
 
+    private static ByteString narrower(ByteString earlier, byte[] prefix) {
+        ByteString later = ByteString.copyFrom(prefix);
+        if (!later.startsWith(earlier) && !earlier.startsWith(later)) {
+            throw new IllegalArgumentException("no key has both prefixes: give each prefix a scan of its own");
+        }
+        return later.startsWith(earlier) ? later : earlier;
+    }
+
     public Scan columnPrefix(byte[] prefix) {
         LimitExceededException.check("a column prefix", prefix.length, Limits.COLUMN_BYTES, "bytes");
         return new Scan(
                 from,
-                filter.toBuilder().setColumnPrefix(ByteString.copyFrom(prefix)).build(),
+                filter.toBuilder()
+                        .setColumnPrefix(narrower(filter.getColumnPrefix(), prefix))
+                        .build(),
                 gaps);
     }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.FeedCursor;
 import io.lhstore.cli.shared.Moment;
 import io.lhstore.cli.shared.Point;
 import io.lhstore.cli.shared.ScanOptions;
@@ -134,9 +135,8 @@ public final class FeedCommands {
 
         @Override
         public Integer call() {
-            Cursor reached = Cursor.parse(cursor);
             try (Store store = cluster.connect()) {
-                ScanOptions.inPart(part, store.feed(name)::part).acknowledge(reached);
+                FeedCursor.acknowledge(ScanOptions.inPart(part, store.feed(name)::part), cursor);
                 return Exit.DONE;
             }
         }

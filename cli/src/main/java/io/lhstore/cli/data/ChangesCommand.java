@@ -2,6 +2,7 @@ package io.lhstore.cli.data;
 
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.FeedCursor;
 import io.lhstore.cli.shared.Moment;
 import io.lhstore.cli.shared.Point;
 import io.lhstore.cli.shared.ScanOptions;
@@ -19,7 +20,6 @@ import io.lhstore.client.feed.Feed;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -111,12 +111,15 @@ public final class ChangesCommand implements Callable<Integer> {
             throw new BadInputException("give either --from or --feed");
         } else if (feed == null && ack) {
             throw new BadInputException("--ack needs --feed");
-        } else if (ack && !Files.isRegularFile(Path.of("/dev/stdout"))) {
+        } else if (ack && !Files.isRegularFile(TornLine.OUTPUT)) {
             throw new BadInputException("--ack needs a file as standard output, since the lines in a pipe are lost"
                     + " if its reader dies. Run `feed ack` once they have been dealt with");
         }
         try (Store store = cluster.connect();
                 JsonLinesWriter out = new JsonLinesWriter(new Stdout())) {
+            if (follow || feed != null) {
+                TornLine.remove();
+            }
             if (feed != null) {
                 read(which.of(store.feed(feed)), out);
                 return Exit.DONE;
@@ -150,7 +153,7 @@ public final class ChangesCommand implements Callable<Integer> {
                         "%,d changed up to timestamp %d, with gaps: the next run needs the same --from%n",
                         printed, later.timestamp());
             } else {
-                reportComplete(later.cursor());
+                reportComplete(later.timestamp(), later.cursor().toString());
             }
             which.reportGaps();
         }
@@ -167,7 +170,7 @@ public final class ChangesCommand implements Callable<Integer> {
                 later = later == null ? store.snapshot() : later;
                 print(changes(earlier, later, last == null ? scan : scan.after(last), bare), out);
                 bare = false;
-                out.writeComplete(later.cursor());
+                out.writeComplete(later.timestamp(), later.cursor().toString());
                 if (earlier != null) {
                     earlier.close();
                 }
@@ -190,7 +193,7 @@ public final class ChangesCommand implements Callable<Integer> {
             print(batch.changes(), out);
             out.flush();
             acknowledge(batch);
-            reportComplete(batch.cursor());
+            reportComplete(batch.cursor().timestamp(), FeedCursor.text(batch.cursor(), which.scan()));
         }
     }
 
@@ -204,7 +207,7 @@ public final class ChangesCommand implements Callable<Integer> {
                     batch = done == null ? reader.read() : done.next();
                 }
                 print(last == null ? batch.changes() : batch.changesAfter(last), out);
-                out.writeComplete(batch.cursor());
+                out.writeComplete(batch.cursor().timestamp(), FeedCursor.text(batch.cursor(), which.scan()));
                 batch.close();
                 done = batch;
                 batch = null;
@@ -234,8 +237,8 @@ public final class ChangesCommand implements Callable<Integer> {
         last = null;
     }
 
-    private void reportComplete(Cursor cursor) {
-        System.err.printf("%,d changed, complete up to timestamp %d, cursor %s%n", printed, cursor.timestamp(), cursor);
+    private void reportComplete(long timestamp, String cursor) {
+        System.err.printf("%,d changed, complete up to timestamp %d, cursor %s%n", printed, timestamp, cursor);
     }
 
     /** Opening a snapshot at a bare timestamp does not show that this cluster issued it. */

@@ -3,7 +3,6 @@ package io.lhstore.cli.text;
 import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.UnsafeByteOperations;
-import io.lhstore.client.Cursor;
 import io.lhstore.client.Key;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,10 +29,10 @@ public final class JsonLinesWriter implements Closeable {
     }
 
     /** Sends on all lines so far. The timestamp is a string, since many readers of JSON round such large numbers. */
-    public void writeComplete(Cursor cursor) throws IOException {
+    public void writeComplete(long timestamp, String cursor) throws IOException {
         json.writeStartObject();
-        json.writeStringField("complete", Long.toString(cursor.timestamp()));
-        json.writeStringField("cursor", cursor.toString());
+        json.writeStringField("complete", Long.toString(timestamp));
+        json.writeStringField("cursor", cursor);
         end();
         flush();
     }

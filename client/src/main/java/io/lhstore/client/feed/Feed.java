@@ -13,7 +13,9 @@ import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.table.FeedFilters;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.FeedFilter;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
 import io.lhstore.protocol.wire.FeedState;
@@ -59,7 +61,7 @@ public final class Feed {
         return new Feed(driver, name, scan.part(number, count));
     }
 
-    /** Reads only these rows. An acknowledgement passes over the others. */
+    /** Reads only these rows. Once it has acknowledged, the feed refuses readers of others. */
     public Feed rowPrefix(byte[] prefix) {
         return new Feed(driver, name, scan.rowPrefix(prefix));
     }
@@ -68,7 +70,7 @@ public final class Feed {
         return rowPrefix(Keys.utf8(prefix));
     }
 
-    /** Reads only these columns. An acknowledgement passes over the others. */
+    /** Reads only these columns. Once it has acknowledged, the feed refuses readers of others. */
     public Feed columnPrefix(byte[] prefix) {
         return new Feed(driver, name, scan.columnPrefix(prefix));
     }
@@ -81,6 +83,9 @@ public final class Feed {
     public Batch read() {
         // In this order, so that no position is above the snapshot.
         FeedState state = state();
+        if (!FeedFilters.cover(state.getFiltersList(), List.of(filter()))) {
+            throw new RefusedException(FeedFilters.refusal(name));
+        }
         return new Batch(state, positionOf(state).timestamp(), BlockingTransaction.begin(driver));
     }
 
@@ -91,20 +96,28 @@ public final class Feed {
 
     /**
      * Says that all changes up to that cursor have been dealt with, for a caller that no longer has their batch. It
-     * returns once that is durable. An earlier cursor than the feed's changes nothing.
+     * returns once that is durable. An earlier cursor than the feed's changes nothing. Any other from before the
+     * feed was created is refused.
      */
     public void acknowledge(Cursor cursor) {
         if (cursor.timestamp() > driver.awaitInTime(Engine::timestamp)) {
             throw new IllegalArgumentException("the cursor " + cursor + " is in the future");
         }
-        acknowledge(0, cursor);
+        FeedOrder.Builder order = FeedOrder.newBuilder();
+        // Without prefixes, this need not be the reader that the cursor came from.
+        acknowledge(filter().equals(FeedFilter.getDefaultInstance()) ? order : order.addFilters(filter()), cursor);
     }
 
-    private void acknowledge(long since, Cursor cursor) {
-        var unused = ask(FeedOrder.newBuilder()
-                .setGeneration(cursor.generation())
-                .setSince(since)
-                .setAcknowledge(bounds().setTimestamp(cursor.timestamp())));
+    private void acknowledge(FeedOrder.Builder order, Cursor cursor) {
+        var unused =
+                ask(order.setGeneration(cursor.generation()).setAcknowledge(bounds().setTimestamp(cursor.timestamp())));
+    }
+
+    private FeedFilter filter() {
+        return FeedFilter.newBuilder()
+                .setRowPrefix(scan.filter().getRowPrefix())
+                .setColumnPrefix(scan.filter().getColumnPrefix())
+                .build();
     }
 
     private FeedState state() {
@@ -195,7 +208,12 @@ public final class Feed {
 
         /** Says that all its changes have been dealt with, and returns once that is durable. It may be closed by then. */
         public void acknowledge() {
-            Feed.this.acknowledge(since, cursor);
+            Feed.this.acknowledge(
+                    FeedOrder.newBuilder()
+                            .setSince(since)
+                            .setCreated(from.getCreated())
+                            .addFilters(filter()),
+                    cursor);
         }
 
         @Override

@@ -55,6 +55,7 @@ public final class Feeds {
             Cursor kept = from.timestamp() == 0 ? now.cursor() : from;
             FeedOrder.Create.Builder create = FeedOrder.Create.newBuilder()
                     .setTimestamp(kept.timestamp())
+                    .setNow(now.timestamp())
                     .setFromEmpty(from.timestamp() == 0)
                     .setLimitMillis(TimeUnit.MILLISECONDS.convert(limit));
             cluster.order(AdminRequest.newBuilder()

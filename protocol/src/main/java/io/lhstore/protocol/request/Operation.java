@@ -1,7 +1,6 @@
 package io.lhstore.protocol.request;
 
 import io.lhstore.protocol.Timestamps;
-import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -183,7 +182,7 @@ public enum Operation {
                         ? STANDBY
                         : admin.getJob().getSubmit().hasContinuous() ? CONTINUOUS_BACKUP : JOB;
             case FEED ->
-                FeedStates.defines(admin.getFeed()) || ContinuousPlans.movesFeed(admin.getFeed())
+                FeedStates.defines(admin.getFeed()) || FeedStates.movesJobsFeed(admin.getFeed())
                         ? DEFINE_FEED
                         : USE_FEED;
             case ACTION_NOT_SET -> UNKNOWN;

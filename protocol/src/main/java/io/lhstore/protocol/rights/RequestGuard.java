@@ -68,10 +68,7 @@ public final class RequestGuard {
                 !rights.write().isEmpty()
                         || (request.hasEnlist() && request.getEnlist().getWorker() == 0);
             case ASK_BACKLOG -> rights.readsAll() || !request.getAskBacklog().getList();
-            // A feed has one position for all rows.
-            case USE_FEED ->
-                rights.readsAll()
-                        || request.getAdmin().getFeed().getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET;
+            case USE_FEED -> mayUse(request.getAdmin().getFeed());
             default -> false;
         };
     }
@@ -119,6 +116,14 @@ public final class RequestGuard {
 
     private boolean mayRead(List<KeyName> keys) {
         return keys.stream().allMatch(key -> rights.mayRead(Coordinator.keyOf(key)));
+    }
+
+    /** A feed has one position for all rows. To move it takes changes from its reader, and so is a write. */
+    private boolean mayUse(FeedOrder order) {
+        ByteString right = ByteString.copyFromUtf8("feed:" + order.getName() + ":");
+        return order.getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET
+                || (rights.readsAll()
+                        && (!order.hasAcknowledge() || rights.write().stream().anyMatch(right::startsWith)));
     }
 
     /** Whoever folds a combiner's queue may have more rights, and writes the keys that its records name. */

@@ -5,7 +5,6 @@ import io.lhstore.protocol.wire.BackupLag;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
 import io.lhstore.protocol.wire.ContinuousPlan;
-import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.PointsProgress;
 import java.time.Duration;
 import java.util.List;
@@ -35,11 +34,6 @@ public final class ContinuousPlans {
     /** The name of the feed that keeps the changes since its newest point. */
     public static String feed(ClusterJobOrBuilder job) {
         return FEED_PREFIX + job.getId();
-    }
-
-    /** Whether it acknowledges such a feed. From anybody but the job, that costs a full copy. */
-    public static boolean movesFeed(FeedOrder order) {
-        return order.hasAcknowledge() && order.getName().matches(FEED_PREFIX + "\\d+");
     }
 
     /** Its last error, or nothing if that is over. */

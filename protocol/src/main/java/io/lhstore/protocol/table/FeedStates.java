@@ -56,6 +56,11 @@ public final class FeedStates {
         return order.hasCreate() || order.hasDrop();
     }
 
+    /** Whether it acknowledges the feed of a continuous backup or a standby. From another, that costs a full copy. */
+    public static boolean movesJobsFeed(FeedOrder order) {
+        return order.hasAcknowledge() && order.getName().matches("(backup:|standby-\\p{XDigit}{16}-)\\d+");
+    }
+
     /** What is wrong with the order, or null. */
     public static @Nullable String problem(FeedOrder order) {
         if (order.getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET) {
@@ -67,6 +72,9 @@ public final class FeedStates {
             return limit < 1000 || limit > LONGEST_LIMIT_MILLIS
                     ? "a feed's limit is from a second to a year"
                     : problem(order.getCreate().getTimestamp());
+        }
+        if (order.getSerializedSize() > FeedFilters.MOST_BYTES) {
+            return "the reader's prefixes are too long together";
         }
         FeedPart part = order.hasRead() ? order.getRead() : order.getAcknowledge();
         if (Long.compareUnsigned(part.getFirst(), part.getLast()) > 0) {

@@ -137,6 +137,18 @@ class RightsTest {
     }
 
     @Test
+    void onlyItsOwnReaderMovesAFeed() {
+        Rights reader = new Rights("search", List.of(ByteString.EMPTY), List.of(copyFromUtf8("feed:search:")));
+        RequestGuard guard = new RequestGuard(reader, ByteString::toByteArray);
+        for (String feed : List.of("search", "search2")) {
+            assertThat(guard.answer(request("admin { feed { name: ROW read {} } }", feed)))
+                    .isNull();
+            assertThat(guard.answer(request("admin { feed { name: ROW acknowledge {} } }", feed)) == null)
+                    .isEqualTo(feed.equals("search"));
+        }
+    }
+
+    @Test
     void anImportedAdditionNeedsTheRightToWhatItAddsTo() {
         Rights adder = new Rights("adder", List.of(), List.of(copyFromUtf8("a"), copyFromUtf8("combiner:c:")));
         RequestGuard guard = new RequestGuard(adder, ByteString::toByteArray);

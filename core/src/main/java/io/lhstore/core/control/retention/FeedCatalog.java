@@ -2,6 +2,7 @@ package io.lhstore.core.control.retention;
 
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.FeedFilters;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -175,6 +176,7 @@ public final class FeedCatalog {
                 FeedState.newBuilder()
                         .setName(order.getName())
                         .setGeneration(order.getGeneration())
+                        .setCreated(create.getNow())
                         .setKeptFrom(create.getTimestamp())
                         .setKeptMillis(Timestamps.millis(create.getTimestamp()))
                         .setLimitMillis(create.getLimitMillis())
@@ -190,14 +192,21 @@ public final class FeedCatalog {
             return tooOld("the cursor is too old: it is from another cluster, or from before a recovery");
         } else if (behind >= done.getTimestamp()) {
             return Response.newBuilder();
-        } else if (behind < order.getSince() || done.getTimestamp() < feed.getKeptFrom()) {
+        } else if (behind < order.getSince()
+                || done.getTimestamp() < Math.max(feed.getKeptFrom(), feed.getCreated())
+                || (order.hasCreated() && order.getCreated() != feed.getCreated())) {
             return refusal("these changes were read before the feed " + feed.getName() + " was created: read it again");
+        } else if (!FeedFilters.cover(order.getFiltersList(), feed.getFiltersList())) {
+            return refusal(FeedFilters.refusal(feed.getName()));
         }
         List<FeedPart> parts = FeedParts.advanced(feed.getPartsList(), done);
         if (parts.size() > MOST_PARTS) {
             return refusal("the feed " + feed.getName() + " has " + MOST_PARTS + " parts already: read it in fewer");
         }
         FeedState.Builder next = feed.toBuilder().clearParts().addAllParts(parts);
+        if (feed.getFiltersCount() == 0) {
+            next.addAllFilters(order.getFiltersList());
+        }
         long oldest = FeedParts.oldest(parts);
         if (oldest > feed.getKeptFrom()) {
             next.setKeptFrom(oldest).setKeptMillis(Math.max(feed.getKeptMillis(), Timestamps.millis(oldest)));

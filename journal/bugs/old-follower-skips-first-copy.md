@@ -1,0 +1,16 @@
+# A dropped feed's follower acknowledged its successor
+
+**Found by** a model tester. A follower hung while its feed was dropped and created again from 0. It woke and acknowledged, and the new reader got 0 of 100 keys.
+
+**Cause.** An acknowledgement named its feed only by name. The guard compared where the reader had begun with the feed's position, which never refuses a reader that began at 0.
+
+**Fix.** A feed records a timestamp from its creation. A batch's acknowledgement carries it, through `next()` too, and must match. A bare cursor must be later than it.
+
+**Options that lost.** The table's version would do for batches, but a saved cursor can't be compared with it. A timestamp serves both, and also stops saved cursors from clients of 0.5.0.
+
+**What is left,** by reading. A follower of 0.5.0 that goes on with `next()` is not caught, nor is anybody if a program of 0.5.0 creates both feeds.
+A bare cursor passes if the drop and the creation both fall between a reader's question for the position and its snapshot, which are one round trip apart.
+
+**Tests.** `FeedTest.aFeedThatIsCreatedAgainTakesNoWordOfItsEarlierReaders`, and its twin in `test_feeds.py`. Both failed without the fix.
+
+**Cost.** Ten bytes for each feed in the table.
