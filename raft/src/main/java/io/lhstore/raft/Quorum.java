@@ -37,7 +37,8 @@ final class Quorum {
             if (standing == Standing.VOID && !host.isGivenUp(bench.getPair(i))) {
                 return false;
             }
-            pairIsEnough &= standing != Standing.VOID;
+            // An empty disk has also forgotten which process is its partner, should two run as that node.
+            pairIsEnough &= standing.isIntact() || (standing == Standing.EMPTIED && host.isCaught(bench.getPair(i)));
             allIntact &= standing.isIntact();
             anyProven |= standing == Standing.PROVEN;
         }

@@ -58,6 +58,11 @@ public interface RaftHost {
         return false;
     }
 
+    /** Whether that node, which may be this one, counts as emptied for an old copy, and not for an empty disk. */
+    default boolean isCaught(int node) {
+        return false;
+    }
+
     /** This leader has appended a step of a bench. */
     default void benchChanged(Configuration configuration) {}
 

@@ -266,6 +266,12 @@ final class SimulatedReplica implements RaftHost {
         return node == givenUp;
     }
 
+    /** The wider quorums, since no two processes run as one node here. */
+    @Override
+    public boolean isCaught(int node) {
+        return true;
+    }
+
     @Override
     public boolean isPrompt(int node) {
         return simulation.random.nextInt(8) > 0;

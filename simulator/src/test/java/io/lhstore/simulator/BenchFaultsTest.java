@@ -207,17 +207,20 @@ class BenchFaultsTest extends Script {
     }
 
     @Test
-    void anEmptiedOneOfThePairIsRefilledByTheProvenOne() {
+    void anEmptiedOneOfThePairWaitsForTheBenchedNodeAndNoOperator() {
         start(3, 1);
         Runnable reconnect = isolate(cluster.host(3).port());
         seconds(17);
         put("k/", "kept");
         restartEmpty(cluster.host(2));
         seconds(3);
+        CompletableFuture<String> read = read(client(), "k/");
+        seconds(5);
+        assertThat(read).isNotDone();
 
-        assertThat(get("k/")).isEqualTo("kept");
-        assertThat(cluster.host(2).inspect().getRefilling()).isFalse();
         reconnect.run();
+
+        assertThat(await(read)).isEqualTo("kept");
     }
 
     @Test

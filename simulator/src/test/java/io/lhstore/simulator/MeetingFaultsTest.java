@@ -133,8 +133,9 @@ class MeetingFaultsTest extends Script {
         voters.forEach(Host::crash);
         voters.getLast().replaceDisk(Disk.empty());
         Runnable speedUp = voters.getLast().slowLog(6 * SECOND);
-        List.of(voters.getFirst(), voters.getLast()).forEach(Host::start);
-        cluster.admin(voters.getFirst(), AdminRequest.newBuilder().setTrust(true));
+        voters.forEach(Host::start);
+        voters.subList(0, 2)
+                .forEach(host -> cluster.admin(host, AdminRequest.newBuilder().setTrust(true)));
 
         eventually(
                 "a leader is elected",
@@ -144,7 +145,6 @@ class MeetingFaultsTest extends Script {
                                         .filter(copy -> copy.getLeader() != 0)
                                         .isPresent()));
         speedUp.run();
-        voters.get(1).start();
     }
 
     private NodeInfo inspect(Client client, Host host) {

@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -191,6 +192,24 @@ class OldCopiesTest extends Script {
 
         assertThat(lost.inspect().getCountersMap()).containsEntry("old_copies_caught", 1L);
         assertThat(get(KEY)).isEqualTo("acknowledged");
+    }
+
+    /** A frame from the time that the machine was rolled back from. */
+    @Test
+    void aRunningNodeThatLacksWhatItWasHeardToHaveCountsAsEmptied() {
+        start(3, 1);
+        Host rolledBack = leader(0);
+        Wires.Tap future = (from, _, frame) -> from.equals(rolledBack.port()) && frame.getStart() != 0
+                ? frame.toBuilder()
+                        .setFolder(frame.getFolder().toBuilder().setBatch(1_000_000))
+                        .build()
+                : frame;
+        cluster.wires.tap(future);
+        seconds(1);
+        cluster.wires.untap(future);
+        seconds(1);
+
+        assertThat(counter("old_copies_caught")).isOne();
     }
 
     @Test

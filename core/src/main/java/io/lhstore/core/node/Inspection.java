@@ -91,6 +91,7 @@ final class Inspection {
                 .setSafePoint(context.safePoint())
                 .putAllCounters(context.counters.byName());
         info.getConditionBuilder()
+                .setCaught(oldCopies.isCaught())
                 .setAgainstInit(membership.objection())
                 .addAllObservers(dispatcher.loads())
                 .addAllWarnings(context.surroundings.warnings())

@@ -81,6 +81,7 @@ final class OldCopies {
                 history.beginAnew(newId(), 0);
             }
             history.add(start, replayedBatches);
+            replicas.noteCaught(context.self(), isCaught());
             shownId = history.id();
         }
     }
@@ -126,6 +127,9 @@ final class OldCopies {
             answer(connection, frame);
             return false;
         }
+        if (frame.hasFolder()) {
+            replicas.noteCaught(frame.getFrom(), frame.getFolder().getCaught());
+        }
         Footprint question = witness.hear(frame);
         if (question != null && !frame.getFolder().getAnswers()) {
             reply(
@@ -136,9 +140,13 @@ final class OldCopies {
         return !witness.doubts(frame.getFrom()) && !frame.getFolder().getAnswers();
     }
 
+    boolean isCaught() {
+        return history.caughtBy() != 0;
+    }
+
     /** For a node that is being filled. */
     List<String> warnings() {
-        return history.caughtBy() == 0 ? List.of() : List.of("its " + verdict());
+        return isCaught() ? List.of("its " + verdict()) : List.of();
     }
 
     private String verdict() {
@@ -166,6 +174,7 @@ final class OldCopies {
     private void countAsEmptied(int accuser) {
         context.count(Counter.OLD_COPIES_CAUGHT);
         replicas.countAsEmptied();
+        replicas.noteCaught(context.self(), true);
         history.beginAnew(newId(), accuser);
         history.add(start, context.log.durableSequence());
         LOG.warn("This node's {}", verdict());
@@ -189,6 +198,7 @@ final class OldCopies {
     private FolderWord.Builder word() {
         return FolderWord.newBuilder()
                 .setId(shownId)
+                .setCaught(isCaught())
                 .setFound(replayedBatches)
                 .setBatch(durable ? context.log.durableSequence() : 0);
     }

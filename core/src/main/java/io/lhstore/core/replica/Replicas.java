@@ -22,6 +22,8 @@ import io.lhstore.raft.Tuning;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,6 +59,9 @@ public final class Replicas {
 
     /** The groups that each node is named to inherit. */
     final Int2IntOpenHashMap heirsByNode = new Int2IntOpenHashMap();
+
+    /** The nodes whose folders, by their last word, have been caught as old copies. */
+    final IntSet caught = new IntOpenHashSet();
 
     private final Context context;
     private final SnapshotReceiver receiver;
@@ -163,6 +168,14 @@ public final class Replicas {
     public void trust(Replica replica) {
         replica.raft().trust();
         replica.advance();
+    }
+
+    public void noteCaught(int node, boolean isCaught) {
+        if (isCaught) {
+            caught.add(node);
+        } else {
+            caught.remove(node);
+        }
     }
 
     /** This disk has turned out to lack what the node once held. */

@@ -5,6 +5,7 @@ import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -105,6 +106,7 @@ public final class Outages {
                 ? !doubted.isEmpty()
                 : configuration.getBench().getPhase() == Bench.Phase.BENCHED
                         && Collections.disjoint(pair, down)
+                        && pair.stream().filter(emptied::contains).allMatch(this::isCaught)
                         && !Collections.disjoint(pair, doubted);
         if (!mayElect && !emptied.isEmpty() && trustHelps) {
             refillWaits = true;
@@ -135,6 +137,11 @@ public final class Outages {
                 + trust(doubted);
     }
 
+    private boolean isCaught(int node) {
+        NodeInfo info = survey.info(node);
+        return info != null && info.getCondition().getCaught();
+    }
+
     private boolean controlMayElect() {
         return mayElect(
                 Groups.CONTROL, replicas.configurationOf(Objects.requireNonNull(layout.placement(Groups.CONTROL))));
@@ -153,7 +160,7 @@ public final class Outages {
                 intact.stream().filter(id -> !replicas.isUnproven(group, id)).toList();
         List<Integer> pair = configuration.getBench().getPairList();
         boolean pairSuffices = configuration.getBench().getPhase() == Bench.Phase.BENCHED
-                && up.containsAll(pair)
+                && pair.stream().allMatch(id -> intact.contains(id) || isCaught(id))
                 && (intact.containsAll(pair) || pair.stream().anyMatch(proven::contains));
         int majority = voters.size() / 2 + 1;
         return pairSuffices
