@@ -24,6 +24,7 @@ The asker keeps 10 MiB in memory, and the rest in `spill/`. The writer reads all
 A disk that is short of room fetches the other replicas' rows in the same way, and no longer takes a cut history for a whole copy.
 
 If no replica is whole, a donor counts for the commits between the end of its own hole and, if it is behind, the end of the asker's. The asker's own versions fill the rest, and the hole shrinks to the donor's.
+A donor whose hole reaches as far [gives one value](bugs/replicas-lose-different-versions.md).
 
 No feature level is needed. An asker of 0.5.0 sets no patience, and gets one part or `UNABLE`. A cut page from a donor of 0.5.0 is taken like any donor's with an older hole.
 Holes that 0.5.0 has left are asked for again at each start, since verdicts are not stored. They are mended if any replica still has the versions.

@@ -42,6 +42,9 @@ class LargeMendsTest extends Script {
     /** Over a third of a frame, and more than a node keeps in memory. */
     private static final int MANY = 400;
 
+    /** A seed for the rot of one key. */
+    private static final long TAKES_THE_NEWEST = 2;
+
     private static MemoryRows rows(Host host) {
         return host.disk().rows();
     }
@@ -285,6 +288,31 @@ class LargeMendsTest extends Script {
         List<Version> mended = versions(leader);
         dead.start();
         assertThat(mended.equals(history)).isTrue();
+    }
+
+    @Test
+    void replicasThatHaveEachLostAnotherVersionGetAllOfThemBack() {
+        retentionMillis = 60_000;
+        startWithHistory(0);
+        List<Host> holders =
+                cluster.layout.replicas(0).stream().map(cluster::host).toList();
+        Hold<PeerMessage> questions = hold(PeerMessage.class, PeerMessage::hasMendRequest);
+        List<Version> history = new ArrayList<>();
+        for (Host host : holders) {
+            put(KEY, "version " + history.size());
+            seconds(1);
+            history.add(versions(host).getLast());
+            rows(host).rot(SPAN, TAKES_THE_NEWEST);
+            rows(host).scrub();
+            assertThat(versions(host)).doesNotContain(history.getLast());
+        }
+        questions.stopCatching();
+        seconds(20);
+        for (Host host : holders) {
+            for (Version version : history) {
+                assertThat(rows(host).read(version.key(), version.commit() + 1)).isEqualTo(version);
+            }
+        }
     }
 
     @Test

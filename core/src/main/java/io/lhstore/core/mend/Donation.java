@@ -38,6 +38,9 @@ final class Donation {
     private long markerBytes;
     private @Nullable Hole firstHole;
 
+    /** The version with which the asker's hole ends. Its checksum vouches for it, whatever else is missing here. */
+    private @Nullable Version lastValue;
+
     Donation(Rows.Export export, Span span, MendRequest request, int pageBytes) {
         this.export = export;
         this.span = span;
@@ -80,8 +83,9 @@ final class Donation {
         }
         Hole hole = known.at(span.from());
         if (hole != null && isSpoiledBy(hole)) {
+            readOnForLastValue();
             close();
-            return damaged(new Hole(span.within(hole.span()), hole.through()));
+            return damagedIn(new Hole(span.within(hole.span()), hole.through()));
         } else if (takesParts()) {
             return with(rows).setTo(span.to()).setRest(rest);
         }
@@ -89,10 +93,37 @@ final class Donation {
         return MendAnswer.newBuilder().setVerdict(Verdict.UNABLE);
     }
 
+    private boolean wantsLastValue() {
+        return request.getTakesEarlierHole() && span.isOneKey() && lastValue == null;
+    }
+
+    private void noteIfLastValue(RowChange row) {
+        if (row instanceof Version version && version.commit() == request.getThrough() && wantsLastValue()) {
+            lastValue = version;
+        }
+    }
+
+    private void readOnForLastValue() {
+        while (wantsLastValue()) {
+            List<RowChange> chunk = export.next(pageBytes);
+            if (chunk.isEmpty()) {
+                return;
+            }
+            chunk.forEach(this::noteIfLastValue);
+        }
+    }
+
+    private MendAnswer.Builder damagedIn(Hole hole) {
+        return damaged(hole)
+                .setRows(
+                        with(lastValue == null ? List.of() : List.of(lastValue)).getRows());
+    }
+
     private void add(RowChange row, List<RowChange> rows) {
         if (row instanceof Hole hole && firstHole == null) {
             firstHole = hole;
         }
+        noteIfLastValue(row);
         ByteString key = RowChunks.keyOf(row);
         if (!span.contains(key)) {
             return;
@@ -117,7 +148,7 @@ final class Donation {
         Hole hole = firstHole;
         boolean isInHole = hole != null && hole.span().contains(span.from());
         if (hole != null && isInHole && isSpoiledBy(hole)) {
-            return damaged(hole);
+            return damagedIn(hole);
         } else if (hole != null) {
             span = span.endingAt(isInHole ? hole.span().to() : hole.span().from());
         }

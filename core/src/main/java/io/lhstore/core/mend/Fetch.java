@@ -20,7 +20,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +43,14 @@ final class Fetch implements SharedRows.Watcher {
     /** The bucket has been split, cleared or replaced. */
     record Overtaken() implements Outcome {}
 
+    private record Damaged(int node, long through) {}
+
     /** If so much is written to the keys while an answer's parts arrive, it spares the heap and is tried again. */
     private static final long MOST_NOTED_BYTES = Limits.FRAME_BYTES;
 
     private final Context context;
     private final Patience patience;
+    private final IntPredicate isRemoved;
     private final Replica replica;
     private final @Nullable Machine machine;
     private final @Nullable Range range;
@@ -55,8 +58,10 @@ final class Fetch implements SharedRows.Watcher {
     private final long appliedAtFirst;
     private final Deque<Integer> unasked;
 
-    /** Those whose holes end before this one, by that end. They are asked again if nobody is whole. */
-    private final TreeMap<Long, Integer> lessDamaged = new TreeMap<>();
+    /** If nobody is whole, these are asked again for what they have, first the one whose hole ends first. */
+    private final List<Damaged> damaged = new ArrayList<>();
+
+    private boolean isLastResort;
 
     private final List<Integer> unheard = new ArrayList<>();
     private final List<Supplier<List<RowChange>>> noted = new ArrayList<>();
@@ -69,7 +74,8 @@ final class Fetch implements SharedRows.Watcher {
     private @Nullable Splice splice;
     private long deadline;
 
-    Fetch(Context context, Patience patience, Replica replica, Hole hole) {
+    Fetch(Context context, Patience patience, Replica replica, Hole hole, IntPredicate isRemoved) {
+        this.isRemoved = isRemoved;
         this.context = context;
         this.patience = patience;
         this.replica = replica;
@@ -137,20 +143,27 @@ final class Fetch implements SharedRows.Watcher {
         span = question.span();
         if (answer == null) {
             return notedBytes > MOST_NOTED_BYTES ? new Failed(span, through, List.of(context.self())) : null;
-        } else if (answer.getVerdict() == Verdict.SOUND || answer.getVerdict() == Verdict.EARLIER) {
+        } else if (answer.getVerdict() == Verdict.SOUND
+                || answer.getVerdict() == Verdict.EARLIER
+                || !answer.getRows().isEmpty()) {
             return take(question, answer);
         } else if (answer.getVerdict() != Verdict.DAMAGED || answer.getThrough() == 0) {
             unheard.add(question.node);
-        } else if (answer.getThrough() < through) {
-            lessDamaged.put(answer.getThrough(), question.node);
+        } else if (!isLastResort && answer.getThrough() < (span.isOneKey() ? Long.MAX_VALUE : through)) {
+            damaged.add(new Damaged(question.node, answer.getThrough()));
+            damaged.sort(Comparator.comparingLong(Damaged::through));
         }
         return askNext();
     }
 
     private @Nullable Outcome askNext() {
         closeQuestion();
-        boolean isLastResort = unasked.isEmpty();
-        if (isLastResort && lessDamaged.isEmpty()) {
+        isLastResort = unasked.isEmpty();
+        if (isLastResort && !unheard.stream().allMatch(isRemoved::test)) {
+            // A single value would leave a hole that a replica which returns, and is behind, can't mend.
+            damaged.removeIf(other -> other.through >= through);
+        }
+        if (isLastResort && damaged.isEmpty()) {
             return new Failed(span, through, unheard);
         }
         MendRequest.Builder request = MendRequest.newBuilder()
@@ -160,7 +173,7 @@ final class Fetch implements SharedRows.Watcher {
                 .setApplied(appliedAtFirst)
                 .setThrough(through)
                 .setTakesEarlierHole(isLastResort);
-        int node = isLastResort ? lessDamaged.pollFirstEntry().getValue() : unasked.remove();
+        int node = isLastResort ? damaged.removeFirst().node : unasked.remove();
         question = new Question(context, patience, node, request);
         return null;
     }
@@ -177,7 +190,7 @@ final class Fetch implements SharedRows.Watcher {
 
     private @Nullable Outcome take(Question donor, MendAnswer answer) {
         if (splice == null) {
-            splice = new Splice(context, donor, answer.getVerdict() == Verdict.EARLIER, through);
+            splice = new Splice(context, donor, answer.getVerdict(), through);
             deadline = context.now() + patience.leastMillis();
         }
         if (splice.state() == Splice.State.READING) {

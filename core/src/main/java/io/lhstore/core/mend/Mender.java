@@ -239,7 +239,8 @@ public final class Mender implements Mending {
         Replica holder = replicas.holding(Keys.position(span.from()));
         Range range = holder == null ? null : holder.range();
         if (holder != null && range != null) {
-            fetch = new Fetch(context, patience, holder, new Hole(span.within(Span.of(range)), through));
+            fetch = new Fetch(
+                    context, patience, holder, new Hole(span.within(Span.of(range)), through), this::isRemoved);
             proceed();
         } else {
             clearUnclaimed(span);

@@ -8,6 +8,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.wire.MendAnswer.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.NullMarked;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.NullMarked;
 /**
  * Joins this replica's versions to a donor's that are whole only between two commits: after the donor's own hole, or, if
  * it is behind, up to the end of this replica's. A key's versions come in order, so a donor that has the version with which
- * a hole ends has all before it. A donor that is current and whole needs nothing joined.
+ * a hole ends has all before it. One whose own hole reaches as far gives only that version.
  */
 @NullMarked
 final class Splice {
@@ -37,16 +38,16 @@ final class Splice {
     private State state = State.READING;
 
     /** @param through that of this replica's hole */
-    Splice(Context context, Question donor, boolean isBehind, long through) {
+    Splice(Context context, Question donor, Verdict verdict, long through) {
         this.context = context;
         this.donor = donor;
         this.through = through;
-        low = donor.lacksThrough();
-        high = isBehind ? through : Long.MAX_VALUE;
+        low = verdict == Verdict.DAMAGED ? through - 1 : donor.lacksThrough();
+        high = verdict == Verdict.SOUND ? Long.MAX_VALUE : through;
         own = new Parcel(context);
         if (low != 0 && low >= through) {
             state = State.NO_USE;
-        } else if (isBehind) {
+        } else if (verdict != Verdict.SOUND) {
             context.rows.export(donor.span(), this::checkAndRead);
         } else if (low != 0) {
             context.rows.export(donor.span(), this::read);

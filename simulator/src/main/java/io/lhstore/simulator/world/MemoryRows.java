@@ -177,6 +177,9 @@ public final class MemoryRows implements Rows {
     private void write(RowChange change, Undo undo) {
         rot.note(change);
         switch (change) {
+            // Real rows pass over a replayed version that a table lists, even if its value is lost.
+            case Version version
+            when holes.at(version.key()) != null && version.equals(rot.valueless(version.key())) -> {}
             case Version version ->
                 replace(version.key(), history(version.key()).with(version), undo);
             case RollbackMarker marker ->

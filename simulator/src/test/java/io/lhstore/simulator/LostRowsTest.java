@@ -1,0 +1,124 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Span;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.SweepTask.Action;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+
+/** What is open about damage that no current replica is free of. */
+class LostRowsTest extends SweepScript {
+    private static final Span EVERYTHING = Span.of(Range.ALL);
+    private static final String BEYOND = "the keys beyond the lost one";
+    private static final String READABLE = "what a replica still has is readable";
+
+    @KnownIssue(READABLE)
+    void holesThatOverlapAreMendedIfTheyLackDifferentKeys() {
+        start(3, 1);
+        store("kept", keys("site", 3));
+        awaitRest();
+        seconds(1);
+        long through = timestamp();
+        for (int i = 0; i < 3; i++) {
+            lose(cluster.hosts().get(i), i, new RowChange.Hole(EVERYTHING, through));
+        }
+        assertBecomesReadable(leader(0).disk().rows().keys().getFirst(), 0);
+    }
+
+    @KnownIssue(READABLE)
+    void aReplicaThatNeedsASnapshotMendsATablesHole() {
+        settings = settings.with(Setting.TAIL_BYTES, 1024).with(Setting.TAIL_DISK_BYTES, 1);
+        start(3, 1);
+        store("kept", keys("site", 1));
+        seconds(1);
+        ByteString key = leader(0).disk().rows().keys().getFirst();
+        Host behind = followers(0).getLast();
+        behind.crash();
+        store("x".repeat(200), keys("later", 40));
+        seconds(5);
+        cluster.running()
+                .forEach(host -> host.disk().rows().rot(Span.of(Span.of(key).positions()), 1));
+        behind.start();
+        assertBecomesReadable(key, 0);
+    }
+
+    @KnownIssue(READABLE)
+    void aVersionBeforeALostOneStaysReadable() {
+        start(3, 1);
+        store("first", keys("site", 1));
+        store("second", keys("site", 1));
+        seconds(1);
+        ByteString key = leader(0).disk().rows().keys().getFirst();
+        long second = leader(0).disk().rows().read(key, Long.MAX_VALUE).commit();
+        long first = leader(0).disk().rows().read(key, second).commit();
+        // With this seed, the newest value goes.
+        cluster.hosts().forEach(host -> host.disk().rows().rot(Span.of(key), 2));
+        assertBecomesReadable(key, first);
+    }
+
+    private static void lose(Host host, int row, RowChange.Hole hole) {
+        List<RowChange> left = new ArrayList<>(host.disk().rows().everything(Range.ALL));
+        left.set(row, hole);
+        host.disk().rows().write(0, List.of(new RowChange.Mend(hole.span(), left)));
+    }
+
+    private void assertBecomesReadable(ByteString key, long commit) {
+        cluster.running().forEach(host -> host.disk().rows().scrub());
+        seconds(20);
+        boolean isReadable = leader(0).disk().rows().holes().isWholeFrom(key, commit);
+        giveUp(Range.ALL);
+        assertThat(isReadable).as(READABLE).isTrue();
+    }
+
+    /** Nothing else would let the cluster come to rest. */
+    private void giveUp(Range range) {
+        cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(range))));
+    }
+
+    @KnownIssue(BEYOND)
+    void aDeletionGoesOnBeyondALostStretch() {
+        start(3, 1);
+        store("old", keys("site", 30));
+        assertItGoesBeyond(key -> Span.of(Span.of(key).positions()), task(Action.DELETE));
+    }
+
+    @KnownIssue(BEYOND)
+    void aRewindGoesOnBeyondALostValue() {
+        start(3, 1);
+        long before = timestamp();
+        store("new", keys("site", 30));
+        assertItGoesBeyond(Span::of, task(Action.REWIND).setTo(before));
+    }
+
+    private void assertItGoesBeyond(Function<ByteString, Span> lostAround, SweepTask.Builder task) {
+        awaitRest();
+        seconds(1);
+        List<String> keys = keys("site", 30).stream()
+                .sorted(Comparator.comparing(Recorded::encode, Keys.ORDER))
+                .toList();
+        Span lost = lostAround.apply(Recorded.encode(keys.getFirst()));
+        cluster.hosts().forEach(host -> host.disk().rows().rot(lost, 1));
+        ClusterJob job = submit(task);
+        seconds(20);
+        List<String> beyond = values(keys.subList(1, keys.size()));
+
+        giveUp(lost.positions());
+        reach(job, now -> now.getState() != State.RUNNING);
+        assertThat(values(keys)).containsOnly(ABSENT);
+        assertThat(beyond).as(BEYOND).containsOnly(ABSENT);
+    }
+}
