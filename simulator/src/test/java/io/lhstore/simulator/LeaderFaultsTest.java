@@ -78,7 +78,7 @@ class LeaderFaultsTest extends Script {
         start(3, 1);
         List<Long> timestamps = new ArrayList<>();
         for (long hours : new long[] {0, 5, -5, -5}) {
-            leader(Groups.ORACLE).clock().shiftWall(hours * 3_600_000);
+            shiftAllClocks(hours);
             seconds(1);
             timestamps.add(await(write(someone, "at " + timestamps.size(), "k/")));
         }
@@ -100,7 +100,7 @@ class LeaderFaultsTest extends Script {
         put("k/", "new");
         for (int jumps = 0; jumps < 2; jumps++) {
             Host oracle = leader(Groups.ORACLE);
-            oracle.clock().shiftWall(10 * 3_600_000);
+            shiftAllClocks(10);
             seconds(2);
             oracle.crash();
             timestamp();
@@ -140,7 +140,7 @@ class LeaderFaultsTest extends Script {
         Client holder = client();
         Recorded txn = begin(holder);
         put("k/", "new");
-        leader(Groups.ORACLE).clock().shiftWall(10 * 3_600_000);
+        shiftAllClocks(10);
         seconds(30);
 
         assertThat(await(on(holder, () -> txn.get(List.of("k/"))))).containsEntry("k/", "old");
@@ -265,5 +265,10 @@ class LeaderFaultsTest extends Script {
         assertThat(cluster.leader(Groups.CONTROL)).isEmpty();
         control.stopCatching();
         crashed.start();
+    }
+
+    /** The oracle would not follow its own alone. */
+    private void shiftAllClocks(long hours) {
+        cluster.hosts().forEach(host -> host.clock().shiftWall(hours * 3_600_000));
     }
 }

@@ -263,7 +263,7 @@ public final class SweepPasses implements JobKind {
     /** 0 while the time of day is unknown. */
     private long expiredBefore(SweepTask rule, long timestamp) {
         long wall = wallMillis.getAsLong();
-        // The oracle follows its own clock forward, and one wrong clock must not make every key old.
+        // Timestamps may be far ahead of the time, and that must not make every key old.
         long millis = Math.min(Timestamps.millis(timestamp), wall) - rule.getAfterMillis();
         return wall == 0 ? 0 : Timestamps.ofMillis(Math.max(1, millis));
     }
