@@ -54,7 +54,7 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         ownBackups = false;
         finishLoading(beginRestore(backup), entries);
         seconds(100);
-        expireOnce(90_000);
+        stop(expireOnce(90_000));
         loseWithoutSurvivor();
 
         refill(backup, entries);
