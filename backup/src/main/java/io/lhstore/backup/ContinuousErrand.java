@@ -1,6 +1,7 @@
 package io.lhstore.backup;
 
 import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Tally;
 import io.lhstore.backup.points.PointArchive;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.table.ContinuousPlans;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class ContinuousErrand {
     private ContinuousErrand() {}
 
-    static void run(Store store, Archive archive, Errand errand) throws IOException {
+    static void run(Store store, Archive archive, Errand errand, Tally tally) throws IOException {
         Layout layout = store.admin().copying().confirmedLayout();
         if (BackupJob.isBeingRestored(layout.jobs())) {
             throw new IllegalArgumentException(
@@ -41,13 +42,17 @@ final class ContinuousErrand {
                 .build());
         refuse(ContinuousPlans.problem(plan.build()));
         points.claim(layout.parameters().getCluster(), plan.getKeepMillis());
-        points.change(catalog -> catalog.keeping(plan.getKeepMillis()));
+        // This throws if the command has gone while the place was slow.
+        tally.add(0, 0);
         store.admin()
                 .continuousBackup()
-                .record(ClusterJob.newBuilder()
-                        .setCommand(errand.getId())
-                        .setContinuous(plan.setUrl(archive.url()))
-                        .build());
+                .record(
+                        ClusterJob.newBuilder()
+                                .setCommand(errand.getId())
+                                .setContinuous(plan.setUrl(archive.url()))
+                                .build(),
+                        errand.getContinuous());
+        points.change(catalog -> catalog.keeping(plan.getKeepMillis()));
     }
 
     private static void refuse(@Nullable String objection) {

@@ -8,6 +8,7 @@ import io.lhstore.backup.points.LinkMerge;
 import io.lhstore.backup.points.MergePolicy;
 import io.lhstore.backup.points.PointArchive;
 import io.lhstore.backup.points.Pruner;
+import io.lhstore.backup.points.Scrub;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -60,6 +61,7 @@ final class ContinuousWork implements Carrier.Work {
         taker = points;
         chores = List.of(
                 pruning,
+                new Chore("checking", new Scrub(archive, points::copyAnew)::pass),
                 new Chore("merging", own -> merge(archive, MergePolicy::small, own)),
                 new Chore("merging", own -> merge(archive, MergePolicy::large, own)));
         try {

@@ -29,7 +29,7 @@ final class Errands {
         switch (errand.getKindCase()) {
             case BACKUP -> new BackupJob(store, archive, crew, errand, tally).run();
             case RESTORE -> RestoreErrand.run(store, archive, crew, byTimestamp(errand, archive), tally);
-            case CONTINUOUS -> ContinuousErrand.run(store, archive, errand);
+            case CONTINUOUS -> ContinuousErrand.run(store, archive, errand, tally);
             case MERGE -> {
                 use(errand.getMerge().getLinksList(), tally);
                 PartMerger.run(archive, errand.getMerge(), Archive::at, tally);

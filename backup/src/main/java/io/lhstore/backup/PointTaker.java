@@ -44,6 +44,7 @@ final class PointTaker {
     private final String feed;
     private final Tally tally;
     private volatile boolean copyingAll;
+    private volatile boolean distrustsChain;
 
     PointTaker(Store store, PointArchive archive, Crew crew, ClusterJob job, Tally tally) {
         this.store = store;
@@ -57,6 +58,11 @@ final class PointTaker {
 
     boolean isCopyingAll() {
         return copyingAll;
+    }
+
+    /** Makes the next point a full copy. */
+    void copyAnew() {
+        distrustsChain = true;
     }
 
     /** Gives up what earlier tries have left unfinished, but for a full copy that can go on. */
@@ -77,6 +83,11 @@ final class PointTaker {
     }
 
     Catalog take(Layout layout) throws IOException {
+        if (distrustsChain) {
+            // Without its feed, a later carrier can't go on with the chain either.
+            feeds.drop(feed);
+            distrustsChain = false;
+        }
         // In this order, so that another director's point can't make the feed seem ahead.
         Optional<Long> position = position();
         Catalog catalog = archive.readOwn(layout.parameters().getCluster());
@@ -106,6 +117,9 @@ final class PointTaker {
         copyingAll = full;
         try {
             backup.run();
+            if (full) {
+                distrustsChain = false;
+            }
         } catch (RuntimeException e) {
             if (Errands.isRefusal(e)
                     || (e instanceof CancellationException && position().isEmpty())) {

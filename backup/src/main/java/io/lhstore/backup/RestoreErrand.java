@@ -63,6 +63,11 @@ final class RestoreErrand {
         try (Reading point = new Reading(archive, choice.timestamp(), tally)) {
             try {
                 if (errand.getRestore().getOnlyCheck() && errand.getRestore().getRangesCount() == 0) {
+                    if (errand.getRestore().getTo() == 0) {
+                        point.readOthers(link -> BackupCheck.run(link, crew, errand, tally));
+                        // The report is of the newest point.
+                        tally.update(state -> state.clearKeys().clearBytes().clearGaps());
+                    }
                     BackupCheck.run(point.chain(), crew, errand, tally);
                 } else {
                     new RestoreErrand(store, point, crew, errand, tally).run(choice.job());

@@ -141,8 +141,12 @@ public record Catalog(
     }
 
     Catalog next() {
+        return as(version + 1);
+    }
+
+    Catalog as(long number) {
         boolean dated = links.stream().anyMatch(link -> link.millis != 0);
-        return new Catalog(dated ? FORMAT : format, version + 1, cluster, keepMillis, oldest, links, drafts, retired);
+        return new Catalog(dated ? FORMAT : format, number, cluster, keepMillis, oldest, links, drafts, retired);
     }
 
     /** Comes before the folder, so that no crash leaves one that nobody knows of. */

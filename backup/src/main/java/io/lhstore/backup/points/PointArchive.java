@@ -22,6 +22,8 @@ import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The place of a continuous backup. A change of its catalog claims the file of the next version, so that a director
@@ -31,6 +33,7 @@ public final class PointArchive {
     /** A version's name is free again once it is so far behind. Whoever has used one checks afterwards that it was not. */
     private static final int VERSIONS_KEPT = 8;
 
+    private static final Logger LOG = LoggerFactory.getLogger(PointArchive.class);
     private static final Pattern VERSION = Pattern.compile("catalog\\.(\\d{12})\\.json\\.gz");
 
     public interface Change {
@@ -43,6 +46,8 @@ public final class PointArchive {
 
     /** The last one that was read or written, so that all who hold a catalog share its links. */
     private @Nullable Known known;
+
+    private String warning = "";
 
     private record Known(ByteString digest, Catalog catalog) {}
 
@@ -101,10 +106,32 @@ public final class PointArchive {
             }
             long newest = newestOf(index.list());
             if (bytes != null && isKept(version, newest) && (bytes.length > 0 || version == newest)) {
-                return decode(bytes, version);
+                Catalog catalog = decode(bytes, version);
+                warning = "";
+                return catalog != null ? catalog : standIn(version);
             }
             version = newest;
         }
+    }
+
+    /** What is wrong with the catalog that was last read, or nothing. */
+    synchronized String warning() {
+        return warning;
+    }
+
+    /** The newest sound catalog, under that version. If it lacks a point, the feed is ahead, and a full copy follows. */
+    private Catalog standIn(long version) throws IOException {
+        String flaw = index + "/" + name(version) + " is garbled";
+        Set<String> names = index.list();
+        for (long old = version - 1; names.contains(name(old)); old--) {
+            Catalog earlier = decode(index.readAll(name(old)), old);
+            if (earlier != null) {
+                warning = flaw + ", so an earlier catalog is used, which may lack the newest points";
+                LOG.warn("{}", warning);
+                return earlier.as(version);
+            }
+        }
+        throw new DamagedBackupException(flaw);
     }
 
     /** Gives the catalog with the change, which may be tried on several versions. */
@@ -219,7 +246,8 @@ public final class PointArchive {
         return ByteString.copyFrom(Digests.of("SHA-256").digest(bytes));
     }
 
-    private Catalog decode(byte[] bytes, long version) {
+    /** Null if it is garbled. */
+    private @Nullable Catalog decode(byte[] bytes, long version) {
         ByteString digest = digest(bytes);
         if (known != null && known.catalog.version() == version && known.digest.equals(digest)) {
             return known.catalog;
@@ -238,6 +266,11 @@ public final class PointArchive {
         } catch (IOException e) {
             // These bytes are in memory, so they are at fault.
         }
-        throw new DamagedBackupException(index + "/" + name(version) + " is garbled, or of a later release");
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
+            in.transferTo(OutputStream.nullOutputStream());
+        } catch (IOException e) {
+            return null;
+        }
+        throw new DamagedBackupException(index + "/" + name(version) + " is of a later release, or is no catalog");
     }
 }

@@ -70,6 +70,19 @@ public final class Reading implements AutoCloseable {
         return chain;
     }
 
+    public interface LinkReader {
+        void read(Chain link) throws IOException;
+    }
+
+    /** Gives each link that only other points need, one at a time, since a week's manifests would fill the heap. */
+    public void readOthers(LinkReader reader) throws IOException {
+        for (Catalog.Link link : continuous ? points.read().links() : List.<Catalog.Link>of()) {
+            if (chain.links().stream().noneMatch(own -> own.contents().backup() == link.id())) {
+                reader.read(points.open(List.of(link)));
+            }
+        }
+    }
+
     /** The certificates that the newest point refuses. One is often revoked only after the harm that a restore undoes. */
     public List<String> revoked(Tally tally) throws IOException {
         if (!continuous) {
@@ -117,6 +130,10 @@ public final class Reading implements AutoCloseable {
         }
         renewer = Thread.ofVirtual().unstarted(() -> renew(mark));
         Catalog catalog = points.read();
+        String warning = points.warning();
+        if (!warning.isEmpty()) {
+            tally.update(state -> state.addWarnings(warning));
+        }
         return points.open(catalog.chainOf(pointAt(catalog, timestamp)));
     }
 

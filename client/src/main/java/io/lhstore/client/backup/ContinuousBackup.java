@@ -1,5 +1,6 @@
 package io.lhstore.client.backup;
 
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
 import io.lhstore.protocol.table.ContinuousPlans;
@@ -35,13 +36,27 @@ public final class ContinuousBackup {
      * @param keep how far back the points reach; null for what the place last had, or else 7 days
      */
     public void start(String url, @Nullable Duration every, @Nullable Duration keep) {
-        anyNode.accept(Errand.newBuilder()
+        anyNode.accept(order(url, every, keep));
+    }
+
+    /** The errand of {@link #start}. A node that gets round to it late can't undo a later order with it. */
+    public Errand order(String url, @Nullable Duration every, @Nullable Duration keep) {
+        List<ClusterJob> seen = jobs.order(JobOrder.newBuilder());
+        return Errand.newBuilder()
                 .setId(new SecureRandom().nextLong())
                 .setUrl(url)
                 .setContinuous(Errand.Continue.newBuilder()
                         .setEveryMillis(millis(every))
-                        .setKeepMillis(millis(keep)))
-                .build());
+                        .setKeepMillis(millis(keep))
+                        .setFollows(runningCommand(seen))
+                        .setLastJob(
+                                seen.stream().mapToLong(ClusterJob::getId).max().orElse(0)))
+                .build();
+    }
+
+    private static long runningCommand(List<ClusterJob> jobs) {
+        ClusterJob running = ContinuousPlans.running(jobs);
+        return running == null ? 0 : running.getCommand();
     }
 
     /** A time of zero must be refused, and not pass for none. */
@@ -64,11 +79,17 @@ public final class ContinuousBackup {
     }
 
     /** For the node that has claimed the place: has the cluster record the job, or change the one that runs. */
-    public void record(ClusterJob wanted) {
+    public void record(ClusterJob wanted, Errand.Continue order) {
         Runnable overtaken = jobs.patience();
         List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
         while (all.stream().noneMatch(job -> job.getCommand() == wanted.getCommand())) {
             overtaken.run();
+            if (order.hasFollows()
+                    && (runningCommand(all) != order.getFollows()
+                            || all.stream().anyMatch(job -> job.hasContinuous() && job.getId() > order.getLastJob()))) {
+                throw new RefusedException(
+                        "a later order about the continuous backup has overtaken this one: see `lhstore status`");
+            }
             ClusterJob running = ContinuousPlans.running(all);
             long newest = all.stream().mapToLong(ClusterJob::getRound).max().orElse(0);
             all = jobs.order(
