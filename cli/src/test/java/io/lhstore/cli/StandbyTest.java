@@ -11,6 +11,10 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.standby.SourceClient;
+import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.StandbyPlan;
 import io.lhstore.server.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -38,6 +42,9 @@ class StandbyTest {
                     .hasMessageContaining("its own");
             cli.run("standby", "start", "--of", east.addresses(), "--source-tls=" + admin(east), "--tls=" + admin(west))
                     .ok();
+
+            assertThat(askAsStandbyOf(source, west).getDetail()).contains("another");
+            assertThat(askAsStandbyOf(source, east).getCode()).isEqualTo(Response.Code.OK);
 
             put(source, "new");
             source.transact(tx -> {
@@ -75,7 +82,14 @@ class StandbyTest {
             west.start(1);
             assertThat(cli.run("standby", "promote", "--after=" + copied, "--tls=" + admin(west))
                             .ok())
-                    .startsWith("promoted, with snapshot ");
+                    .startsWith("promoted, with snapshot "
+                            + new Cursor(
+                                    standby.admin()
+                                            .standby()
+                                            .status()
+                                            .orElseThrow()
+                                            .timestamp(),
+                                    copied.generation()));
 
             try (Snapshot snapshot = standby.snapshot()) {
                 assertThat(standby.observers().pending(snapshot)).hasSize(3);
@@ -83,6 +97,15 @@ class StandbyTest {
             put(standby, "mine");
             assertThat(rows(standby)).containsExactlyInAnyOrder("kept", "new", "mine");
             assertThatThrownBy(() -> standby.admin().standby().abandon()).hasMessageContaining("nothing was dropped");
+        }
+    }
+
+    private static Response askAsStandbyOf(Store source, LocalCluster atItsAddress) {
+        StandbyPlan.Builder plan =
+                StandbyPlans.of(atItsAddress.addresses(), admin(atItsAddress).toString()).getStandby().toBuilder();
+        plan.setGeneration(source.admin().table().getParameters().getCluster());
+        try (SourceClient client = new SourceClient(StandbyPlans.source(plan))) {
+            return client.ask(StandbyPlans.HEADER).join();
         }
     }
 

@@ -10,7 +10,10 @@ import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -20,8 +23,11 @@ import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Health;
@@ -33,6 +39,7 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -222,7 +229,6 @@ class StandbyFaultsTest extends Script {
                 await(on(reader, () -> reader.engine.call(null, getAt(LOW, half).build(), 10_000)));
         assertThat(answer.getCode()).isEqualTo(Response.Code.TOO_OLD);
         sites.promote();
-        eventually("its feed is dropped", () -> cluster.layout.feeds().isEmpty());
     }
 
     @Test
@@ -357,6 +363,193 @@ class StandbyFaultsTest extends Script {
         assertThat(cluster.layout.feeds()).isEmpty();
         follow();
         sites.promote();
+    }
+
+    @Test
+    void itAnswersOnlyAtTheSnapshotsThatItHasCopied() {
+        keepVersionsForLong();
+        follow();
+        long earlier = status().timestamp();
+        long commit = await(write(someone, "new", LOW));
+        sites.awaitCaughtUp();
+        seconds(3);
+
+        for (long between : List.of(earlier + 1, commit + 1)) {
+            Response answer = askStandby(getAt(LOW, between));
+            assertThat(answer.getCode()).isEqualTo(Response.Code.TOO_OLD);
+            assertThat(answer.getDetail()).contains("standby");
+        }
+        assertThat(askStandby(getAt(LOW, earlier)).getValue().toStringUtf8()).contains("old");
+    }
+
+    @Test
+    void itListsNoChangesFromBeforeItsFirstCopy() {
+        keepVersionsForLong();
+        seconds(1);
+        long before = timestamp();
+        await(write(someone, null, LOW));
+        follow();
+        long first = status().timestamp();
+        put(LOW, "again");
+        sites.awaitCaughtUp();
+
+        Request.Builder changes = Request.newBuilder().setKey(Keys.startOf(0)).setTimestamp(status().timestamp());
+        changes.getChangesBuilder().setSince(before).getFilterBuilder().setLast(Range.ALL.last());
+        assertThat(askStandby(changes).getCode()).isEqualTo(Response.Code.TOO_OLD);
+        changes.getChangesBuilder().setSince(first);
+        assertThat(askStandby(changes).getEntriesList()).hasSize(1);
+    }
+
+    @Test
+    void aNewOracleWithAnOlderTableGivesNoOlderSnapshot() {
+        follow();
+        long next = copyOnlyTheLowerHalfOf("new");
+        Host oracle = standby.leader(Groups.ORACLE).orElseThrow();
+        Host control = standby.leader(Groups.CONTROL).orElseThrow();
+        Host heir = standby.hosts().stream()
+                .filter(host -> !host.equals(oracle) && !host.equals(control))
+                .findFirst()
+                .orElseThrow();
+        List<Hold<?>> holds = new ArrayList<>();
+        holds.add(new Hold<>(standby.wires, RaftMessage.class, sent -> sent.getGroup() == Groups.CONTROL)
+                .to(heir.port()));
+        holds.add(new Hold<>(standby.wires, PeerMessage.class, PeerMessage::hasDirective).to(heir.port()));
+        sites.cut = _ -> false;
+        eventually("it is shown", () -> await(on(reader, reader.engine::timestamp)) >= next);
+
+        standby.hosts().stream()
+                .filter(host -> !host.equals(heir))
+                .forEach(rival -> holds.add(new Hold<>(
+                                standby.wires, RaftMessage.class, sent -> sent.getKind() == RaftMessage.Kind.PRE_VOTE)
+                        .from(rival.port())));
+        oracle.kill();
+        eventually("the heir leads", () -> standby.leader(Groups.ORACLE).equals(Optional.of(heir)));
+
+        assertThat(await(on(reader, reader.engine::timestamp))).isBetween(next, next + Timestamps.ofMillis(60_000));
+        holds.forEach(Hold::release);
+        oracle.start();
+        assertThat(await(read(reader, LOW))).isEqualTo("new");
+    }
+
+    @Test
+    void aSurvivorThatMissedThePromotionKeepsItsKeys() {
+        follow();
+        seconds(1);
+        Host survivor = standby.host(standby.layout.replicas(0).get(2));
+        survivor.kill();
+        sites.cut = _ -> true;
+        sites.promote();
+        Hold<RaftMessage> news = new Hold<>(standby.wires, RaftMessage.class, sent -> Groups.isBucket(sent.getGroup()))
+                .to(survivor.port());
+        long ended = standby.leader(Groups.CONTROL).orElseThrow().inspect().getTableVersion();
+        survivor.start();
+        seconds(1);
+        eventually("only its table is current", () -> survivor.inspect().getTableVersion() >= ended);
+        news.stopCatching();
+        loseTwoReplicasOf(standby, 0);
+        seconds(1);
+
+        Client later = new Client(standby, new History(), "later", Options.DEFAULT);
+        assertThat(List.of(await(read(later, LOW)), await(read(later, HIGH)))).containsOnly("old");
+    }
+
+    @Test
+    void aRecoveredOneServesItsSnapshot() {
+        follow();
+        copyOnlyTheLowerHalfOf("new");
+        recoverStandby();
+
+        assertThat(List.of(await(read(reader, LOW)), await(read(reader, HIGH)))).containsOnly("old");
+    }
+
+    @Test
+    void aBucketThatARecoverySetBackRefusesTheSnapshotsThatItLacks() {
+        keepVersionsForLong();
+        follow();
+        long earlier = status().timestamp();
+        seconds(1);
+        Host survivor = standby.host(standby.layout.replicas(0).get(2));
+        survivor.kill();
+        Hold<RaftMessage> news = new Hold<>(standby.wires, RaftMessage.class, sent -> Groups.isBucket(sent.getGroup()))
+                .to(survivor.port());
+        survivor.start();
+        put(LOW, "new");
+        sites.awaitCaughtUp();
+        seconds(1);
+        news.stopCatching();
+        recoverStandby();
+
+        assertThatThrownBy(() -> await(read(reader, LOW))).hasMessageContaining("a recovery");
+        assertThat(askStandby(getAt(LOW, earlier)).getValue().toStringUtf8()).contains("old");
+    }
+
+    @Test
+    void aRecoveredOneThatIsAbandonedDropsItsFeed() {
+        follow();
+        seconds(2);
+        recoverStandby();
+        sites.order(JobOrder.newBuilder().setRound(sites.job().getRound()).setAbandon(true));
+
+        eventually("its feed is dropped", () -> cluster.layout.feeds().isEmpty());
+    }
+
+    @Test
+    void theOldSourceKeepsTheChangesThatAPromotedOneLacks() {
+        follow();
+        long kept = sites.promote();
+        await(write(someone, null, LOW));
+        seconds(30);
+
+        Request.Builder changes = Request.newBuilder().setKey(Keys.startOf(0)).setTimestamp(timestamp());
+        changes.getChangesBuilder().setSince(kept).getFilterBuilder().setLast(Range.ALL.last());
+        assertThat(send(changes).getEntriesList()).singleElement().matches(Response.Entry::getDeleted);
+    }
+
+    @Test
+    void aPromotedOneFinishesTheBackfillThatItsSourceHadBegun() {
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName("watch"))));
+        follow();
+        sites.cut = Request::hasTimestamps;
+        seconds(2);
+        cluster.hosts().forEach(host -> host.hang(List.of(Lane.BULK)));
+        JobOrder.Builder backfill = JobOrder.newBuilder();
+        backfill.getSubmitBuilder()
+                .getSweepBuilder()
+                .getTaskBuilder()
+                .setAction(SweepTask.Action.BACKFILL)
+                .setName("watch");
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setJob(backfill)));
+        long submitted = timestamp();
+        sites.cut = _ -> false;
+        eventually("it begins", () -> sites.job().getRestore().getStandby().getNewest() > submitted);
+        seconds(2);
+        sites.cut = Request::hasTimestamps;
+        cluster.hosts().forEach(host -> host.hang(List.of()));
+        eventually("it has that snapshot", () -> status().timestamp() > submitted);
+        sites.beginPromotion();
+        seconds(10);
+
+        for (String key : List.of(LOW, HIGH)) {
+            Request.Builder list = Request.newBuilder()
+                    .setKey(Keys.startOf(Keys.position(Recorded.encode(key))))
+                    .setTimestamp(await(on(reader, reader.engine::timestamp)));
+            list.getAskBacklogBuilder().setList(true).setPaged(true);
+            assertThat(askStandby(list).getBacklog().getNoticesList())
+                    .contains(Notices.notice("watch", Recorded.encode(key)));
+        }
+    }
+
+    private void recoverStandby() {
+        loseTwoReplicasOf(standby, 0);
+        eventually("it stops", () -> status().trouble().contains("it was recovered"));
+        seconds(1);
+        reader = new Client(standby, new History(), "later", Options.DEFAULT);
+    }
+
+    private Response askStandby(Request.Builder request) {
+        return await(on(reader, () -> reader.engine.call(null, request.build(), 10_000)));
     }
 
     private void keepVersionsForLong() {

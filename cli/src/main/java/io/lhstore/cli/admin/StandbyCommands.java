@@ -90,6 +90,7 @@ public final class StandbyCommands {
             StandbyStatus status =
                     after == null ? admin.standby().promote() : admin.standby().promote(Cursor.parse(after));
             System.out.println(status);
+            status.backfills().forEach(observer -> System.out.println("goes on here: backfill " + observer));
             status.sweeps()
                     .forEach(
                             sweep -> System.out.println("not copied, so run it again if it is still wanted: " + sweep));

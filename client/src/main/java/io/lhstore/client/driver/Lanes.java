@@ -35,8 +35,14 @@ public final class Lanes {
     private boolean closed;
 
     public Lanes(List<Address> addresses, @Nullable Tls tls, @Nullable Address agent, Options options) {
+        this(addresses, 0, tls, agent, options);
+    }
+
+    /** @param generation that of the cluster which is wanted, or 0 for the first that answers */
+    public Lanes(
+            List<Address> addresses, long generation, @Nullable Tls tls, @Nullable Address agent, Options options) {
         this.cluster =
-                new KnownCluster(addresses.stream().map(Address::toString).toList());
+                new KnownCluster(addresses.stream().map(Address::toString).toList(), generation);
         this.tls = tls;
         this.agent = agent;
         this.options = options;

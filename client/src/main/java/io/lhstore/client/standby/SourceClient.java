@@ -26,6 +26,7 @@ public final class SourceClient implements AutoCloseable {
         Tls tls = source.getTls().isEmpty() ? null : Tls.load(Path.of(source.getTls()));
         lanes = new Lanes(
                 Address.parseList(source.getAddresses()),
+                source.getGeneration(),
                 tls,
                 null,
                 Options.DEFAULT.with(new ClientTag("lhstore-standby", "", true)));

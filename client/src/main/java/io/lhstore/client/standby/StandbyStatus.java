@@ -1,5 +1,6 @@
 package io.lhstore.client.standby;
 
+import io.lhstore.client.Cursor;
 import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  * @param lagMillis the age of that snapshot, or of the first copy while that is under way
  * @param trouble why it has stopped or is held up, or empty
  * @param sweeps those that were running at the source at that snapshot, expiry rules included. They are not copied
+ * @param backfills the observers whose backfills were unfinished at that snapshot. A promoted cluster finishes those
+ * @param cursor that snapshot as the source's {@link Cursor}, from which it lists the changes that the standby lacks
  */
 public record StandbyStatus(
         String state,
@@ -27,7 +30,9 @@ public record StandbyStatus(
         long takenMillis,
         long lagMillis,
         String trouble,
-        List<String> sweeps) {
+        List<String> sweeps,
+        List<String> backfills,
+        String cursor) {
     private static final long HEALTHY_LAG_MILLIS = 60_000;
 
     public static StandbyStatus of(ClusterJob job, long nowMillis) {
@@ -46,7 +51,11 @@ public record StandbyStatus(
                         .filter(text -> !text.isEmpty())
                         .findFirst()
                         .orElse(""),
-                List.copyOf(plan.getWhole().getSweepsList()));
+                List.copyOf(plan.getWhole().getSweepsList()),
+                plan.getWhole().getBackfillsList().stream()
+                        .map(owed -> owed.getTask().getName())
+                        .toList(),
+                new Cursor(timestamp, plan.getGeneration()).toString());
     }
 
     private static String state(ClusterJob job) {
@@ -74,7 +83,8 @@ public record StandbyStatus(
     public String toString() {
         String snapshot = timestamp == 0
                 ? "no whole snapshot"
-                : "snapshot " + timestamp + " (" + Instant.ofEpochMilli(takenMillis) + ")";
+                : "snapshot " + (state.equals("promoted") ? cursor : Long.toString(timestamp)) + " ("
+                        + Instant.ofEpochMilli(takenMillis) + ")";
         return state + ", with " + snapshot + " of " + source
                 + (timestamp == 0 || state.equals("promoted") ? "" : ", " + FeedHealth.roughly(lagMillis) + " behind")
                 + (trouble.isEmpty() ? "" : ": " + trouble);

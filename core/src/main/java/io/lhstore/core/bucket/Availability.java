@@ -31,6 +31,19 @@ public final class Availability {
         return horizon;
     }
 
+    /**
+     * The horizon for readers. A recovery raises that because older snapshots may lack lost commits, which one that a
+     * standby's bucket has copied whole does not.
+     */
+    public long readableFrom() {
+        return hasWholeCopy() ? 0 : horizon;
+    }
+
+    /** Whether it is a standby's that has yet to open, and whose own log says that it has all of some snapshot. */
+    public boolean hasWholeCopy() {
+        return step.getKind() == Kind.CLOSED && step.getCopy().getWhole() != 0 && unloading == null;
+    }
+
     /** Whether it has lost its data, or is being restored. It is then unavailable, never empty. */
     public boolean isClosed() {
         return awaiting || step.getKind() == Kind.CLOSED || unloading != null;

@@ -22,6 +22,15 @@ public final class Oracle implements Machine {
         return ceiling.getTimestamp();
     }
 
+    /** The snapshot that a standby's readers get, or 0. */
+    long shown() {
+        return ceiling.getShown();
+    }
+
+    long shownVersion() {
+        return ceiling.getShownVersion();
+    }
+
     List<Ceiling.Skip> skips() {
         return ceiling.getSkipsList();
     }

@@ -172,7 +172,10 @@ public final class OracleService implements Service {
         if (!begun) {
             return;
         }
-        while (!waiting.isEmpty()) {
+        // A standby's snapshot is logged before it is shown, since the next leader's table may be older.
+        boolean knowsBetter = context.layout.version() > oracle.shownVersion();
+        long shown = knowsBetter ? StandbyPlans.shown(context.layout.jobs()) : oracle.shown();
+        while (!waiting.isEmpty() && shown == oracle.shown()) {
             Request request = waiting.element().request();
             int count = Math.max(1, request.getTimestamps().getCount());
             advanceTo(request.getAdmin().getAdvanceOracle() + 1);
@@ -183,12 +186,14 @@ public final class OracleService implements Service {
             answer(waiting.remove(), next);
             next += count;
         }
-        boolean hasBent = timeline.lastBend() != proposedBend && oracle.ceiling() >= proposedCeiling;
-        if (next + margin + lead / 2 > proposedCeiling || hasBent) {
+        boolean hasNews = timeline.lastBend() != proposedBend || shown != oracle.shown();
+        if (next + margin + lead / 2 > proposedCeiling || (hasNews && oracle.ceiling() >= proposedCeiling)) {
             proposedCeiling = Math.max(proposedCeiling + 1, next + margin + lead);
             proposedBend = timeline.lastBend();
             Ceiling.Builder ceiling = Ceiling.newBuilder()
                     .setTimestamp(proposedCeiling)
+                    .setShown(shown)
+                    .setShownVersion(shown == oracle.shown() ? oracle.shownVersion() : context.layout.version())
                     .addAllSkips(skips.above(context.layout.safePoint(), next, lead))
                     .addAllMarks(timeline.from(context.layout.deletionsFrom()))
                     .addAllOffers(retention.offers(next));
@@ -221,7 +226,7 @@ public final class OracleService implements Service {
         Response.Builder answer = Response.newBuilder()
                 .setTimestamp(first)
                 .setMillis(context.clock.timeOfDay())
-                .setShown(StandbyPlans.shown(context.layout.jobs()));
+                .setShown(oracle.shown());
         tenure.confirm(() -> call.reply(answer.setFence(context.layout.fence())));
     }
 

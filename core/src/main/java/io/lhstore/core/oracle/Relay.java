@@ -21,8 +21,8 @@ public final class Relay {
     /** A preview costs a frame. That is worth a round trip until so many clients ask that frames are what they wait for. */
     private static final int PREVIEWS_PER_TICK = 20;
 
-    /** @param shown if not 0, it gets a standby's snapshot: the oracle's, so that all nodes give the same, or else this. The oracle must still hear of those that it has open */
-    private record Asker(Call call, boolean preview, long shown, boolean isNode) {}
+    /** @param atStandby it gets the snapshot that the oracle shows, if any, so that all nodes give the same. The oracle must still hear of those that it has open */
+    private record Asker(Call call, boolean preview, boolean atStandby, boolean isNode) {}
 
     private final PeerContext context;
     private final Period tick;
@@ -44,16 +44,16 @@ public final class Relay {
 
     public void serve(Call call) {
         context.count(Counter.TIMESTAMP_REQUESTS);
-        add(call, StandbyPlans.shown(context.layout.jobs()), false);
+        add(call, StandbyPlans.shown(context.layout.jobs()) != 0, false);
     }
 
     /** For a node that this one relays for. Unlike a client, it may ask the oracle to step. */
     public void serveNode(Call call) {
-        add(call, 0, true);
+        add(call, false, true);
         above = Math.max(above, call.request().getTimestamps().getAbove());
     }
 
-    private void add(Call call, long shown, boolean isNode) {
+    private void add(Call call, boolean atStandby, boolean isNode) {
         if (count + count(call) > Limits.TIMESTAMP_BATCH) {
             send();
         }
@@ -61,7 +61,10 @@ public final class Relay {
             previewsLeft = PREVIEWS_PER_TICK;
         }
         Asker asker = new Asker(
-                call, shown == 0 && call.request().getTimestamps().getPreview() && previewsLeft-- > 0, shown, isNode);
+                call,
+                !atStandby && call.request().getTimestamps().getPreview() && previewsLeft-- > 0,
+                atStandby,
+                isNode);
         calls.add(asker);
         count += count(call);
         preview |= asker.preview;
@@ -120,7 +123,7 @@ public final class Relay {
             Call call = asker.call;
             if (answer.getCode() != Response.Code.PREVIEW || asker.preview) {
                 Response.Builder part = answer.toBuilder().clearForwards();
-                long shown = asker.shown == 0 || answer.getShown() == 0 ? asker.shown : answer.getShown();
+                long shown = asker.atStandby ? answer.getShown() : 0;
                 part.setShown(asker.isNode ? answer.getShown() : shown);
                 call.reply(answer.getTimestamp() == 0 ? part : part.setTimestamp(shown != 0 ? shown : next));
             }

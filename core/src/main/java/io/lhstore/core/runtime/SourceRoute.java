@@ -63,7 +63,7 @@ public final class SourceRoute {
             reply.accept(noAnswerFrom(context.self()));
         } else {
             Request request = Messages.parse(Request.parser(), call.getRequest());
-            context.surroundings.askSource(job.getRestore().getStandby().getSource(), request, reply);
+            context.surroundings.askSource(StandbyPlans.source(job.getRestore().getStandby()), request, reply);
         }
     }
 

@@ -5,9 +5,11 @@ import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
-import io.lhstore.core.txn.view.SafePoint;
+import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.table.StandbySnapshots;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Commands;
 import io.lhstore.protocol.wire.CopyPage;
@@ -54,14 +56,17 @@ public final class Copier {
     /** Whether this is a read that the closed bucket can answer from a whole snapshot. */
     public boolean shows(Request request) {
         StandbyPlan plan = plan();
-        long timestamp = request.getTimestamp();
-        if (plan == null || !isRead(request) || written == 0 || timestamp >= written + StandbyPlans.SPAN) {
-            return false;
-        }
-        return timestamp >= written
-                || (timestamp >= wholeFrom(plan, timestamp)
-                        && timestamp < plan.getWhole().getTimestamp() + StandbyPlans.SPAN
-                        && plan.hasWhole());
+        return plan != null && isRead(request) && has(plan, request.getTimestamp()) && has(plan, earliest(request));
+    }
+
+    private boolean has(StandbyPlan plan, long timestamp) {
+        return written != 0 && (timestamp == written || (timestamp < written && StandbySnapshots.has(plan, timestamp)));
+    }
+
+    /** Changes lie between two snapshots. */
+    private static long earliest(Request request) {
+        long since = request.getChanges().getSince();
+        return since == 0 ? request.getTimestamp() : Math.min(since, request.getTimestamp());
     }
 
     /** Of a call that it does not {@linkplain #shows show} anything. If true, that has been answered. */
@@ -76,16 +81,33 @@ public final class Copier {
             return true;
         }
         return isRead(call.request())
-                && SafePoint.refuses(call, wholeFrom(plan, call.request().getTimestamp()), context);
+                && (refuses(call, plan, call.request().getTimestamp())
+                        || refuses(call, plan, earliest(call.request())));
     }
 
-    /** Above the timestamp if that shows only a part of a snapshot. */
-    private static long wholeFrom(StandbyPlan plan, long timestamp) {
-        long from = plan.getOldest();
-        for (StandbyPlan.Gap gap : plan.getGapsList()) {
-            from = gap.getFrom() <= timestamp ? gap.getTo() : from;
+    /** A timestamp beyond this node's table may yet turn out to be a snapshot's. */
+    private boolean refuses(Call call, StandbyPlan plan, long timestamp) {
+        if (timestamp < plan.getWhole().getTimestamp() && !StandbySnapshots.has(plan, timestamp)) {
+            context.count(Counter.TOO_OLD);
+            call.reply(Response.Code.TOO_OLD, StandbySnapshots.lack(plan, timestamp));
+            return true;
+        } else if (timestamp > copied() && isSetBack(plan) && !plan.getStopped().isEmpty() && !plan.getPromoting()) {
+            call.reply(
+                    Response.Code.INVALID,
+                    Groups.name(bucket.number()) + " lacks that snapshot, since a recovery has left it with "
+                            + (copied() == 0 ? "none" : "the one at " + copied()));
+            return true;
         }
-        return from;
+        return false;
+    }
+
+    private long copied() {
+        return bucket.availability().step().getCopy().getWhole();
+    }
+
+    /** It must then copy no later snapshot, with which it would seem to have those between too. */
+    private boolean isSetBack(StandbyPlan plan) {
+        return bucket.doubt() != 0 && copied() < plan.getWhole().getTimestamp();
     }
 
     private static boolean isRead(Request request) {
@@ -118,7 +140,7 @@ public final class Copier {
         if (written != at.getWhole()) {
             busy = true;
             afterWritten(tenure, this::noteWritten);
-        } else if (at.getStageValue() > Stage.COPIED_VALUE || next == 0 || !hasRoom.getAsBoolean()) {
+        } else if (at.getStageValue() > Stage.COPIED_VALUE || next == 0 || isSetBack(plan) || !hasRoom.getAsBoolean()) {
             return;
         } else if (next > at.getNext()) {
             fetch(
@@ -156,7 +178,7 @@ public final class Copier {
     }
 
     private void noteWritten() {
-        written = bucket.availability().step().getCopy().getWhole();
+        written = copied();
         endTurn();
         tick();
     }

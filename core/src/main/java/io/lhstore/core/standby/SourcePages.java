@@ -5,6 +5,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.CopyPage;
 import io.lhstore.protocol.wire.CopyProgress.Stage;
@@ -91,7 +92,7 @@ record SourcePages(
 
     private void ask(Request.Builder request, Consumer<Response> answered) {
         request.setTimestamp(pass.at().getNext());
-        tenure.context().source.ask(plan.getSource(), request.build(), tenure.whileLasting(answer -> {
+        tenure.context().source.ask(StandbyPlans.source(plan), request.build(), tenure.whileLasting(answer -> {
             if (answer.getCode() != Response.Code.OK) {
                 failed.accept("at the source, " + answer.getDetail());
             } else if (answer.getGeneration() != plan.getGeneration()) {

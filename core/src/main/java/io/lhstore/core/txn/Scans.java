@@ -233,7 +233,7 @@ public final class Scans {
                 ? Sweeping.outlasts(call.request().getChanges(), bucket.availability())
                         ? context.safePoint()
                         : cells.oldest()
-                : Math.max(context.deletionsFrom(), bucket.availability().horizon());
+                : Math.max(context.deletionsFrom(), bucket.availability().readableFrom());
         return since != 0 && SafePoint.refuses(call, since, oldest, context);
     }
 

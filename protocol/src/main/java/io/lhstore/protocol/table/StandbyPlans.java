@@ -7,6 +7,7 @@ import io.lhstore.protocol.wire.ClusterJobOrBuilder;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.StandbyPlan;
+import io.lhstore.protocol.wire.StandbyPlanOrBuilder;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * from S until the next snapshot shows exactly S.
  */
 public final class StandbyPlans {
-    /** Readers of a snapshot are given so many timestamps from it on. */
+    /** The distance that a promotion's timestamps keep from a snapshot's. */
     public static final long SPAN = Limits.TIMESTAMP_BATCH;
 
     /** Asks the source for its confirmed table, without members and placements. */
@@ -38,6 +39,11 @@ public final class StandbyPlans {
     public static long shown(List<ClusterJob> jobs) {
         ClusterJob job = running(jobs);
         return job != null && job.getRestore().getPhase() == RestorePlan.Phase.LOADING ? whole(job) : 0;
+    }
+
+    /** Whom its nodes ask. Another cluster may have taken over one of the addresses. */
+    public static StandbyPlan.Source source(StandbyPlanOrBuilder plan) {
+        return plan.getSource().toBuilder().setGeneration(plan.getGeneration()).build();
     }
 
     /** 0 until the first copy is whole. */

@@ -118,8 +118,14 @@ public final class Sites {
                 return;
             }
             long back = dice.chance(0.6) ? 0 : Timestamps.ofMillis(dice.scaled(1, 10_000));
-            read(new Reading(answer.getTimestamp() - back, new TreeMap<>(Keys.ORDER)), Keys.startOf(0), again);
+            long at = answer.getTimestamp() - back;
+            Long copied = snapshots.floorKey(at);
+            read(at, copied == null || copied == at ? again : () -> read(copied, again));
         });
+    }
+
+    private void read(long timestamp, Runnable ended) {
+        read(new Reading(timestamp, new TreeMap<>(Keys.ORDER)), Keys.startOf(0), ended);
     }
 
     private void read(Reading reading, ByteString from, Runnable ended) {
@@ -152,21 +158,18 @@ public final class Sites {
         Violation.unless(kept >= shown, () -> "the promotion went back from " + shown + " to " + kept);
         world.count("standby snapshots", snapshots.size());
         world.count("promotions in the middle of a snapshot", snapshots.lastKey() > kept ? 1 : 0);
+        long opened = job().getRestore().getTimestamp();
         // A read that has waited for the promotion sees what was kept.
         for (Reading reading : readings) {
-            compare(
-                    reading,
-                    Objects.requireNonNull(
-                            snapshots.floorKey(Math.min(reading.timestamp, kept)), "a read before the first copy"));
+            compare(reading, reading.timestamp > opened ? kept : reading.timestamp);
         }
         Request.Builder keepAll = Request.newBuilder();
         keepAll.getAdminBuilder().getConfigureBuilder().setRetentionMillis(TimeUnit.DAYS.toMillis(1));
         insist(keepAll);
-        long horizon = job().getRestore().getTimestamp();
         long[] now = {0};
         persist(
                 "it issues later timestamps",
-                () -> (now[0] = insist(timestamp()).getTimestamp()) > Math.max(kept, horizon));
+                () -> (now[0] = insist(timestamp()).getTimestamp()) > Math.max(kept, opened));
         Reading after = new Reading(now[0], new TreeMap<>(Keys.ORDER));
         for (ByteString from = Keys.startOf(0); !from.isEmpty(); ) {
             Response page = insist(scan(from, after.timestamp));

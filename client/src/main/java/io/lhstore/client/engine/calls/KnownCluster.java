@@ -28,7 +28,13 @@ public final class KnownCluster {
 
     /** @param seeds the addresses that the user gave */
     public KnownCluster(List<String> seeds) {
+        this(seeds, 0);
+    }
+
+    /** @param generation if not 0, no cluster is believed but that, and what recoveries have made of it */
+    public KnownCluster(List<String> seeds, long generation) {
         this.seeds = List.copyOf(seeds);
+        id = generation;
     }
 
     public List<String> seeds() {

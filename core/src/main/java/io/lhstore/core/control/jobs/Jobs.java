@@ -7,6 +7,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -15,6 +16,8 @@ import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.SweepPlan;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -222,9 +225,12 @@ public final class Jobs {
     /** To be called every tick. */
     public void review(Consumer<Question> ask) {
         for (ClusterJob.Builder job : running()) {
+            boolean wasOpen = Restorations.hasOpenedWhole(job);
             String spoiled = kind(job).review(job, ask);
             if (spoiled != null) {
                 startOver(job, spoiled);
+            } else if (!wasOpen && Restorations.hasOpenedWhole(job)) {
+                resumeBackfills(job.getRestore());
             }
             if (job.getState() != State.RUNNING) {
                 job.clearCarrier().clearTrouble().getProgressBuilder().clearCheckpoint();
@@ -236,6 +242,13 @@ public final class Jobs {
             } else if (!mayCarry(layout.member(job.getCarrier()))) {
                 job.setCarrier(carrierAfter(job.getCarrier()));
             }
+        }
+    }
+
+    /** The change of the table that opens a standby also records these, so they begin once. */
+    private void resumeBackfills(RestorePlan opened) {
+        for (SweepPlan owed : opened.getStandby().getWhole().getBackfillsList()) {
+            begin(OwedBackfills.resumed(owed, opened.getTimestamp(), RecoveryPlans.id(layout.recovery())));
         }
     }
 

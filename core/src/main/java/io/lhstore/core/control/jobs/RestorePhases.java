@@ -159,7 +159,6 @@ final class RestorePhases implements JobKind {
         StandbyPlan.Builder plan = job.getRestoreBuilder().getStandbyBuilder();
         if (!plan.getPromoting()) {
             plan.setPromoting(true).clearNext().getWhole().getObserversList().forEach(catalog::define);
-            standby.leave();
         }
         return null;
     }
@@ -167,8 +166,14 @@ final class RestorePhases implements JobKind {
     /** After {@link #review}. Returns why the job must start over, or null. */
     @Nullable
     String follow(ClusterJob.Builder job, Context context) {
-        boolean loads = job.getRestore().getPhase() == Phase.LOADING && hearing.phase == Phase.LOADING;
-        return loads && job.getRestore().hasStandby() ? standby.review(job, context) : null;
+        Phase phase = job.getRestore().getPhase();
+        if (!job.getRestore().hasStandby() || phase != hearing.phase || phase == Phase.CLOSING) {
+            return null;
+        } else if (phase == Phase.LOADING) {
+            return standby.review(job, context);
+        }
+        standby.leave(job, context);
+        return null;
     }
 
     @Override
@@ -185,7 +190,6 @@ final class RestorePhases implements JobKind {
                         .filter(catalog.observers().getObserversList()::contains)
                         .forEach(observer -> catalog.drop(observer.getName()));
             }
-            standby.leave();
             plan.setPhase(Phase.UNDOING);
             job.setFailure(failure);
         }
@@ -258,6 +262,9 @@ final class RestorePhases implements JobKind {
                     .clearStraddling()
                     .clearRanges()
                     .addAllRanges(first);
+            if (plan.hasStandby()) {
+                plan.getStandbyBuilder().clearListed();
+            }
         }
         return null;
     }

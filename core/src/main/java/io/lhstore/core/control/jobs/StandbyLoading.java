@@ -5,6 +5,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.CopyProgress;
 import io.lhstore.protocol.wire.RestoreStep;
@@ -16,6 +17,7 @@ final class StandbyLoading {
     private final Layout layout;
     private RangeSet copied = new RangeSet();
     private long copying;
+    private boolean left;
     private @Nullable StandbyRounds rounds;
 
     StandbyLoading(Layout layout) {
@@ -59,9 +61,14 @@ final class StandbyLoading {
         return rounds.review();
     }
 
-    void leave() {
-        if (rounds != null) {
-            rounds.leave();
+    /** Not before the end of the loading is durable: another leader might else go on with it. */
+    void leave(ClusterJob.Builder job, Context context) {
+        ClusterJob durable = StandbyPlans.running(layout.jobs());
+        if (!left
+                && durable != null
+                && durable.getRestore().getPhase() == job.getRestore().getPhase()) {
+            left = true;
+            new StandbyRounds(layout, context, job).leave();
         }
     }
 }

@@ -9,6 +9,7 @@ import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.table.StandbySnapshots;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -20,6 +21,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.StandbyPlan;
+import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -52,12 +54,14 @@ final class StandbyRounds {
     private long askAt = Long.MIN_VALUE;
     private long observersVersion = -1;
     private long acknowledged;
-    private long held;
     private boolean lostFirst;
     /** The Unix time of the source's last timestamp. */
     private long heardMillis;
     /** The source's last table, while the next snapshot may begin without waiting for another. */
     private @Nullable Table recent;
+
+    /** As of the source's last table. */
+    private List<SweepPlan> backfills = List.of();
 
     StandbyRounds(Layout layout, Context context, ClusterJob.Builder job) {
         this.layout = layout;
@@ -75,7 +79,7 @@ final class StandbyRounds {
         long next = plan.getNext().getTimestamp();
         if (!plan.hasWhole()) {
             plan.setOldest(next);
-        } else if (plan.getTorn()) {
+        } else if (plan.getTorn() && plan.getListedFrom() == 0) {
             plan.addGapsBuilder()
                     .setFrom(plan.getWhole().getTimestamp() + StandbyPlans.SPAN)
                     .setTo(next);
@@ -85,7 +89,19 @@ final class StandbyRounds {
             plan.setOldest(plan.getGaps(0).getTo()).removeGaps(0);
         }
         plan.setWhole(plan.getNext()).clearNext().clearTorn();
+        if (lists()) {
+            StandbySnapshots.addWhole(plan, layout.deletionsFrom(), this::isInUse);
+        }
         askAt = Long.MIN_VALUE;
+    }
+
+    private boolean lists() {
+        return layout.featureLevel() >= StandbySnapshots.FEATURE_LEVEL;
+    }
+
+    /** The fence stands at the oldest open snapshot. */
+    private boolean isInUse(long snapshot) {
+        return snapshot == layout.fence() || layout.holds().stream().anyMatch(hold -> hold.getTimestamp() == snapshot);
     }
 
     /** Returns why the job must start over, or null. */
@@ -165,10 +181,13 @@ final class StandbyRounds {
         } else if (!isLateEnough(timestamp)) {
             job.setTrouble(plan.hasWhole() ? "" : "the source's timestamps have yet to pass this cluster's");
         } else if (sameObservers) {
-            begin(snapshot(timestamp, source));
+            StandbyPlan.Snapshot.Builder next = snapshot(timestamp, source);
+            confirm(next, source);
+            begin(next);
         } else {
             askAt = Long.MIN_VALUE;
         }
+        backfills = lists() ? OwedBackfills.runningIn(source) : List.of();
         source.getHoldsList().stream()
                 .filter(hold -> hold.getName().startsWith(name() + "-") && hold.getTimestamp() < plan.getNewest())
                 .forEach(hold -> tell(hold(hold.getTimestamp(), 0)));
@@ -197,10 +216,16 @@ final class StandbyRounds {
             lostFirst = !plan.hasWhole();
             plan.clearNext().setTorn(true);
         } else if (presumed) {
-            plan.getNextBuilder().clearPresumed();
+            confirm(plan.getNextBuilder(), source);
         } else if (needsHold()) {
-            held = next;
             tell(hold(next, HOLD_MILLIS));
+        }
+    }
+
+    private void confirm(StandbyPlan.Snapshot.Builder snapshot, Table later) {
+        snapshot.clearPresumed();
+        if (lists()) {
+            OwedBackfills.confirm(snapshot, later);
         }
     }
 
@@ -209,12 +234,14 @@ final class StandbyRounds {
         return !plan().hasWhole() || plan().getTorn();
     }
 
-    private static StandbyPlan.Snapshot.Builder snapshot(long timestamp, Table source) {
+    private StandbyPlan.Snapshot.Builder snapshot(long timestamp, Table source) {
         StandbyPlan.Snapshot.Builder snapshot = StandbyPlan.Snapshot.newBuilder()
                 .setTimestamp(timestamp)
+                .addAllBackfills(backfills)
                 .addAllObservers(source.getObservers().getObserversList());
         source.getJobsList().stream()
                 .filter(SweepPlans::isRunning)
+                .filter(sweep -> !lists() || !OwedBackfills.isOne(sweep.getSweep()))
                 .map(sweep -> sweep.getSweep().getTask())
                 .forEach(task -> snapshot.addSweeps(
                         (task.getAction().name().toLowerCase(Locale.ROOT) + " " + task.getName()).strip()));
@@ -244,11 +271,16 @@ final class StandbyRounds {
         }
     }
 
-    /** If the source does not hear of it, the feed and the hold end at their limits. */
+    /**
+     * A promotion leaves the feed, with which the source can list what the standby never got. That ends at its limit, as
+     * does whatever the source does not hear of.
+     */
     void leave() {
-        tell(admin(AdminRequest.newBuilder().setFeed(feedOrder().setDrop(true))));
-        if (held != 0) {
-            tell(hold(held, 0));
+        if (plan().getGeneration() != 0 && !plan().getPromoting()) {
+            tell(admin(AdminRequest.newBuilder().setFeed(feedOrder().setDrop(true))));
+        }
+        if (plan().getNewest() != 0) {
+            tell(hold(plan().getNewest(), 0));
         }
     }
 
@@ -273,16 +305,16 @@ final class StandbyRounds {
     }
 
     private void tell(Request.Builder request) {
-        context.source.ask(plan().getSource(), request.build(), _ -> {});
+        context.source.ask(StandbyPlans.source(plan()), request.build(), _ -> {});
     }
 
     private void ask(Request.Builder request, Consumer<Response> answered) {
-        context.source.ask(plan().getSource(), request.build(), whenReviewed(answer -> {
+        context.source.ask(StandbyPlans.source(plan()), request.build(), whenReviewed(answer -> {
             StandbyPlan.Builder plan = plan();
             if (answer.getGeneration() != 0
                     && plan.getGeneration() != 0
                     && answer.getGeneration() != plan.getGeneration()) {
-                plan.setStopped("the source was recovered, or is another cluster by now");
+                plan.setStopped("the source was recovered");
             } else if (answer.getCode() != Response.Code.OK) {
                 job.setTrouble("at the source, " + answer.getDetail());
             } else {

@@ -141,16 +141,24 @@ public final class Restoring {
                         : bucket.doubt() < job.getRestore().getTimestamp());
     }
 
-    /** The running one, unless a recovery has set the bucket back to before a whole restore that has ended. */
+    /** The running one, unless a recovery has set the bucket back to before the end of a whole restore. */
     private @Nullable ClusterJob job() {
-        if (bucket.doubt() != 0 && !availability.isClosed()) {
+        if (bucket.doubt() != 0) {
             for (ClusterJob job : context.layout.jobs()) {
-                if (Restorations.hasOpenedWhole(job) && availability.step().getRound() < job.getRound()) {
+                if (Restorations.hasOpenedWhole(job) && hasMissed(job)) {
                     return job;
                 }
             }
         }
         return Restorations.running(context.layout.jobs());
+    }
+
+    /** An ordinary restore's closed bucket may lack pages, so it awaits its data. A standby's knows what it has. */
+    private boolean hasMissed(ClusterJob opened) {
+        long round = availability.step().getRound();
+        return availability.isClosed()
+                ? availability.hasWholeCopy() && round == opened.getRound()
+                : round < opened.getRound();
     }
 
     private Kind due(ClusterJob job) {

@@ -125,7 +125,7 @@ public final class Cells {
 
     /** The rows may lack the versions and markers of a transaction that started below this. */
     public long oldest() {
-        return Math.max(context.safePoint(), bucket.availability().horizon());
+        return Math.max(context.safePoint(), bucket.availability().readableFrom());
     }
 
     /** Whether one that started below {@link #oldest}, still holds a lock somewhere and has no trace here, never commits. */

@@ -1,0 +1,56 @@
+package io.lhstore.protocol.table;
+
+import io.lhstore.protocol.wire.StandbyPlan;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.LongPredicate;
+
+/** The snapshots that a standby has. Its rows can't answer for a timestamp between two, since they lack the commits there. */
+public final class StandbySnapshots {
+    /** From this level on, its record lists them, and the backfills of each. */
+    public static final int FEATURE_LEVEL = 6;
+
+    /** Every delta of the table carries them. */
+    static final int MOST = 4096;
+
+    private StandbySnapshots() {}
+
+    /** Whether all buckets have copied that one, and it may still be read. */
+    public static boolean has(StandbyPlan plan, long timestamp) {
+        if (plan.getListedFrom() != 0 && timestamp >= plan.getListedFrom()) {
+            return Collections.binarySearch(plan.getListedList(), timestamp) >= 0;
+        }
+        long from = plan.getOldest();
+        for (StandbyPlan.Gap gap : plan.getGapsList()) {
+            from = gap.getFrom() <= timestamp ? gap.getTo() : from;
+        }
+        return timestamp >= from && timestamp <= plan.getWhole().getTimestamp();
+    }
+
+    /** Why a timestamp below its whole snapshot is refused, for people. */
+    public static String lack(StandbyPlan plan, long timestamp) {
+        List<Long> listed = plan.getListedList();
+        int after = -1 - Collections.binarySearch(listed, timestamp);
+        return "this standby has no snapshot at " + timestamp + ", which is too old or lies between two that it has"
+                + " copied. Use " + (after > 0 ? listed.get(after - 1) + " or " : "")
+                + (after < listed.size() ? listed.get(after) : plan.getWhole().getTimestamp());
+    }
+
+    /**
+     * Lists the whole snapshot, and forgets those below {@code keptFrom}. If there are too many still, the oldest goes
+     * that is not in use.
+     */
+    public static void addWhole(StandbyPlan.Builder plan, long keptFrom, LongPredicate isInUse) {
+        long whole = plan.getWhole().getTimestamp();
+        List<Long> listed = new ArrayList<>(plan.getListedList());
+        listed.removeIf(timestamp -> timestamp < keptFrom);
+        if (listed.size() >= MOST) {
+            listed.stream().filter(any -> !isInUse.test(any)).findFirst().ifPresent(listed::remove);
+        }
+        plan.clearListed().addAllListed(listed).addListed(whole);
+        if (plan.getListedFrom() == 0) {
+            plan.setListedFrom(whole);
+        }
+    }
+}
