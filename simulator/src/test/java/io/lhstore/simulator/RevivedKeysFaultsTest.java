@@ -128,6 +128,18 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         assertOnlyRewoundKeysLive();
     }
 
+    @Test
+    void aRewindOfOtherColumnsExcusesNoKeyOfADeletionOfRows() {
+        startAndBackUp();
+        end(submit(task(Action.DELETE)));
+        end(submit(
+                task(Action.REWIND).setTo(backup).clearRowPrefix().setColumnPrefix(ByteString.copyFromUtf8("links:"))));
+        loseWithoutSurvivor();
+
+        refill(backup, entries);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
     private void deleteAndRewindSome() {
         long before = timestamp();
         end(submit(task(Action.DELETE)));
