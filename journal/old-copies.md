@@ -28,6 +28,7 @@ Such evidence accuses, and never acquits: a copy may be from after the last that
 - A caught disk is as bad as an empty one. If the other replicas have restarted too, their buckets wait for `node trust --all`, where they served before. With `--replicas 1` or `2`, or two caught disks of three, they wait for the true disks or a recovery.
   That includes a whole cluster that is put back from images of different moments.
 - About 20 bytes in each frame between nodes, and as many in the log for each peer and second. The first frame to a node that was not met in a start's first 10 s is dropped. Speed was not measured.
+- A copy that has served alone may have a table of its own, which is not undone. If it does not catch up, its folder must be emptied.
 - Nothing is remembered before feature level 6. A copy from before it is caught by what was heard since.
 
 ## What no rule can do

@@ -239,7 +239,8 @@ final class Nemesis {
     /** Of three voters, one emptied and one restarted wait for the trust that {@code status} advises. */
     private void awaitRefill(int forgetful) {
         Patience.await("node " + forgetful + " being refilled", () -> {
-            String problems = admin.status().problems().stream()
+            Status status = admin.status();
+            String problems = status.problems().stream()
                     .filter(problem -> problem.contains("empty"))
                     .collect(Collectors.joining(" "));
             for (int node : members) {
@@ -248,7 +249,9 @@ final class Nemesis {
                     admin.trust(id(node));
                 }
             }
-            return problems.isEmpty() ? null : problems;
+            // A node that has only just started may not have said yet what it lacks.
+            boolean filled = problems.isEmpty() && status.leaderless() + status.underReplicated() == 0;
+            return filled ? null : status.problems().toString();
         });
     }
 
