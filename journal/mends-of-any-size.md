@@ -27,6 +27,7 @@ If no replica is whole, a donor counts for the commits between the end of its ow
 A donor whose hole reaches as far [gives one value](bugs/replicas-lose-different-versions.md).
 
 No feature level is needed. An asker of 0.5.0 sets no patience, and gets one part or `UNABLE`. A cut page from a donor of 0.5.0 is taken like any donor's with an older hole.
+On real nodes with 15 MB of history, a new leader got its newest value from old donors, and an old leader got nothing from new ones. Both were whole once all were upgraded. One run of each.
 Holes that 0.5.0 has left are asked for again at each start, since verdicts are not stored. They are mended if any replica still has the versions.
 
 ## What no mend can do
@@ -44,7 +45,7 @@ Only more redundancy helps there, which is what the [parities](mending.md#tables
 
 ## Costs
 
-- The node's writes to its rows wait while a key's history is written. That was not timed beyond 15 MB.
+- The node's writes to its rows wait while a key's history is written. That was not timed, and no real run had more than 60 MB.
 - A history beyond 10 MiB needs room on the disk twice, above the reserve. Without it the mend waits.
 - The donor's clean-up waits for its export, as for a snapshot's.
 - A mend starts again if over 32 MiB is committed to its keys while its parts arrive.

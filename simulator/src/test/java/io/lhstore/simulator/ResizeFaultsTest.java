@@ -2,6 +2,7 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.AdminRequest.Configure;
@@ -10,12 +11,14 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of the number of replicas, and of settings, on a running cluster. */
@@ -30,6 +33,23 @@ class ResizeFaultsTest extends Script {
         assertThat(order(change).getCode()).isEqualTo(Code.OK);
         seconds(1);
         awaitRest();
+    }
+
+    /** All copies but one have damage that nobody has read. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 1", "2, 0", "2, 1"})
+    void fewerReplicasKeepTheLastSoundCopy(int wanted, int soundFollower) {
+        controlNodes = 3;
+        start(3, 1);
+        put("a/", "kept");
+        seconds(1);
+        for (Host host : List.of(leader(0), followers(0).get(1 - soundFollower))) {
+            host.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
+        }
+        assertThat(order(Configure.newBuilder().setReplicas(wanted)).getCode()).isEqualTo(Code.OK);
+        eventually("it has shrunk", () -> cluster.layout.replicas(0).size() == wanted);
+        cluster.hosts().forEach(host -> host.disk().rows().scrub());
+        assertThat(get("a/")).isEqualTo("kept");
     }
 
     @Test

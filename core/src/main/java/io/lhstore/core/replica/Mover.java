@@ -36,6 +36,8 @@ final class Mover {
     /** Each costs an election, so thousands at once would hold up the successors' other work. */
     private static final int HAND_OVERS_PER_TICK = 64;
 
+    private static final int COPIES_TRUSTED_UNREAD = 3;
+
     private final Context context;
     private final Replicas replicas;
     /** By group. */
@@ -304,14 +306,13 @@ final class Mover {
                 .orElse(wanted.getFirst());
     }
 
-    /** The voter that leaves may have the last sound copy. That is worth a reading only if one that stays is no help. */
+    /** The voter that leaves may have the last sound copy. That is worth a reading if few stay, or one of them is no help. */
     private boolean mayNeedItsRows(Replica replica, Leader leader, List<Integer> staying) {
         Range range = replica.range();
         Mending mending = context.rows.mending();
-        return range != null
-                && (staying.stream().allMatch(leader::isHealthy)
-                        ? mending.awaitsMend(Span.of(range))
-                        : !mending.vouchesFor(range));
+        boolean isTrusted =
+                staying.size() >= COPIES_TRUSTED_UNREAD && staying.stream().allMatch(leader::isHealthy);
+        return range != null && (isTrusted ? mending.awaitsMend(Span.of(range)) : !mending.vouchesFor(range));
     }
 
     private static boolean hasHealthyMajority(Leader leader, List<Integer> voters) {
