@@ -96,6 +96,9 @@ final class BackupJob {
         if (files.stream().allMatch(name -> name.startsWith(Plan.FILE) && name.endsWith(Durable.PARTIAL))) {
             try (Snapshot snapshot = asked == 0 ? store.snapshot() : store.snapshotAt(asked)) {
                 Plan plan = plan(layout, snapshot);
+                if (earlier != null && !isPoint()) {
+                    requireSound(earlier);
+                }
                 if (archive.claim(Plan.FILE, Contents.JSON.writeValueAsBytes(plan))) {
                     copy(plan, snapshot, files);
                     return;
@@ -211,6 +214,16 @@ final class BackupJob {
             throw chain.cannotFollow("is from before the changes that the cluster knows (its hold has ended, another"
                     + " backup has followed it, or a restore came since)");
         }
+    }
+
+    /** The new backup can be restored only with every file of those before it. A continuous backup has its own scrub. */
+    private void requireSound(Chain chain) throws IOException {
+        try {
+            BackupCheck.run(chain, List.of(Range.ALL), crew, job, tally);
+        } catch (IllegalArgumentException | RefusedException e) {
+            throw chain.cannotFollow("fails its check (" + e.getMessage() + ")");
+        }
+        tally.update(state -> state.clearChecking().clearKeys().clearBytes().clearPartsDone());
     }
 
     private boolean isSameKind(Plan plan) {

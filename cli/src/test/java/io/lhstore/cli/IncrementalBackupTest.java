@@ -204,6 +204,32 @@ class IncrementalBackupTest {
         }
     }
 
+    @Test
+    void noBackupFollowsAChainWithADamagedFile() throws IOException {
+        try (LocalCluster cluster = oneNode("only");
+                Store store = cluster.builder().connect()) {
+            Backups backups = store.admin().backups();
+            putRows(store, "first");
+            backups.save(url("a"));
+            backups.since(url("a")).save(url("b"));
+            Path part = anyPart("a");
+            byte[] sound = Files.readAllBytes(part);
+            byte[] damaged = sound.clone();
+            damaged[damaged.length / 2] ^= 1;
+            Files.write(part, damaged);
+            for (Backups writer : List.of(backups, LocalBackups.of(store))) {
+                assertThatThrownBy(() -> writer.since(url("b")).save(url("c")))
+                        .hasMessageContainingAll(part.getFileName().toString(), "take a full backup");
+            }
+
+            Files.write(part, sound);
+            change(store, BackupTest.everything(store).subList(0, 10), List.of());
+            Backups.Progress saved = backups.since(url("b")).save(url("c"));
+            assertThat(saved.keys()).isEqualTo(10);
+            assertThat(saved.checking()).isFalse();
+        }
+    }
+
     private static void change(Store store, List<Entry> deleted, List<Entry> rewritten) {
         store.transact(tx -> {
             deleted.forEach(entry -> tx.delete(entry.key()));

@@ -29,7 +29,7 @@ public final class Backups {
      *
      * @param timestamp the backup's
      * @param bytes of keys and values, as they are stored
-     * @param checking a restore is reading every file, and has loaded nothing yet
+     * @param checking a restore or an incremental backup is reading every file of the chain, and has copied nothing yet
      * @param gaps what the backup lacks; known only at the end. It is whole only if this is empty.
      * @param warnings the nodes whose share others had to do, each with the reason; known only at the end
      * @param repeated an earlier call had finished this restore, and this one loaded nothing
