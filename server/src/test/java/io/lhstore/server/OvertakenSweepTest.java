@@ -1,10 +1,12 @@
 package io.lhstore.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Sweep;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Frame;
@@ -28,6 +30,8 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +58,15 @@ class OvertakenSweepTest {
         }
     }
 
+    @Test
+    void everyTryCarriesATimestampFromBeforeTheFirst() {
+        StandIn node = new StandIn(Duration.ofMillis(200));
+        try (Store store = Store.builder().addresses(listen(node)).connect()) {
+            store.admin().sweeps().start(Sweep.Task.delete().rowPrefix("site"));
+        }
+        assertThat(node.bounds).containsOnly(Timestamps.ofMillis(1));
+    }
+
     private String listen(StandIn node) {
         return address(new ServerBootstrap()
                 .group(loop)
@@ -77,6 +90,7 @@ class OvertakenSweepTest {
     @ChannelHandler.Sharable
     private static final class StandIn extends SimpleChannelInboundHandler<Frame> {
         private final Duration busy;
+        private final Set<Long> bounds = ConcurrentHashMap.newKeySet();
         private long round = 1;
         private long firstTry;
 
@@ -100,6 +114,7 @@ class OvertakenSweepTest {
                 reply.addResponses(Response.newBuilder()
                         .setId(request.getId())
                         .setCode(Response.Code.OK)
+                        .setTimestamp(Timestamps.ofMillis(round))
                         .addJobs(newestAfter(request.getAdmin().getJob()))
                         .setTable(Table.newBuilder()
                                 .setVersion(1)
@@ -119,6 +134,7 @@ class OvertakenSweepTest {
         private ClusterJob.Builder newestAfter(JobOrder order) {
             ClusterJob.Builder job = ClusterJob.newBuilder().setState(ClusterJob.State.DONE);
             if (order.hasSubmit()) {
+                bounds.add(order.getSubmit().getSweep().getWrittenBefore());
                 if (round++ == 1) {
                     firstTry = System.nanoTime();
                 }

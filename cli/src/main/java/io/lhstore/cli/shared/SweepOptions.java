@@ -65,10 +65,12 @@ public final class SweepOptions {
                     "joined sweep %d, which leaves the keys that were written after %s%n",
                     started.id(), admin.times().of(started.timestamp()));
         }
-        long keys = sweeps.await(started.id(), this::report).keys();
+        Sweep done = sweeps.await(started.id(), this::report);
+        long keys = done.keys();
         System.out.printf(
-                "%s %,d %s%s%n",
+                "%s %s%,d %s%s%n",
                 dryRun ? "would " + verb : pastTense,
+                done.undercounted() ? "at least " : "",
                 keys,
                 keys == 1 ? "key" : "keys",
                 dryRun ? "" : " in %.1f s".formatted((System.nanoTime() - began) / 1e9));

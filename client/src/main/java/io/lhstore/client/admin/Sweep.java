@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  * @param percent of the hash space that is done
  * @param keys that it has acted on, or in a dry run would. Until its end, this lags.
  * @param failure why it has failed, or empty
- * @param undercounted it was stopped or has failed, and may have acted on more keys, as in a bucket without a quorum
+ * @param undercounted it may have acted on more keys, as in a bucket that was lost, or had no quorum at a stop
  */
 public record Sweep(
         long id,

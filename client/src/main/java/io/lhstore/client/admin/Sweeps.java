@@ -4,6 +4,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
+import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
@@ -12,6 +13,7 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.security.SecureRandom;
@@ -54,7 +56,8 @@ public final class Sweeps {
     }
 
     /**
-     * Has the cluster record the sweep, or joins the same one if that runs.
+     * Has the cluster record the sweep, or joins the same one if that runs. A deletion or a rewind touches no key that is
+     * written after this call has failed, even if its order arrives later.
      *
      * @throws RefusedException if a rewind's history is gone, another rewind of some of its keys runs, or there is no such observer
      * @throws UnavailableException if other clients' jobs overtake it for the store's whole timeout
@@ -72,7 +75,7 @@ public final class Sweeps {
         JobOrder.Builder submit = JobOrder.newBuilder()
                 .setSubmit(ClusterJob.newBuilder()
                         .setCommand(command)
-                        .setSweep(SweepPlan.newBuilder().setTask(wanted)));
+                        .setSweep(SweepPlan.newBuilder().setTask(wanted).setWrittenBefore(bound(wanted))));
         boolean replaces = SweepPlans.isRule(wanted);
         List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
         Runnable overtaken = jobs.patience();
@@ -98,6 +101,16 @@ public final class Sweeps {
                 all = jobs.order(JobOrder.newBuilder());
             }
         }
+    }
+
+    /** An order can arrive after its sender has died, and must not undo what has been written since. */
+    private long bound(SweepTask task) {
+        if (!SweepPlans.countsFromOrder(task)) {
+            return 0;
+        }
+        Request.Builder one = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(1));
+        return Driver.join(cluster.ask(null, one)).getTimestamp();
     }
 
     /** To the observer's own columns. */

@@ -31,6 +31,11 @@ public final class SweepPlans {
         return task.getAction() == SweepTask.Action.EXPIRE && !task.getDryRun();
     }
 
+    /** Whether it undoes others' writes, so that it counts as begun when it was ordered. */
+    public static boolean countsFromOrder(SweepTask task) {
+        return task.getAction() == SweepTask.Action.DELETE || task.getAction() == SweepTask.Action.REWIND;
+    }
+
     /** Whether only one of the two may run at a time. */
     public static boolean areRivals(SweepTask one, SweepTask other) {
         return one.equals(other)

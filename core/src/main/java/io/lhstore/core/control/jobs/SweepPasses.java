@@ -2,6 +2,7 @@ package io.lhstore.core.control.jobs;
 
 import io.lhstore.core.control.retention.Horizons;
 import io.lhstore.core.runtime.PeerContext.Question;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
@@ -126,8 +127,10 @@ public final class SweepPasses implements JobKind {
     @Override
     public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
         SweepTask task = job.getSweep().getTask();
+        long ordered = job.getSweep().getWrittenBefore();
         job.clearProgress()
                 .setSweep(SweepPlan.newBuilder()
+                        .setWrittenBefore(SweepPlans.countsFromOrder(task) && Timestamps.isValid(ordered) ? ordered : 0)
                         .setTask(task.toBuilder().clearAgain().clearSpared())
                         .setRecovery(recovery()));
         boolean rule = SweepPlans.isRule(task);
@@ -191,6 +194,9 @@ public final class SweepPasses implements JobKind {
     @Override
     public @Nullable String review(ClusterJob.Builder job, Consumer<Question> ask) {
         SweepPlan plan = job.getSweep();
+        if (mayHaveLostLedger(plan)) {
+            job.getSweepBuilder().setUndercounted(true);
+        }
         if (plan.getStage() != Stage.STOPPING && plan.getRecovery() != recovery()) {
             watches.remove(job.getRound());
             return "a recovery may have undone some of its work";
@@ -226,12 +232,23 @@ public final class SweepPasses implements JobKind {
         return null;
     }
 
+    /** A survivor's ledger fits its keys, but nothing tells what a sweep had done in a bucket without one. */
+    private boolean mayHaveLostLedger(SweepPlan plan) {
+        return plan.getRecovery() != recovery()
+                && plan.getTimestamp() != 0
+                && !plan.getTask().getDryRun()
+                && layout.recovery().getGroupsList().stream()
+                        .anyMatch(lost -> Groups.isBucket(lost.getGroup()) && lost.getSurvivor() == 0);
+    }
+
     private static long period(SweepPlan rule) {
         return Timestamps.ofMillis(Math.min(rule.getTask().getAfterMillis() / 10, LONGEST_PERIOD_MILLIS));
     }
 
-    private void begin(ClusterJob.Builder job, Watch watch, long timestamp) {
+    private void begin(ClusterJob.Builder job, Watch watch, long fresh) {
         SweepTask task = job.getSweep().getTask();
+        long ordered = SweepPlans.countsFromOrder(task) ? job.getSweep().getWrittenBefore() : 0;
+        long timestamp = ordered == 0 ? fresh : Math.min(ordered, fresh);
         long writtenBefore = task.getAction() == Action.EXPIRE ? expiredBefore(task, timestamp) : timestamp;
         if (writtenBefore == 0) {
             return;
@@ -251,7 +268,8 @@ public final class SweepPasses implements JobKind {
                 .setStage(Stage.SWEEPING)
                 .setTimestamp(timestamp)
                 .setWrittenBefore(writtenBefore)
-                .setLease(timestamp + lease())
+                .setLease(fresh + lease())
+                .clearUndercounted()
                 .setTallied(true)
                 .clearPosition()
                 .clearKeysBehind()
@@ -290,7 +308,7 @@ public final class SweepPasses implements JobKind {
             }
             if (watch.ended && outlastsControl(job.build(), watch)) {
                 tally.record(job);
-                plan.setStage(Stage.RESTING).setUndercounted(hasPassedOver(job));
+                plan.setStage(Stage.RESTING).setUndercounted(lacksLedger(job));
                 job.setState(job.getFailure().isEmpty() ? State.DONE : State.FAILED);
             }
         } else if (failure != null) {
@@ -345,16 +363,17 @@ public final class SweepPasses implements JobKind {
                     .clearCountAt()
                     .clearStoppedAt()
                     .setPosition(stoppedAt)
-                    .setUndercounted(uncounted || hasPassedOver(job));
+                    .setUndercounted(uncounted || lacksLedger(job));
             job.setState(job.getFailure().isEmpty() ? State.ABANDONED : State.FAILED);
         }
     }
 
-    /** Whether it is a rewind that has left a bucket without history, and so without reading its ledger. */
-    private static boolean hasPassedOver(ClusterJob.Builder job) {
-        return job.getSweep().getTask().getAction() == Action.REWIND
-                && job.getSweep().getTimestamp() != 0
-                && !job.getFailure().isEmpty();
+    /** Whether one was lost, or it is a rewind that has left a bucket without history, and so without reading its ledger. */
+    private static boolean lacksLedger(ClusterJob.Builder job) {
+        return job.getSweep().getUndercounted()
+                || (job.getSweep().getTask().getAction() == Action.REWIND
+                        && job.getSweep().getTimestamp() != 0
+                        && !job.getFailure().isEmpty());
     }
 
     private void askForTimestamp(Watch watch, int everyMillis, Consumer<Question> ask) {
