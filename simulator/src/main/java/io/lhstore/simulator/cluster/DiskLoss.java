@@ -85,7 +85,9 @@ public final class DiskLoss {
             return false;
         }
         forgetful = host;
-        oldBesideEmptied = null;
+        if (oldBesideEmptied != null && !host.loops().contains(oldBesideEmptied)) {
+            oldBesideEmptied = null;
+        }
         suspects.addAll(host.loops());
         if (fault == Fault.BIT_FLIP) {
             host.damageLog();
