@@ -28,6 +28,8 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.TakeWork;
+import io.lhstore.protocol.wire.WorkItem;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
@@ -91,6 +93,79 @@ class ShelfFaultsTest extends Script {
         seconds(3);
         assertThat(handled).containsExactlyInAnyOrderElementsOf(all);
         assertThat(Backlogs.isEmpty(survey())).isTrue();
+    }
+
+    @Test
+    void aSurveyCountsACommitWhoseLockIsLeft() {
+        start(3, 2);
+        define("c");
+        commitOnlyThePrimary();
+
+        assertThat(pending()).isOne();
+    }
+
+    @Test
+    void aRedefinedObserverIsNotToldOfACommitFromBeforeTheDrop() {
+        start(3, 2);
+        define("c");
+        commitOnlyThePrimary();
+        drop();
+        assertThat(survey())
+                .as("with which a client ends its drop")
+                .allMatch(bucket -> bucket.getObserversCount() == 0);
+        define("c");
+        until("the lock has gone", () -> locks() == 0);
+        seconds(2);
+
+        assertThat(pending()).isZero();
+    }
+
+    private void commitOnlyThePrimary() {
+        long start = timestamp();
+        for (String key : List.of("primary/x", "page/c")) {
+            assertThat(send(prewrite(key, start, "primary/x", "")).getCode()).isEqualTo(Response.Code.OK);
+        }
+        assertThat(pending()).as("before the commit").isZero();
+        assertThat(send(commit("primary/x", start, timestamp())).getCode()).isEqualTo(Response.Code.OK);
+    }
+
+    private long pending() {
+        return survey().stream()
+                .mapToLong(bucket -> bucket.getObservers(0).getPending())
+                .sum();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTeamGetsItsWorkThoughAnothersFillsTheMemory(boolean otherTakesItsWork) {
+        start(3, 1);
+        define("c");
+        List<ByteString> others = writeRows("b", 150);
+        List<ByteString> own = writeRows("a", 20);
+        List<ByteString> done = new ArrayList<>();
+        for (long end = world.now() + 30 * SECOND; done.size() < own.size() && world.now() < end; ) {
+            if (otherTakesItsWork) {
+                var _ = ask(leader(0), takeWork("b", 1000));
+            }
+            for (WorkItem item : await(ask(leader(0), takeWork("a", 4))).getWorkList()) {
+                Writes run = new Writes();
+                run.delete(item.getNotice());
+                await(on(someone, () -> someone.engine.begin().commit(run)));
+                done.add(item.getNotice());
+            }
+        }
+
+        assertThat(done).containsExactlyInAnyOrderElementsOf(own);
+        assertAllRunOnce(others);
+    }
+
+    private static Request.Builder takeWork(String team, int limit) {
+        return Request.newBuilder()
+                .setTakeWork(TakeWork.newBuilder()
+                        .setObserver(NAME)
+                        .setWorker(team.hashCode())
+                        .setLimit(limit)
+                        .addRows(ByteString.copyFromUtf8(team)));
     }
 
     @Test
@@ -623,10 +698,7 @@ class ShelfFaultsTest extends Script {
     private void assertAllRunOnce(List<ByteString> all) {
         seconds(5);
         assertThat(listed(Range.ALL, timestamp())).containsExactlyInAnyOrderElementsOf(all);
-        assertThat(survey().stream()
-                        .mapToLong(bucket -> bucket.getObservers(0).getPending())
-                        .sum())
-                .isEqualTo(all.size());
+        assertThat(pending()).isEqualTo(all.size());
         hire(_ -> false);
         until("all are handled", () -> handled.size() >= all.size());
         seconds(3);
@@ -724,10 +796,23 @@ class ShelfFaultsTest extends Script {
 
     private void order(AdminRequest.Builder order, int observers) {
         assertThat(send(Request.newBuilder().setAdmin(order)).getCode()).isEqualTo(Response.Code.OK);
-        for (int tries = 0; !survey().stream().allMatch(bucket -> bucket.getObserversCount() == observers); tries++) {
+        for (int tries = 0; !allHave(observers); tries++) {
             assertThat(tries).isLessThan(500);
             world.run(SECOND / 100);
         }
+    }
+
+    /** Unlike a survey, it leaves the locks alone. */
+    private boolean allHave(int observers) {
+        long first = 0;
+        do {
+            BucketBacklog bucket = await(ask(first, 0));
+            if (bucket.getObserversCount() != observers) {
+                return false;
+            }
+            first = bucket.getLastPosition() + 1;
+        } while (first != 0);
+        return true;
     }
 
     /** A snapshot that stays open. */

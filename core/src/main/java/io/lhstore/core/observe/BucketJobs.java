@@ -13,6 +13,7 @@ import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Response.Code;
@@ -74,7 +75,7 @@ public final class BucketJobs implements Pending.Watcher {
         proposedVersion = pending.observers().getVersion();
         search = new QueueSearch(bucket, tenure, oracle, propose);
         this.oracle = oracle;
-        shelver = new Shelver(bucket, tenure, dispatcher, this::order);
+        shelver = new Shelver(bucket, tenure, dispatcher, this::order, this::putFirst);
         proposedLimit = pending.shelf().limit();
         dispatcher.open(this);
         pending.watch(this);
@@ -145,6 +146,11 @@ public final class BucketJobs implements Pending.Watcher {
             prewrite.reply(Code.NOT_PENDING);
         }
         return prewrite.isAnswered();
+    }
+
+    /** Whether the lock's commit would change a backlog, or that of a dropped observer's successor. */
+    public boolean concerns(Command lock) {
+        return pending.concerns(lock.getKey()) || pending.shelf().history().hasDropAfter(lock.getStart());
     }
 
     public void serveBacklog(Call call) {
@@ -252,6 +258,15 @@ public final class BucketJobs implements Pending.Watcher {
         }
     }
 
+    /** It was brought back for a worker that waits, whose look would have to pass over all the others' jobs. */
+    private void putFirst(ByteString notice) {
+        Job job = jobs.get(notice);
+        if (job != null && job.queue.ready.contains(job)) {
+            job.queue.ready.addFirst(job);
+            dispatcher.putFirst(job.queue);
+        }
+    }
+
     boolean mayHandOut(Job job) {
         ByteString notice = job.notification.notice();
         return !pending.isLocked(notice) && !spilling.contains(notice);
@@ -330,7 +345,7 @@ public final class BucketJobs implements Pending.Watcher {
                 page.add(job.notification.notice());
                 bytes += job.notification.bytes();
                 if (job.failures > 0) {
-                    shelver.failing(job.queue.observer);
+                    shelver.failing(job.notification.notice());
                 }
             }
             // A page of the ledger stays in memory, so one of a single notice would free nothing.

@@ -234,6 +234,12 @@ public final class Dispatcher {
         market(queue.observer).queues.add(queue);
     }
 
+    void putFirst(JobQueue queue) {
+        Market market = market(queue.observer);
+        market.queues.addFirst(queue);
+        market.fruitless.clear();
+    }
+
     void revoke(Job job) {
         tickets.remove(job.ticket);
         job.ticket = 0;
@@ -267,6 +273,18 @@ public final class Dispatcher {
     boolean isStarved(String observer) {
         Market market = markets.get(observer);
         return market != null && !market.waiters.isEmpty() && market.queues.isEmpty();
+    }
+
+    /** The rows of the workers with limited rights that wait here, each set once. */
+    List<List<ByteString>> waitingTeams(String observer) {
+        Market market = markets.get(observer);
+        return market == null
+                ? List.of()
+                : market.waiters.values().stream()
+                        .map(Waiter::rows)
+                        .filter(rows -> !rows.isEmpty())
+                        .distinct()
+                        .toList();
     }
 
     static long restMillis(int failedBefore) {

@@ -2,6 +2,7 @@ package io.lhstore.core.observe;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.Notification;
 import io.lhstore.core.bucket.Pending;
 import io.lhstore.core.bucket.Shelf;
 import io.lhstore.core.io.RowChange;
@@ -12,8 +13,10 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Shelved;
+import io.lhstore.protocol.rights.Rights;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ShelfOrder;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +24,15 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a bucket's {@link Shelf} for one tenure. It goes round it in <em>laps</em> to bring notifications back as workers
  * need them, and <em>surveys</em> it after a split, a restore or a drop. It takes one step at a time, and each reads rows
  * that show all earlier ones, so no row is taken twice.
+ *
+ * <p>The memory may be full of notifications that a waiting worker has no right to. Its team then has laps of its own.
  */
 final class Shelver {
     /** Less than a notification takes in memory beyond its notice, twice over. */
@@ -34,9 +40,33 @@ final class Shelver {
 
     private static final int SURVEY_ROWS = 10_000;
 
-    /** One observer's way round the bucket. */
+    /** A team's lap may read the whole shelf and find nothing. It rests for this, and for as long as it took. */
+    private static final long TEAM_REST_MILLIS = 500;
+
+    /** @param rows the prefixes of a team's, or none for all of the observer's notifications */
+    private record Takers(String observer, List<ByteString> rows) {
+        boolean isTeam() {
+            return !rows.isEmpty();
+        }
+
+        boolean cover(ByteString notice) {
+            return !isTeam() || Rights.covers(rows, notice);
+        }
+    }
+
+    /** One way round the bucket. */
     private static final class Lap {
         ByteString from = ByteString.EMPTY;
+
+        /** The number of the step that it took last. */
+        long turn;
+
+        long readMillis;
+
+        /** The shelf's serial when it began, and when the last whole one did. While that stays, no row has come. */
+        long serial;
+
+        long exhaustedAt = -1;
 
         /** Keys that fail went back to the shelf, where only the pause between laps gives them their rest. */
         boolean failed;
@@ -63,13 +93,27 @@ final class Shelver {
     private final Tenure tenure;
     private final Dispatcher dispatcher;
     private final BiConsumer<ShelfOrder.Builder, Runnable> order;
-    private final Map<String, Lap> laps = new HashMap<>();
+    private final Consumer<ByteString> putFirst;
+    private final Map<Takers, Lap> laps = new HashMap<>();
     private @Nullable Survey survey;
-    private String lastServed = "";
+    private long steps;
+
+    /** The rows that the present step reads show all that have a lower serial. */
+    private long writtenSerial;
+
     private boolean busy;
 
-    /** @param order proposes that, and says when it is applied */
-    Shelver(Bucket bucket, Tenure tenure, Dispatcher dispatcher, BiConsumer<ShelfOrder.Builder, Runnable> order) {
+    /**
+     * @param order proposes that, and says when it is applied
+     * @param putFirst is given each notice that has come back for a team
+     */
+    Shelver(
+            Bucket bucket,
+            Tenure tenure,
+            Dispatcher dispatcher,
+            BiConsumer<ShelfOrder.Builder, Runnable> order,
+            Consumer<ByteString> putFirst) {
+        this.putFirst = putFirst;
         this.bucket = bucket;
         this.tenure = tenure;
         this.dispatcher = dispatcher;
@@ -82,6 +126,7 @@ final class Shelver {
     void proceed() {
         if (!busy && mayRead() && (needsSurvey() || next() != null)) {
             busy = true;
+            writtenSerial = shelf.serial();
             tenure.afterWritten(() -> dispatcher.readers.await(this));
             tenure.context().rows.writeSoon();
         }
@@ -94,8 +139,10 @@ final class Shelver {
         }
     }
 
-    void failing(String observer) {
+    void failing(ByteString notice) {
+        String observer = Notices.observer(notice);
         lap(observer).failed = true;
+        laps.forEach((takers, lap) -> lap.failed |= takers.observer.equals(observer) && takers.cover(notice));
     }
 
     boolean isOver() {
@@ -104,11 +151,11 @@ final class Shelver {
 
     /** It has one of the node's places for readers, until it is {@link #done}. */
     void step() {
-        String observer = next();
+        Takers takers = next();
         if (mayRead() && needsSurvey()) {
             survey();
-        } else if (mayRead() && observer != null) {
-            bringBack(observer);
+        } else if (mayRead() && takers != null) {
+            bringBack(takers);
         } else {
             done();
         }
@@ -130,15 +177,32 @@ final class Shelver {
         return shelf.isEstimated() || shelf.history().hasLeftovers();
     }
 
-    /** The observers that have room take turns. */
-    private @Nullable String next() {
-        List<String> due = shelf.observers().stream()
-                .filter(observer -> room(observer) > 0)
-                .toList();
-        return due.stream()
-                .filter(observer -> observer.compareTo(lastServed) > 0)
-                .findFirst()
-                .orElse(due.isEmpty() ? null : due.getFirst());
+    /** Those that have room take turns. */
+    private @Nullable Takers next() {
+        return shelf.observers().stream()
+                .flatMap(observer ->
+                        room(observer) > 0 ? Stream.of(new Takers(observer, List.of())) : starvedTeams(observer))
+                .min(Comparator.comparingLong(takers -> lap(takers).turn))
+                .orElse(null);
+    }
+
+    /**
+     * Each may have a little memory whatever the others have, since a job that a worker holds is never spilled. That is
+     * more than its failing keys can keep.
+     */
+    private Stream<Takers> starvedTeams(String observer) {
+        return dispatcher.waitingTeams(observer).stream()
+                .map(rows -> new Takers(observer, rows))
+                .filter(team ->
+                        tenure.context().now() >= lap(team).notBefore && lap(team).exhaustedAt != shelf.serial())
+                .filter(team -> bytesOf(team) < dispatcher.spareBytes() + pending.share() / 4);
+    }
+
+    private long bytesOf(Takers team) {
+        return pending.all().stream()
+                .filter(held -> held.observer().equals(team.observer) && team.cover(held.notice()))
+                .mapToLong(Notification::bytes)
+                .sum();
     }
 
     /** A share may be less than one notification, so workers that have nothing to do get a little beyond it. */
@@ -156,42 +220,69 @@ final class Shelver {
     }
 
     private Lap lap(String observer) {
-        return laps.computeIfAbsent(observer, _ -> new Lap());
+        return lap(new Takers(observer, List.of()));
     }
 
-    private void bringBack(String observer) {
-        lastServed = observer;
-        Lap lap = lap(observer);
-        long room = room(observer);
+    private Lap lap(Takers takers) {
+        return laps.computeIfAbsent(takers, _ -> new Lap());
+    }
+
+    private void bringBack(Takers takers) {
+        Lap lap = lap(takers);
+        lap.turn = ++steps;
+        if (lap.from.isEmpty()) {
+            lap.serial = writtenSerial;
+        }
+        long room = takers.isTeam() ? dispatcher.spareBytes() : room(takers.observer);
+        long began = tenure.context().now();
         read(
                 lap.from,
                 room / BYTES_PER_ROW,
                 room / 2,
-                key -> Notices.observer(key).equals(observer),
+                key -> Notices.observer(key).equals(takers.observer)
+                        && takers.cover(Shelved.of(key).notice()),
                 page -> {
-                    ByteString resume = page.resume();
-                    lap.from = resume == null ? ByteString.EMPTY : resume;
-                    ShelfOrder.Builder back = ShelfOrder.newBuilder().setTakeBack(keys(page.versions()));
-                    if (resume == null) {
-                        back.setLapEnded(observer);
-                        lap.notBefore =
-                                lap.failed ? tenure.context().now() + Dispatcher.restMillis(lap.failedBefore) : 0;
-                        lap.failedBefore = lap.failed ? lap.failedBefore + 1 : 0;
-                        lap.failed = false;
-                    }
-                    if (resume == null || !page.versions().isEmpty()) {
-                        order.accept(back, this::done);
-                    } else {
-                        done();
-                    }
+                    lap.readMillis += tenure.context().now() - began;
+                    takeBack(takers, lap, page);
                 });
+    }
+
+    private void takeBack(Takers takers, Lap lap, Rows.Page page) {
+        ByteString resume = page.resume();
+        lap.from = resume == null ? ByteString.EMPTY : resume;
+        ShelfOrder.Builder back = ShelfOrder.newBuilder().setTakeBack(keys(page.versions()));
+        if (resume == null) {
+            long rest = lap.failed ? Dispatcher.restMillis(lap.failedBefore) : 0;
+            if (takers.isTeam()) {
+                rest += TEAM_REST_MILLIS + lap.readMillis;
+            } else {
+                back.setLapEnded(takers.observer);
+            }
+            lap.notBefore = tenure.context().now() + rest;
+            lap.failedBefore = lap.failed ? lap.failedBefore + 1 : 0;
+            lap.failed = false;
+            lap.readMillis = 0;
+            lap.exhaustedAt = lap.serial;
+        }
+        if (back.getLapEnded().isEmpty() && page.versions().isEmpty()) {
+            done();
+            return;
+        }
+        order.accept(back, () -> {
+            if (takers.isTeam()) {
+                page.versions()
+                        .reversed()
+                        .forEach(row -> putFirst.accept(Shelved.of(row.key()).notice()));
+            }
+            done();
+        });
     }
 
     private void survey() {
         Survey known = survey;
         if (known == null || known.version != pending.observers().getVersion()) {
             survey = new Survey();
-            laps.keySet().removeIf(observer -> !pending.isDefined(observer));
+            laps.keySet().removeIf(takers -> !pending.isDefined(takers.observer));
             // The next step reads rows that show all that it has to count.
             done();
             return;

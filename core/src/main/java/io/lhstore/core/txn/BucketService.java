@@ -133,7 +133,11 @@ public final class BucketService implements Service {
             case CHECK -> primaries.serve(call);
             case ASK_BACKLOG -> {
                 marks.scan(ByteString.EMPTY, request.getTimestamp());
-                jobs.serveBacklog(call);
+                if (request.getAskBacklog().getSettle()) {
+                    resolver.settleDecided(jobs::concerns, call, () -> jobs.serveBacklog(call));
+                } else {
+                    jobs.serveBacklog(call);
+                }
             }
             case RENEW -> {
                 if (request.getRenew().getTurn()) {

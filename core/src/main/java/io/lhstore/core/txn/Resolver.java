@@ -2,6 +2,7 @@ package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -11,13 +12,18 @@ import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +38,15 @@ final class Resolver {
     private static final long LONGEST_QUIET_MILLIS = 1500;
 
     /** A start alone would not do: any client can lock its own keys with another's. */
-    private record Owner(long start, ByteString primary) {}
+    private record Owner(long start, ByteString primary) {
+        boolean holds(Cell cell) {
+            return cell.lock != null
+                    && cell.lock.getStart() == start
+                    && cell.lock.getPrimary().equals(primary);
+        }
+    }
+
+    private static final Set<Code> VERDICTS = EnumSet.of(Code.OK, Code.ROLLED_BACK, Code.UNDECIDED, Code.TOO_OLD);
 
     private static final int LONG_WAIT_MILLIS = 5000;
 
@@ -76,6 +90,37 @@ final class Resolver {
             settle(cell, start, answer);
             then.accept(answer);
         });
+    }
+
+    /**
+     * Goes on once those of the chosen locks have gone whose transactions were decided before the call. An answer that
+     * is already on its way may be older, so it asks anew.
+     */
+    void settleDecided(Predicate<Command> chosen, Call call, Runnable then) {
+        Map<Owner, List<Cell>> left = new LinkedHashMap<>();
+        for (Cell cell : cells.all()) {
+            Command lock = cell.lock;
+            if (lock != null && cell.isSecondary() && chosen.test(lock)) {
+                left.computeIfAbsent(new Owner(lock.getStart(), lock.getPrimary()), _ -> new ArrayList<>())
+                        .add(cell);
+            }
+        }
+        Runnable proceed = () -> {
+            if (left.isEmpty() && !call.isAnswered()) {
+                cells.proposals.afterAllApplied(call, then);
+            }
+        };
+        proceed.run();
+        new LinkedHashMap<>(left)
+                .forEach((owner, locked) -> check(locked.getFirst(), false, answer -> {
+                    locked.stream().filter(owner::holds).forEach(cell -> settle(cell, owner.start, answer));
+                    if (VERDICTS.contains(answer.getCode())) {
+                        left.remove(owner);
+                        proceed.run();
+                    } else if (!call.isAnswered()) {
+                        call.reply(Code.RETRY, answer.getDetail());
+                    }
+                }));
     }
 
     /** A key whose lock has kept others waiting for long. */

@@ -37,7 +37,10 @@ public final class Backlogs {
 
     private Backlogs() {}
 
-    /** The answers of buckets that together cover the whole file once, whatever splits meanwhile. */
+    /**
+     * The answers of buckets that together cover the whole file once, whatever splits meanwhile. Each has applied the
+     * earlier commits that notify an observer, or one that it has dropped.
+     */
     public static CompletableFuture<List<BucketBacklog>> ofAll(Engine engine) {
         return ofAll(engine, 0, engine.deadline());
     }
@@ -275,7 +278,8 @@ public final class Backlogs {
                         engine.calls,
                         ranges.size(),
                         end,
-                        i -> request(ranges.get(i).first(), snapshot),
+                        i -> request(ranges.get(i).first(), snapshot)
+                                .setAskBacklog(AskBacklog.newBuilder().setSettle(snapshot == 0)),
                         judge)
                 .thenCompose(done -> splitOff.isEmpty()
                         ? CompletableFuture.completedFuture(null)

@@ -26,6 +26,7 @@ public final class Proposals {
     private final Consumer<Cell> onWritten;
     private final long batchBytes;
     private @Nullable Batch open;
+    private Batch newest = Batch.PAST;
     private boolean hurried;
     private long unappliedBytes;
     private long opened;
@@ -47,6 +48,7 @@ public final class Proposals {
         }
         if (open == null) {
             open = new Batch(++opened);
+            newest = open;
         }
         int bytes = open.commands.add(decided);
         open.bytes += bytes;
@@ -74,6 +76,11 @@ public final class Proposals {
             }
             tenure.wake();
         }
+    }
+
+    /** Runs the action once all that was added so far is applied. */
+    public void afterAllApplied(Call call, Runnable action) {
+        afterApplied(newest, call, action);
     }
 
     /** Runs the action once the rows show the batch. */
