@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ public final class CombinerQueues {
     public static final int MOST = 4096;
 
     private static final String PREFIX = "combiner:";
-    private static final ByteString PREFIX_BYTES = ByteString.copyFromUtf8(PREFIX);
+    public static final ByteString PREFIX_BYTES = ByteString.copyFromUtf8(PREFIX);
     private static final Pattern QUEUE = Pattern.compile(PREFIX + "(.+):\\d{1,4}");
 
     /** A record's column is its slot, the start of its transaction, and a number. */
@@ -49,6 +50,43 @@ public final class CombinerQueues {
         return key.size() == Keys.HEADER_BYTES + Keys.rowLength(key) + COLUMN_BYTES
                 && key.substring(Keys.HEADER_BYTES).startsWith(PREFIX_BYTES)
                 && ownerOf(Keys.row(key)) != null;
+    }
+
+    public static boolean isQueue(ByteString row) {
+        return includes(row) && ownerOf(row.toByteArray()) != null;
+    }
+
+    /** Whether a write of this valid key may end additions: it is in a queue, or notifies a combiner of one. */
+    public static boolean holdsAdditions(ByteString key) {
+        return KeyKind.of(key) == KeyKind.NOTICE
+                ? Notices.observer(key).equals(ownerOf(Keys.row(Notices.subject(key))))
+                : KeyKind.of(key) == KeyKind.USER
+                        && isQueue(key.substring(Keys.HEADER_BYTES, Keys.HEADER_BYTES + Keys.rowLength(key)));
+    }
+
+    /** Whether it is a whole record, parked or not, and all the keys that it adds to pass the test. */
+    public static boolean addsOnlyTo(byte[] record, Predicate<ByteString> test) {
+        try {
+            ByteBuffer rest = ByteBuffer.wrap(unparked(record));
+            while (rest.hasRemaining()) {
+                if (!test.test(Keys.encode(field(rest), field(rest)))) {
+                    return false;
+                }
+                rest.position(rest.position() + Long.BYTES);
+            }
+            return true;
+        } catch (RuntimeException garbled) {
+            return false;
+        }
+    }
+
+    /** The same for a record as nodes hold it. */
+    public static boolean addsOnlyTo(ByteString stored, Predicate<ByteString> test) {
+        try {
+            return addsOnlyTo(StoredValues.unpack(stored), test);
+        } catch (RuntimeException garbled) {
+            return false;
+        }
     }
 
     /** Reads the row or the column of a record's addition, which has those two and then its amount. */

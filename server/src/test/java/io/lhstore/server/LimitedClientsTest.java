@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertAll;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Entry;
@@ -17,6 +18,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.recipes.Combiner;
 import io.lhstore.client.testing.Crashes;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.rights.Rights;
 import io.lhstore.server.link.LinkAgent;
 import io.lhstore.transport.Address;
@@ -36,6 +38,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -162,6 +166,83 @@ class LimitedClientsTest {
             await().atMost(PATIENCE).until(() -> has(admin, own + 99));
         }
         assertThat(has(admin, "balance")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTeamNeitherSeesNorEndsAnothersAdditions(boolean coordinated) {
+        String name = "sums-" + coordinated;
+        String queue = "combiner:" + name + ":0";
+        new Combiner(admin, name, 1).define();
+        try (Store owner = sharing(name, "owner-" + coordinated, coordinated);
+                Store other = sharing(name, "other-" + coordinated, coordinated)) {
+            Combiner sums = new Combiner(owner, name, 1);
+            // So long a row is compressed.
+            Key total = Key.of("owner-" + coordinated + "x".repeat(500));
+            add(owner, sums, total);
+            Key record = owner.transact(
+                    tx -> tx.list(queue, "").findFirst().orElseThrow().key());
+
+            assertAll(Stream.<Consumer<Transaction>>of(
+                            tx -> tx.get(record),
+                            tx -> tx.list(queue, "").forEach(_ -> {}),
+                            tx -> tx.scan(Scan.all().rowPrefix(queue)).forEach(_ -> {}),
+                            tx -> tx.delete(record),
+                            tx -> tx.put(record, new byte[0]))
+                    .map(step -> () -> assertRefused(
+                            "forbidden",
+                            () -> other.transact(tx -> {
+                                step.accept(tx);
+                                return true;
+                            }))));
+            try (var _ = other.observers().run(name, 1, (_, _) -> {})) {
+                await().atMost(PATIENCE).until(() -> isStuckOrDone(name));
+            }
+            assertThat(admin.observers().backlog(name)).isOne();
+            try (var _ = sums.run(1)) {
+                await().atMost(PATIENCE).until(() -> owner.transact(tx -> sums.get(tx, total)) == 100);
+            }
+        }
+    }
+
+    @KnownIssue("the owner's total")
+    void aTeamsAdditionDoesNotHoldUpAnothersFold() {
+        new Combiner(admin, "mixed", 1).define();
+        try (Store owner = sharing("mixed", "mixed-owner", false);
+                Store other = sharing("mixed", "mixed-other", false)) {
+            Combiner sums = new Combiner(owner, "mixed", 1);
+            Key total = Key.of("mixed-owner");
+            add(owner, sums, total);
+            add(other, sums, Key.of("mixed-other"));
+            // One notification then covers both, as it does those of one second.
+            admin.observers().drop("mixed");
+            admin.observers().define("mixed");
+            Supplier<Long> folded = () -> owner.transact(tx -> sums.get(tx, total));
+            try (var _ = sums.run(1)) {
+                await().atMost(PATIENCE).until(() -> folded.get() > 0 || isStuckOrDone("mixed"));
+            }
+            assertThat(folded.get()).as("the owner's total").isEqualTo(100);
+        }
+    }
+
+    private static void add(Store store, Combiner sums, Key key) {
+        store.transact(tx -> {
+            sums.add(tx, key, 100);
+            return true;
+        });
+    }
+
+    private static boolean isStuckOrDone(String observer) {
+        return admin.observers().status().stream()
+                .filter(status -> status.definition().name().equals(observer))
+                .allMatch(status -> status.failing() == status.backlog());
+    }
+
+    private static Store sharing(String combiner, String team, boolean coordinated) {
+        List<ByteString> rows = List.of(copyFromUtf8(team), copyFromUtf8("combiner:" + combiner + ":"));
+        return builder(issue(new Rights(team, List.of(), rows)))
+                .coordinated(coordinated)
+                .connect();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.client.engine.waiting.Gates;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.Coordinator;
@@ -65,6 +66,8 @@ public final class Commit {
     private int refused = -1;
     /** What must be unchanged at the commit timestamp. */
     private List<RowSpan> reads = List.of();
+
+    private List<ByteString> rows = List.of();
     /** The turn that would have kept one of those from changing. */
     private @Nullable ByteString readTurn;
 
@@ -150,6 +153,12 @@ public final class Commit {
     /** Call before it runs. */
     public Commit checking(List<RowSpan> reads) {
         this.reads = reads;
+        return this;
+    }
+
+    /** For a client that may write only the rows with these prefixes. See {@code Request.Prewrite.rows}. */
+    public Commit limitedTo(List<ByteString> rows) {
+        this.rows = rows;
         return this;
     }
 
@@ -264,6 +273,9 @@ public final class Commit {
         protected Request.Builder request(int index) {
             Request.Prewrite.Builder prewrite =
                     Request.Prewrite.newBuilder().setPrimary(key(0)).setTurn(turns.ticketFor(key(index)));
+            if (!rows.isEmpty() && CombinerQueues.holdsAdditions(key(index))) {
+                prewrite.addAllRows(rows);
+            }
             ByteString value = writes.value(index);
             return Calls.request(key(index), start).setPrewrite(value == null ? prewrite : prewrite.setValue(value));
         }

@@ -22,17 +22,21 @@ final class InternalLocks implements LockHook {
     private final Context context;
     private final Cells cells;
     private final BucketJobs jobs;
+    private final QueueRights queues;
 
     InternalLocks(Context context, Cells cells, BucketJobs jobs) {
         this.context = context;
         this.cells = cells;
         this.jobs = jobs;
+        queues = new QueueRights(cells);
     }
 
     @Override
     public boolean permits(Call prewrite, Cell cell, boolean hasRead, Runnable again) {
-        return (KeyKind.of(cell.key) != KeyKind.BACKFILL || permitsBackfill(prewrite, cell, hasRead, again))
-                && !jobs.refuses(prewrite);
+        boolean permitted = KeyKind.of(cell.key) == KeyKind.BACKFILL
+                ? permitsBackfill(prewrite, cell, hasRead, again)
+                : queues.permits(prewrite, cell, hasRead, again);
+        return permitted && !jobs.refuses(prewrite);
     }
 
     /** It conflicts with a write of its key as a deletion would, or a step could add to a count that is final. */

@@ -118,7 +118,7 @@ final class Prewrites {
                     attempt(call, cell, Read.OWN);
                 }
             });
-        } else if (!KeyKind.of(cell.key).isInternal()
+        } else if ((!KeyKind.of(cell.key).isInternal() && request.getPrewrite().getRowsCount() == 0)
                 || hook.permits(call, cell, read == Read.HOOKS, () -> attempt(call, cell, Read.HOOKS))) {
             cell.owner = request.getClient();
             acknowledge(call, cells.lock(cell, lockFor(request)));

@@ -3,6 +3,7 @@ package io.lhstore.protocol.rights;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Activity;
@@ -42,6 +43,13 @@ public final class AnswerGuard {
     }
 
     public Response shown(Response response) {
+        if (hasOthersAdditions(response)) {
+            return Response.newBuilder()
+                    .setId(response.getId())
+                    .setCode(Response.Code.FORBIDDEN)
+                    .setDetail("forbidden: the combiner's queue has additions to other rows, and " + rights)
+                    .build();
+        }
         boolean mayNameOthers = !response.getResume().isEmpty()
                 || !response.getDetail().isEmpty()
                 || response.hasInfo()
@@ -50,6 +58,28 @@ public final class AnswerGuard {
                 || response.hasErrand()
                 || response.getWorkCount() + response.getJobsCount() + response.getGapsCount() > 0;
         return mayNameOthers && !rights.readsAll() ? (Response) cleaned(response) : response;
+    }
+
+    /** The whole page is refused: a fold that was shown only a part would leave the rest without a notification. */
+    private boolean hasOthersAdditions(Response response) {
+        for (Response.Entry entry : response.getEntriesList()) {
+            if (addsToOthers(Rights.rowOf(entry.getKey()), entry.getValue())) {
+                return true;
+            }
+        }
+        for (Coordinated.Item item : response.getCoordinated().getItemsList()) {
+            if (addsToOthers(item.getRow(), item.getValue())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean addsToOthers(ByteString row, ByteString stored) {
+        return CombinerQueues.isQueue(row)
+                && !stored.isEmpty()
+                && !rights.readsAll()
+                && !CombinerQueues.addsOnlyTo(stored, rights::mayRead);
     }
 
     /** A name may hold any character, so the text ends where one begins that the client may not read. */

@@ -13,20 +13,15 @@ import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
-import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Judges a named client's requests, which may be malformed. An operation that is not listed here is closed to it. */
 public final class RequestGuard {
     private final Rights rights;
     private final ByteString tag;
-    private final Function<ByteString, byte[]> unpack;
 
-    /** @param unpack gives a value from its stored form */
-    public RequestGuard(Rights rights, Function<ByteString, byte[]> unpack) {
-        this.unpack = unpack;
+    public RequestGuard(Rights rights) {
         this.rights = rights;
         tag = new ClientTag(rights.name(), "", false).pack();
     }
@@ -54,7 +49,8 @@ public final class RequestGuard {
         ByteString key = request.getKey();
         return switch (operation) {
             case PING, TIMESTAMPS, TELL_TIME, FETCH_TABLE, CONFIRM_TABLE, INSPECT, LIST_HOLDS, ASK_PERMITS -> true;
-            case GET, RECHECK -> rights.mayRead(key);
+            case GET -> mayGet(key);
+            case RECHECK -> rights.mayRead(key);
             case SCAN, LIST_SPAN, CHANGES -> mayScan(ScanFilters.scanOf(request));
             case PREWRITE ->
                 mayPut(key, request.getPrewrite().getValue())
@@ -73,6 +69,11 @@ public final class RequestGuard {
         };
     }
 
+    /** A record of additions names other rows, and only in a listing can {@link AnswerGuard} tell that it is one. */
+    private boolean mayGet(ByteString key) {
+        return CombinerQueues.isQueue(Rights.rowOf(key)) ? rights.readsAll() : rights.mayRead(key);
+    }
+
     /** Its key says only where it starts. The filter counts only for users' keys, which are all that such a prefix shows. */
     private boolean mayScan(Request.Scan scan) {
         return KeyKind.of(scan.getPrefix()) == KeyKind.USER
@@ -85,7 +86,7 @@ public final class RequestGuard {
         return switch (order.getStepCase()) {
             case NODES, SURVEY -> true;
             case READ ->
-                mayRead(order.getRead().getKeysList())
+                order.getRead().getKeysList().stream().allMatch(key -> mayGet(Coordinator.keyOf(key)))
                         && mayRead(order.getRead().getTurnsList());
             case PAGE -> mayRead(order.getPage());
             case COMMIT ->
@@ -128,27 +129,32 @@ public final class RequestGuard {
 
     /** Whoever folds a combiner's queue may have more rights, and writes the keys that its records name. */
     private boolean mayPut(ByteString key, ByteString stored) {
-        ByteString row = Rights.rowOf(key);
-        boolean adds = CombinerQueues.includes(row)
-                && !stored.isEmpty()
-                && !rights.write().contains(ByteString.EMPTY)
-                && CombinerQueues.ownerOf(row.toByteArray()) != null;
-        return rights.mayWrite(key) && (!adds || mayAdd(stored));
+        boolean adds = !stored.isEmpty() && CombinerQueues.isQueue(Rights.rowOf(key)) && !writesAll();
+        return rights.mayWrite(key) && (!adds || CombinerQueues.addsOnlyTo(stored, rights::mayWrite));
     }
 
-    private boolean mayAdd(ByteString stored) {
-        try {
-            ByteBuffer record = ByteBuffer.wrap(CombinerQueues.unparked(unpack.apply(stored)));
-            while (record.hasRemaining()) {
-                if (!rights.mayWrite(Keys.encode(CombinerQueues.field(record), CombinerQueues.field(record)))) {
-                    return false;
-                }
-                record.position(record.position() + Long.BYTES);
-            }
-            return true;
-        } catch (RuntimeException garbled) {
-            return false;
+    private boolean writesAll() {
+        return rights.write().contains(ByteString.EMPTY);
+    }
+
+    /** Only its bucket knows whose additions a write would end, so that is told the client's rows. */
+    private Request withRows(Request request) {
+        if (request.hasPrewrite() && mayEndOthersAdditions(request.getKey())) {
+            Request.Builder told = request.toBuilder();
+            told.getPrewriteBuilder().clearRows().addAllRows(rights.write());
+            return told.build();
+        } else if (request.getCoordinate().hasCommit()
+                && request.getCoordinate().getCommit().getWritesList().stream()
+                        .anyMatch(write -> mayEndOthersAdditions(Coordinator.keyOf(write.getKey())))) {
+            Request.Builder told = request.toBuilder();
+            told.getCoordinateBuilder().getCommitBuilder().clearRows().addAllRows(rights.write());
+            return told.build();
         }
+        return request;
+    }
+
+    private boolean mayEndOthersAdditions(ByteString key) {
+        return Keys.isValid(key) && CombinerQueues.holdsAdditions(key) && !writesAll();
     }
 
     private boolean mayWrite(KeyName key) {
@@ -156,7 +162,8 @@ public final class RequestGuard {
     }
 
     /** An allowed request as it goes on: under the certificate's name, and for no turns or work beyond its rows. */
-    public Request confined(Request request) {
+    public Request confined(Request asked) {
+        Request request = withRows(asked);
         Request named = ClientTag.sameName(request.getClient(), tag)
                         || (request.getKey().isEmpty() && request.getClient().isEmpty() && !request.hasCoordinate())
                 ? request

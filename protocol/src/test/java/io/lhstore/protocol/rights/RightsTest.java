@@ -40,7 +40,7 @@ class RightsTest {
     private static final List<String> WRITE = ALL.subList(0, 1);
     private static final List<String> NONE = List.of();
 
-    private final RequestGuard requests = new RequestGuard(RIGHTS, ByteString::toByteArray);
+    private final RequestGuard requests = new RequestGuard(RIGHTS);
     private final AnswerGuard answers = new AnswerGuard(RIGHTS);
 
     private record Case(List<String> passes, String request) {}
@@ -139,7 +139,7 @@ class RightsTest {
     @Test
     void onlyItsOwnReaderMovesAFeed() {
         Rights reader = new Rights("search", List.of(ByteString.EMPTY), List.of(copyFromUtf8("feed:search:")));
-        RequestGuard guard = new RequestGuard(reader, ByteString::toByteArray);
+        RequestGuard guard = new RequestGuard(reader);
         for (String feed : List.of("search", "search2")) {
             assertThat(guard.answer(request("admin { feed { name: ROW read {} } }", feed)))
                     .isNull();
@@ -151,13 +151,15 @@ class RightsTest {
     @Test
     void anImportedAdditionNeedsTheRightToWhatItAddsTo() {
         Rights adder = new Rights("adder", List.of(), List.of(copyFromUtf8("a"), copyFromUtf8("combiner:c:")));
-        RequestGuard guard = new RequestGuard(adder, ByteString::toByteArray);
+        RequestGuard guard = new RequestGuard(adder);
         ByteString queue = Keys.encode(CombinerQueues.row("c", 0), new byte[CombinerQueues.COLUMN_BYTES]);
         for (byte row : new byte[] {'a', 'b'}) {
             byte[] record = CombinerQueues.parked(new byte[] {0, 1, row, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1});
             Request.Builder lock = Request.newBuilder()
                     .setKey(queue)
-                    .setPrewrite(Request.Prewrite.newBuilder().setPrimary(queue).setValue(ByteString.copyFrom(record)));
+                    .setPrewrite(Request.Prewrite.newBuilder()
+                            .setPrimary(queue)
+                            .setValue(copyFromUtf8("\0").concat(ByteString.copyFrom(record))));
 
             assertThat(guard.answer(lock.build()) == null).isEqualTo(row == 'a');
         }
@@ -193,7 +195,7 @@ class RightsTest {
                         Prewrite.primary Prewrite.value TakeWork.rows Load.page Read.keys Read.turns Page.row
                         Page.column_prefix Page.row_prefix Page.resume Write.key Write.value Outcome.primary
                         Release.turns Renew.turns AskRoom.key Scan.end Recheck.end Page.from_column Page.to_column
-                        Seen.key Seen.to_column Commit.read_turns
+                        Seen.key Seen.to_column Commit.read_turns Prewrite.rows Commit.rows
                         """.split("\\s+"));
     }
 

@@ -1,6 +1,5 @@
 package io.lhstore.server.net;
 
-import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.rights.AnswerGuard;
 import io.lhstore.protocol.rights.RequestGuard;
@@ -32,7 +31,7 @@ public final class Holder {
         this.role = role;
         this.rights = rights;
         this.serial = serial;
-        requests = rights == null ? null : new RequestGuard(rights, ValueCodec::unpack);
+        requests = rights == null ? null : new RequestGuard(rights);
         answers = rights == null ? null : new AnswerGuard(rights);
     }
 

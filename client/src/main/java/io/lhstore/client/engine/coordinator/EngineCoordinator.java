@@ -368,6 +368,7 @@ public final class EngineCoordinator implements Coordinator {
         return distinct.size() < count || writes.needsStandIn()
                 ? null
                 : Commit.shared(engine, start, writes, Turns.held(engine, order.getTicket(), turns), deadline)
+                        .limitedTo(order.getCommit().getRowsList())
                         .checking(Spans.readBy(order.getCommit()));
     }
 
