@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -109,9 +110,10 @@ class BulkCommandsTest {
     void anImportThatFailedAsItFinishedIsNotRepeated() throws IOException {
         String[] command = {"import", "-", "--finish", "--resume", "--state=" + folder.resolve("state-finish")};
         String file = line("finished", "a", 1);
-        cli.run("put", "combiner:imported", "?", "").ok();
+        String garbled = "x".repeat(CombinerQueues.COLUMN_BYTES);
+        cli.piped(line("combiner:garbled:0", garbled, 1), "import", "-").ok();
         assertThat(cli.piped(file, command).code()).isNotZero();
-        cli.run("delete", "combiner:imported", "?").ok();
+        cli.run("delete", "combiner:garbled:0", garbled).ok();
         cli.run("put", "finished", "a", "newer").ok();
 
         try (var bookmarks = Files.list(folder.resolve("state-finish/lhstore/imports"))) {

@@ -1,17 +1,16 @@
 package io.lhstore.cli.bulk;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.google.protobuf.ByteString;
+import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.CombinerQueues;
-import java.util.Iterator;
+import io.lhstore.protocol.rights.Rights;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -22,11 +21,6 @@ import org.jspecify.annotations.Nullable;
  * only the user knows when none is left. Until then they are parked: in their queues, but so that a fold fails at them.
  */
 public final class ImportedAdditions {
-    /** A column for each parked record, since the queues of an undefined combiner can't be found. It is no queue. */
-    private static final byte[] INDEX = "combiner:imported".getBytes(UTF_8);
-
-    private static final byte[] EMPTY = new byte[0];
-
     /** A record has at most about 80 KiB. */
     private static final int RECORDS_AT_ONCE = 200;
 
@@ -38,37 +32,58 @@ public final class ImportedAdditions {
             transaction.delete(key);
         } else if (CombinerQueues.isRecord(key.encoded())) {
             enqueue(transaction, key, CombinerQueues.parked(value));
-            transaction.put(inIndex(key), EMPTY);
         } else {
             transaction.put(key, value);
         }
     }
 
-    /** Lets the combiners fold all that are parked, and counts those. It may be repeated, or run twice at once. */
-    public static long finish(Store store) {
+    /**
+     * Lets the combiners fold all that are parked, and counts those. It may be repeated, or run twice at once. It scans,
+     * since the queues of an undefined combiner can't be found otherwise.
+     *
+     * @param rights of a limited certificate, which finishes only the queues that it may write
+     */
+    public static long finish(Store store, @Nullable Rights rights) {
         long count = 0;
-        try (Snapshot snapshot = store.snapshot();
-                Stream<Entry> index = snapshot.list(INDEX, EMPTY)) {
-            Stream<List<Key>> batches = index.map(
-                            entry -> Key.decode(ByteString.copyFrom(entry.key().column())))
-                    .gather(Gatherers.windowFixed(RECORDS_AT_ONCE));
-            for (Iterator<List<Key>> all = batches.iterator(); all.hasNext(); ) {
-                List<Key> keys = all.next();
-                count += store.transact(transaction -> unpark(transaction, keys));
+        for (ByteString rows : rights == null ? List.of(ByteString.EMPTY) : rights.write()) {
+            if (CombinerQueues.includes(rows)) {
+                count += finishRows(store, rows);
+            } else if (CombinerQueues.PREFIX_BYTES.startsWith(rows)) {
+                count += finishRows(store, CombinerQueues.PREFIX_BYTES);
             }
         }
         return count;
     }
 
-    private static int unpark(Transaction transaction, List<Key> keys) {
-        Map<Key, byte[]> records = transaction.getAll(keys);
-        records.forEach((key, record) -> enqueue(transaction, key, CombinerQueues.unparked(record)));
-        keys.forEach(key -> transaction.delete(inIndex(key)));
-        return records.size();
+    private static long finishRows(Store store, ByteString prefix) {
+        try (Snapshot snapshot = store.snapshot();
+                Stream<Entry> entries = snapshot.scan(Scan.all().rowPrefix(prefix.toByteArray()))) {
+            return entries.filter(ImportedAdditions::isParked)
+                    .map(Entry::key)
+                    .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
+                    .mapToLong(keys -> store.transact(transaction -> unpark(transaction, keys)))
+                    .sum();
+        }
     }
 
-    private static Key inIndex(Key record) {
-        return Key.of(INDEX, record.encoded().toByteArray());
+    private static boolean isParked(Entry entry) {
+        return CombinerQueues.isRecord(entry.key().encoded()) && CombinerQueues.isParked(entry.value());
+    }
+
+    /** A limited certificate may list records, but not get them. */
+    private static int unpark(Transaction transaction, List<Key> keys) {
+        List<Entry> records = keys.stream()
+                .flatMap(key -> transaction.list(key.row(), key.column()))
+                .filter(ImportedAdditions::isParked)
+                .toList();
+        for (Entry record : records) {
+            if (!CombinerQueues.addsOnlyTo(record.value(), _ -> true)) {
+                throw new BadInputException(record.key() + " is in a combiner's queue, but holds no additions:"
+                        + " delete it, and run `lhstore import --finish` again");
+            }
+            enqueue(transaction, record.key(), CombinerQueues.unparked(record.value()));
+        }
+        return records.size();
     }
 
     /** A parked record notifies too, so that its combiner is not idle while numbers are short, and says why. */

@@ -18,6 +18,8 @@ import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.rights.Rights;
+import io.lhstore.transport.Tls;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -181,8 +183,11 @@ public final class BulkCommands {
                     load(in, rows, bookmark, store);
                 }
                 if (finish) {
+                    Rights rights =
+                            cluster.tls().map(Tls::load).flatMap(Tls::rights).orElse(null);
                     System.err.printf(
-                            "gave %,d records of additions to their combiners%n", ImportedAdditions.finish(store));
+                            "gave %,d records of additions to their combiners%n",
+                            ImportedAdditions.finish(store, rights));
                 }
                 // Only now, since a run that began again would bring additions that may have been folded.
                 bookmark.discard();
