@@ -48,3 +48,5 @@ An import of 500,000 plain keys into that node, on three cores for both, alterna
 Even a single file with additions needs `--finish`, since an import can't know that no other follows. A queue that has failed for long rests for up to 30 s after it.
 
 A rewind of one combiner's queues to a time before `--finish` brings back parked records without their columns in `combiner:imported`. Folds then fail until those queues are exported and imported again.
+
+Since 0.6.0 there is [no such row](bugs/team-cannot-import-its-combiner.md), and `--finish` scans.
