@@ -4,7 +4,7 @@
 
 **Cause.** Buffers are flushed in the middle of lines, and a new run did not look at the file's end.
 
-**Fix.** With `--feed` or `--follow`, the command first cuts a last line that begins as JSON and does not end, or that a power loss has filled with zeros. Other text without a line break only gets one, as does a file that can't be read.
+**Fix.** Before each round, the command cuts a last line that begins as JSON and does not end, or that a power loss has filled with zeros. Other text without a line break only gets one, as does a file that can't be read.
 Writing whole lines would not have survived a power loss.
 
 **Test.** `FeedTest.aReaderEndsOrCutsTheLastLineOfItsFile`, which failed without the fix.

@@ -64,10 +64,15 @@ class SpreadOverRows(ABC):
         self._count_key = encode(header), b"rows"
         self._stem = encode(stem)
         self._wanted_rows = rows
-        self._agreed_rows = 0
+        self._agreed_rows = self._fitting_rows = 0
 
     def __await__(self) -> Generator[Any, None, Self]:
-        rows = yield from self._store._attempts().run(self._agree).__await__()
+        try:
+            rows = yield from self._store._attempts().run(self._agree).__await__()
+        except RefusedError:
+            # A mere reader goes on without it, and the next writer stores it.
+            if not (rows := self._fitting_rows):
+                raise
         if self._wanted_rows not in (None, rows):
             raise ValueError(f"{self._header} was created with {rows} rows, and that can't be changed")
         self._agreed_rows = rows
@@ -91,6 +96,7 @@ class SpreadOverRows(ABC):
                 f"the number of rows of {self._header} has been deleted, and was not {rows}:"
                 " open it with the number that it was created with"
             )
+        self._fitting_rows = rows
         attempt.put(*self._count_key, b"%d" % rows)
         return rows
 

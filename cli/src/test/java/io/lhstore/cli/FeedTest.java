@@ -15,6 +15,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.feed.Feed;
 import io.lhstore.server.LocalCluster;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -118,6 +119,40 @@ class FeedTest {
         assertThatThrownBy(() -> take(feed.rowPrefix("filtered-ab"))).hasMessageContaining("a feed of their own");
         assertThat(take(feed.rowPrefix("filtered-a"))).isEmpty();
         run("client", "changes --from " + cursor).ok();
+    }
+
+    @Test
+    void aPipesReaderOfAllKeysTiesItsFeedToo() {
+        admin.admin().feeds().create("whole");
+        String summary = run("client", "changes --feed whole").err().strip();
+        run("client", "feed ack whole --part 1/1" + summary.substring(summary.lastIndexOf(' ')))
+                .ok();
+
+        assertThatThrownBy(() -> take(store.feed("whole").rowPrefix("a"))).hasMessageContaining("a feed of their own");
+    }
+
+    @Test
+    void aReaderLeavesAloneTheLineThatAnotherIsWriting() throws IOException, InterruptedException {
+        admin.admin().feeds().create("shared");
+        put("shared1");
+        String command = "changes --feed shared --row-prefix shared";
+        String line = run("client", command).ok();
+        Path out = folder.resolve("shared");
+        Process second;
+        try (var first = new FileOutputStream(out.toFile(), true);
+                var _ = first.getChannel().lock()) {
+            first.write('{');
+            second = cli.process(List.of(as("client", command)))
+                    .redirectOutput(ProcessBuilder.Redirect.appendTo(out.toFile()))
+                    .start();
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> !second.isAlive()
+                            || Files.readString(Path.of("/proc/locks")).contains(" " + second.pid() + " "));
+            first.write(line.substring(1).getBytes(UTF_8));
+        }
+        second.waitFor();
+
+        assertThat(Files.readString(out)).isEqualTo(line + line);
     }
 
     @Test

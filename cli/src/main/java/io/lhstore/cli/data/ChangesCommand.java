@@ -17,6 +17,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.feed.Feed;
+import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -111,15 +112,13 @@ public final class ChangesCommand implements Callable<Integer> {
             throw new BadInputException("give either --from or --feed");
         } else if (feed == null && ack) {
             throw new BadInputException("--ack needs --feed");
-        } else if (ack && !Files.isRegularFile(TornLine.OUTPUT)) {
+        } else if (ack && !Files.isRegularFile(AppendedFile.OUTPUT)) {
             throw new BadInputException("--ack needs a file as standard output, since the lines in a pipe are lost"
                     + " if its reader dies. Run `feed ack` once they have been dealt with");
         }
         try (Store store = cluster.connect();
                 JsonLinesWriter out = new JsonLinesWriter(new Stdout())) {
-            if (follow || feed != null) {
-                TornLine.remove();
-            }
+            AppendedFile.endUnreadableLine();
             if (feed != null) {
                 read(which.of(store.feed(feed)), out);
                 return Exit.DONE;
@@ -146,8 +145,7 @@ public final class ChangesCommand implements Callable<Integer> {
             if (to != null) {
                 to.requireHistoryOf(later);
             }
-            print(changes(earlier, later, scan, from.bare()), out);
-            out.flush();
+            print(changes(earlier, later, scan, from.bare()), null, out);
             if (which.hasGaps()) {
                 System.err.printf(
                         "%,d changed up to timestamp %d, with gaps: the next run needs the same --from%n",
@@ -168,9 +166,12 @@ public final class ChangesCommand implements Callable<Integer> {
         while (true) {
             try {
                 later = later == null ? store.snapshot() : later;
-                print(changes(earlier, later, last == null ? scan : scan.after(last), bare), out);
+                print(
+                        changes(earlier, later, last == null ? scan : scan.after(last), bare),
+                        later.cursor().toString(),
+                        out);
                 bare = false;
-                out.writeComplete(later.timestamp(), later.cursor().toString());
+
                 if (earlier != null) {
                     earlier.close();
                 }
@@ -190,8 +191,7 @@ public final class ChangesCommand implements Callable<Integer> {
             return;
         }
         try (Feed.Batch batch = reader.read()) {
-            print(batch.changes(), out);
-            out.flush();
+            print(batch.changes(), null, out);
             acknowledge(batch);
             reportComplete(batch.cursor().timestamp(), FeedCursor.text(batch.cursor(), which.scan()));
         }
@@ -206,8 +206,11 @@ public final class ChangesCommand implements Callable<Integer> {
                 if (batch == null) {
                     batch = done == null ? reader.read() : done.next();
                 }
-                print(last == null ? batch.changes() : batch.changesAfter(last), out);
-                out.writeComplete(batch.cursor().timestamp(), FeedCursor.text(batch.cursor(), which.scan()));
+                print(
+                        last == null ? batch.changes() : batch.changesAfter(last),
+                        FeedCursor.text(batch.cursor(), which.scan()),
+                        out);
+
                 batch.close();
                 done = batch;
                 batch = null;
@@ -247,6 +250,17 @@ public final class ChangesCommand implements Callable<Integer> {
             return later.changes(Cursor.EMPTY, scan);
         }
         return bare ? later.changes(earlier.timestamp(), scan) : later.changes(earlier.cursor(), scan);
+    }
+
+    /** @param complete the cursor for a last line, if the round is to have one */
+    private void print(Stream<Change> round, @Nullable String complete, JsonLinesWriter out) throws IOException {
+        try (var _ = AppendedFile.takeTurn();
+                Closeable _ = out::flush) {
+            print(round, out);
+            if (complete != null) {
+                out.writeComplete(Cursor.parse(complete).timestamp(), complete);
+            }
+        }
     }
 
     private void print(Stream<Change> round, JsonLinesWriter out) throws IOException {

@@ -21,10 +21,9 @@ public final class FeedCursor {
 
     public static void acknowledge(Feed feed, String text) {
         Cursor cursor = Cursor.parse(text);
-        String[] parts = text.split("/", -1);
-        Feed reader = parts.length == 1
-                ? feed
-                : feed.rowPrefix(HEX.parseHex(parts[1])).columnPrefix(HEX.parseHex(parts[2]));
-        reader.acknowledge(cursor);
+        String[] parts = (text + "//").split("/", -1);
+        feed.rowPrefix(HEX.parseHex(parts[1]))
+                .columnPrefix(HEX.parseHex(parts[2]))
+                .acknowledge(cursor);
     }
 }

@@ -43,13 +43,16 @@ public final class Feed {
     private final Driver driver;
     private final String name;
     private final Scan scan;
+    /** It was given prefixes, even empty ones. Otherwise a cursor that it acknowledges may come from any reader. */
+    private final boolean namesKeys;
 
     /** Applications call {@code Store.feed}. */
     public Feed(Driver driver, String name) {
-        this(driver, name, Scan.all());
+        this(driver, name, Scan.all(), false);
     }
 
-    private Feed(Driver driver, String name, Scan scan) {
+    private Feed(Driver driver, String name, Scan scan, boolean namesKeys) {
+        this.namesKeys = namesKeys;
         this.driver = driver;
         this.name = name;
         this.scan = scan;
@@ -58,12 +61,12 @@ public final class Feed {
     /** One of up to 1,024 {@linkplain Scan#part parts}, with a position of its own. Their count may change at any time. */
     public Feed part(int number, int count) {
         LimitExceededException.check("a feed", count, MOST_PARTS, "parts");
-        return new Feed(driver, name, scan.part(number, count));
+        return new Feed(driver, name, scan.part(number, count), namesKeys);
     }
 
     /** Reads only these rows. Once it has acknowledged, the feed refuses readers of others. */
     public Feed rowPrefix(byte[] prefix) {
-        return new Feed(driver, name, scan.rowPrefix(prefix));
+        return new Feed(driver, name, scan.rowPrefix(prefix), true);
     }
 
     public Feed rowPrefix(String prefix) {
@@ -72,7 +75,7 @@ public final class Feed {
 
     /** Reads only these columns. Once it has acknowledged, the feed refuses readers of others. */
     public Feed columnPrefix(byte[] prefix) {
-        return new Feed(driver, name, scan.columnPrefix(prefix));
+        return new Feed(driver, name, scan.columnPrefix(prefix), true);
     }
 
     public Feed columnPrefix(String prefix) {
@@ -104,8 +107,7 @@ public final class Feed {
             throw new IllegalArgumentException("the cursor " + cursor + " is in the future");
         }
         FeedOrder.Builder order = FeedOrder.newBuilder();
-        // Without prefixes, this need not be the reader that the cursor came from.
-        acknowledge(filter().equals(FeedFilter.getDefaultInstance()) ? order : order.addFilters(filter()), cursor);
+        acknowledge(namesKeys ? order.addFilters(filter()) : order, cursor);
     }
 
     private void acknowledge(FeedOrder.Builder order, Cursor cursor) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -52,11 +53,22 @@ final class RowCount {
         if (proposed.rows < 1 || proposed.rows > MOST) {
             throw new IllegalArgumentException("the number of rows must be from 1 to " + MOST);
         }
-        int rows = store.transact(tx -> proposed.stored(tx).orElseGet(() -> {
-            proposed.requireFit(tx, stem, spread);
-            proposed.store(tx);
-            return proposed.rows;
-        }));
+        AtomicBoolean fits = new AtomicBoolean();
+        int rows;
+        try {
+            rows = store.transact(tx -> proposed.stored(tx).orElseGet(() -> {
+                proposed.requireFit(tx, stem, spread);
+                fits.set(true);
+                proposed.store(tx);
+                return proposed.rows;
+            }));
+        } catch (RefusedException e) {
+            // A mere reader goes on without it, and the next writer stores it.
+            if (!fits.get()) {
+                throw e;
+            }
+            rows = proposed.rows;
+        }
         if (rows != wanted.orElse(rows)) {
             throw new IllegalArgumentException(
                     header + " was created with " + rows + " rows, and that can't be changed");
