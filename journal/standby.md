@@ -72,6 +72,6 @@ In another run the source was frozen under `crawl`, just after a node of the sta
 
 - The lag at 70% of a source's peak, and what the source loses, are not measured. Nor is anything with more than a few hundred buckets. Each round costs every bucket a request, a log entry and a report, changed or not.
 - Each round copies an observer's whole backlog.
-- A running backfill's remaining keys don't become notifications, as they do in a backup. `promote` only names it.
+- Since 0.6.0, [timestamps between two rounds are refused](bugs/standby-snapshot-lacks-commit.md), and [a promotion finishes backfills](bugs/promotion-drops-backfill.md).
 - Notifications in format 3's pages are refused. That path has no test.
 - Nobody but its author has reviewed it.

@@ -10,4 +10,4 @@
 
 **Tests.** In `StandbyFaultsTest`, `noSnapshotIsOlderThanAnEarlierOneFromAnyNode` and `aSnapshotStaysReadableWhenALaterOneIsGivenUp`.
 
-**Not covered.** Clients of 0.4.0 still number their batches. A new leader of the oracle may have an older table than the last had.
+**Not covered.** Clients of 0.4.0 still number their batches. A new leader of the oracle may have an older table than the last had, which [0.6.0 fixes](standby-snapshot-goes-back.md).

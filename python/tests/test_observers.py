@@ -167,3 +167,18 @@ def test_the_work_of_a_node_that_the_worker_cannot_reach_comes_through_another(c
     with store.observers.run(observer, lambda *_: None):
         store.observers.await_idle(120)
     assert status(store, observer).runs == 100
+
+
+def test_observers_are_not_idle_while_a_backfill_runs(store, monkeypatch):
+    ask = Cluster.ask
+
+    async def with_backfill(self, request, *rest):
+        response = await ask(self, request, *rest)
+        if request.fetch_table.confirmed:
+            response.table.jobs.add(state="RUNNING", sweep={"task": {"action": "BACKFILL"}})
+        return response
+
+    store.observers.await_idle(120)
+    monkeypatch.setattr(Cluster, "ask", with_backfill)
+    with pytest.raises(lhstore.UnavailableError):
+        store.observers.await_idle(1)

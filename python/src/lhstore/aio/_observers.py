@@ -22,6 +22,11 @@ _PREFIX_BYTES = 256
 _SHORTEST_SURVEY_SECONDS = 1.0
 
 
+def _is_backfilling(job: Message) -> bool:
+    task = job.sweep.task
+    return bool(job.state == job.RUNNING and task.action == task.BACKFILL and not task.dry_run)
+
+
 class Worker(Resource):
     """One call of `run`. Await it and close it later, or enter it with `async with`."""
 
@@ -108,20 +113,22 @@ class Observers:
         return (await self._counted()).backlog(name)
 
     async def await_idle(self, timeout: float) -> None:
-        """Returns once there was a moment at which no observer had anything pending, or raises `UnavailableError`."""
+        """Returns after a moment at which nothing was pending and no backfill ran, or raises `UnavailableError`."""
         cluster = self._cluster
         end = cluster.now() + max(0, timeout)
 
-        async def survey() -> Survey:
-            deadline = min(max(end, cluster.now() + _SHORTEST_SURVEY_SECONDS), cluster.deadline())
-            return await Survey.take(cluster, deadline)
+        def deadline() -> float:
+            return min(max(end, cluster.now() + _SHORTEST_SURVEY_SECONDS), cluster.deadline())
 
         async def is_idle() -> bool:
             """A run may pass its work on to a bucket that has answered already. That would raise a count of runs."""
-            first = await survey()
-            return first.is_empty and (second := await survey()).is_empty and first.runs == second.runs
+            first = await Survey.take(cluster, deadline())
+            if not first.is_empty or any(map(_is_backfilling, (await self._confirmed(deadline())).table.jobs)):
+                return False
+            second = await Survey.take(cluster, deadline())
+            return second.is_empty and first.runs == second.runs
 
-        await until(cluster, end, "observers still have work: see `lhstore observers`", is_idle)
+        await until(cluster, end, "observers still have work: see `lhstore observers` and `lhstore sweeps`", is_idle)
 
     async def status(self) -> list[ObserverStatus]:
         """Every observer, in the order of their names. It asks every bucket."""

@@ -83,6 +83,20 @@ class WholeOrNothingTest {
     }
 
     @Test
+    void observersAreNotIdleWhileABackfillRuns() {
+        store.observers().define("unfinished", "no such column");
+        long id =
+                store.admin().sweeps().start(Sweep.Task.backfill("unfinished")).id();
+
+        store.observers().awaitIdle(Duration.ofMinutes(2));
+
+        assertThat(store.admin().sweeps().list())
+                .filteredOn(sweep -> sweep.id() == id)
+                .map(Sweep::state)
+                .containsExactly(Sweep.State.DONE);
+    }
+
+    @Test
     void additionsThatARewindPutsBackAreFolded() {
         Combiner sums = combiner("rewound");
         Key hub = Key.of("rewound hub");

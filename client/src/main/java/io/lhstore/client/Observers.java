@@ -79,8 +79,8 @@ public interface Observers {
     long backlog(String name);
 
     /**
-     * Returns once there was a moment in this call at which no observer had anything pending, and no lock was left
-     * that could notify one.
+     * Returns once there was a moment in this call at which no observer had anything pending, and no lock or backfill
+     * was left that could notify one.
      *
      * @throws UnavailableException if there was none in that time
      */

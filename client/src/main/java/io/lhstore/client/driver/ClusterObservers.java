@@ -20,6 +20,8 @@ import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Enlist;
@@ -27,6 +29,7 @@ import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.SweepTask;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +44,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -179,14 +183,21 @@ public final class ClusterObservers implements Observers {
     public void awaitIdle(Duration timeout) {
         long millis = Math.max(0, TimeUnit.MILLISECONDS.convert(timeout));
         long began = System.nanoTime();
-        Supplier<List<BucketBacklog>> survey = () -> {
-            long left = millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
-            return driver.awaitInTime(engine -> Backlogs.ofAllWithin(engine, Math.max(left, SHORTEST_SURVEY_MILLIS)));
-        };
-        await(millis, "observers still have work: see `lhstore observers`", () -> {
+        LongSupplier left = () ->
+                Math.max(millis - TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began), SHORTEST_SURVEY_MILLIS);
+        Supplier<List<BucketBacklog>> survey =
+                () -> driver.awaitInTime(engine -> Backlogs.ofAllWithin(engine, left.getAsLong()));
+        await(millis, "observers still have work: see `lhstore observers` and `lhstore sweeps`", () -> {
             List<BucketBacklog> first = survey.get();
-            return Backlogs.isEmpty(first) && Backlogs.wasIdleBetween(first, survey.get());
+            return Backlogs.isEmpty(first)
+                    && !isBackfilling(left.getAsLong())
+                    && Backlogs.wasIdleBetween(first, survey.get());
         });
+    }
+
+    private boolean isBackfilling(long timeoutMillis) {
+        return driver.awaitInTime(engine -> new Orders(engine, timeoutMillis).header()).getJobsList().stream()
+                .anyMatch(job -> SweepPlans.isRunning(job) && Deletions.does(job, SweepTask.Action.BACKFILL));
     }
 
     @Override
