@@ -10,7 +10,8 @@
 
 The other plan was that replicas skip a commit whose timestamp is below the drop's. It was not built: a bucket stamps a drop after applying it, perhaps together with the new definition, so a backfill's first triggers could be lost. It also needed a new command in the log.
 
-**What is left.** A definition that does not wait for `drop` to return, or follows one that timed out, can still get such notifications.
+**What is left.** A definition that does not wait for `drop` to return, or follows one that timed out, can still get such notifications: `ShelfFaultsTest.norIsOneThatIsDefinedBeforeTheDropReturns`.
+A cure would have replicas mark the locks that they hold at a drop, which takes a new command in the log.
 
 **Test.** `ShelfFaultsTest.aRedefinedObserverIsNotToldOfACommitFromBeforeTheDrop`.
 

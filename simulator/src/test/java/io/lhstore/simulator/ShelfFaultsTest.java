@@ -11,6 +11,7 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
@@ -113,11 +114,24 @@ class ShelfFaultsTest extends Script {
         assertThat(survey())
                 .as("with which a client ends its drop")
                 .allMatch(bucket -> bucket.getObserversCount() == 0);
+        assertASuccessorHasNothing();
+    }
+
+    @KnownIssue("the successor's backlog")
+    void norIsOneThatIsDefinedBeforeTheDropReturns() {
+        start(3, 2);
+        define("c");
+        commitOnlyThePrimary();
+        drop();
+        assertASuccessorHasNothing();
+    }
+
+    private void assertASuccessorHasNothing() {
         define("c");
         until("the lock has gone", () -> locks() == 0);
         seconds(2);
 
-        assertThat(pending()).isZero();
+        assertThat(pending()).as("the successor's backlog").isZero();
     }
 
     private void commitOnlyThePrimary() {
