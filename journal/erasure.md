@@ -60,4 +60,5 @@ Latency during a step has not been measured on a quiet machine.
 ## Limits
 
 `damaged/` stays until the node is refilled, since it may be the only copy of something. A copy of a bucket gets new stamps, so its old versions are [pruned](bugs/copy-under-hold-keeps-values.md).
+A step counts only up to the time at which the node [had last caught up](bugs/returning-node-keeps-deleted-values.md).
 The gauge covers the tables and the value files. The log and the tails have none of their own.

@@ -27,7 +27,7 @@ A table is verified in one go, and later calls pay for it. What yielding gains w
 
 ## Limits
 
-A restart repeats the step that was under way. With less than a stage free, the round stands still, and is then reported as overdue. Reads go through the kernel's cache,
-so a page that it holds is not read from the disk. The parts of a table's filter are checked only when a read needs them, and hold no data.
+A restart repeats the step that was under way. With less than a stage free, the round stands still, and is then reported as overdue. Each file is first
+[dropped from the kernel's cache](bugs/scrub-reads-page-cache.md). The parts of a table's filter are checked only when a read needs them, and hold no data.
 
 `lhstore chaos` waits for a whole round after it has flipped bits, since those of several rounds could otherwise meet in one key.

@@ -12,6 +12,7 @@ final class Follower {
     private final RaftLog log;
     private final RaftHost host;
     private long settled;
+    private long leadersCommit = Long.MAX_VALUE;
     private @Nullable RaftMessage unsyncedAnswer;
 
     Follower(Raft raft, RaftLog log, RaftHost host) {
@@ -23,6 +24,11 @@ final class Follower {
     /** By the last leader's word, no replica needs the entries up to here. */
     long settled() {
         return settled;
+    }
+
+    /** Whether it has applied all that the last leader said was committed. */
+    boolean hasCaughtUp() {
+        return raft.applied() >= leadersCommit;
     }
 
     void confirm(int leader, RaftMessage message) {
@@ -37,6 +43,7 @@ final class Follower {
 
     void append(int leader, RaftMessage message) {
         raft.hearLeader(leader, message.getTerm());
+        leadersCommit = message.getCommit();
         long previous = message.getIndex();
         long commit = raft.commit();
         if (raft.isHollow()) {

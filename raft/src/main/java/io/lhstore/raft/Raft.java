@@ -88,6 +88,11 @@ public final class Raft {
         return leading;
     }
 
+    /** Whether it has applied all that its group has committed, as far as a leader says. */
+    public boolean hasCaughtUp() {
+        return leading != null ? leading.isCurrent() : leaderId != 0 && follower.hasCaughtUp();
+    }
+
     public boolean isProven() {
         return standing == Standing.PROVEN;
     }

@@ -23,7 +23,7 @@ public final class RescuedKeys {
     /**
      * Returns the newest commit timestamp among the keys, or 0.
      *
-     * @param losses gets a sentence for each part that is unreadable
+     * @param losses gets a sentence for each part that is unreadable, and each reason to doubt the rest
      */
     public static long read(Path folder, Range range, Writer writer, Consumer<String> losses) throws IOException {
         var reader = new Rescue.Reader() {
@@ -45,6 +45,11 @@ public final class RescuedKeys {
             @Override
             public void lostKeys(Range lost) {
                 losses.accept("keys in the hash range %016x-%016x are unreadable".formatted(lost.first(), lost.last()));
+            }
+
+            @Override
+            public void doubt(String reason) {
+                losses.accept(reason + ": keys may be missing, and those printed may have been overwritten or deleted");
             }
         };
         Rescue.read(folder, range, reader);

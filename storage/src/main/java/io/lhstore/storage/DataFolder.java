@@ -36,7 +36,7 @@ public final class DataFolder implements AutoCloseable {
     private static final String BALLAST = "ballast";
     private static final String CURRENT = "current";
     private static final String CREATING = "creating";
-    private static final String LOG = "log";
+    static final String LOG = "log";
     private static final String LOG_END = "LOG_END";
 
     /** Older folders do not say where their log ends. */

@@ -12,7 +12,9 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.kept.KeptChunks;
 import io.lhstore.storage.kept.KeptFiles;
+import io.lhstore.storage.log.SegmentedLog;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.parity.ParityFile;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.ReadOnlyVersions;
@@ -21,6 +23,7 @@ import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.salvage.LostKeys;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -38,6 +41,9 @@ public final class Rescue {
 
         /** Some keys in these positions are unreadable. */
         void lostKeys(Range range);
+
+        /** For this reason, any key may be missing, or have been deleted or overwritten long before the fault. */
+        void doubt(String reason);
     }
 
     private Rescue() {}
@@ -52,13 +58,11 @@ public final class Rescue {
         if (!Disk.exists(tables)) {
             throw new IOException(contents + " has no rows: name a folder such as `damaged` in a node's data folder");
         }
-        if (Disk.exists(contents.resolve(FormatFile.NAME))) {
-            FormatFile.read(contents);
-        }
+        FormatFile format = Disk.exists(contents.resolve(FormatFile.NAME)) ? FormatFile.read(contents) : null;
         try (ReadOnlyVersions versions = new ReadOnlyVersions(tables);
                 View view = View.until(Database.after(range.last()), null)) {
             Path values = contents.resolve(RocksRows.VALUES);
-            Holes holes = new Holes(HoleLedger.decode(versions.read(State.HOLES)));
+            Holes holes = examine(contents, format, versions, reader);
             for (Span span : LostKeys.beside(tables)) {
                 holes = holes.with(new Hole(span, Long.MAX_VALUE));
             }
@@ -78,6 +82,36 @@ public final class Rescue {
             }
         } catch (RocksDBException | DamagedException e) {
             throw new IOException("cannot read the list of tables in " + tables + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Returns the holes that are known, and tells the reader why the rows may lack more. */
+    private static Holes examine(Path contents, @Nullable FormatFile format, ReadOnlyVersions versions, Reader reader)
+            throws IOException {
+        // RocksDB takes a cut for a torn end, and shows the tables of that time.
+        if (new ParityFile(contents)
+                .cutFiles().stream()
+                        .anyMatch(file -> file.getFileName().toString().startsWith("MANIFEST"))) {
+            reader.doubt("the list of tables is cut short");
+        }
+        try {
+            // A start that met the cut has written a new list, so that only the log still tells.
+            ByteBuffer progress = versions.read(State.PROGRESS);
+            Path log = contents.resolve(DataFolder.LOG);
+            if (format != null
+                    && Disk.exists(log)
+                    && SegmentedLog.hasDroppedAfter(
+                            progress.hasRemaining() ? progress.getLong() : 0, log, format.salt())) {
+                reader.doubt("the tables are older than the start of the log");
+            }
+        } catch (RocksDBException | IOException e) {
+            reader.doubt("the tables can't be compared with the log (" + e.getMessage() + ")");
+        }
+        try {
+            return new Holes(HoleLedger.decode(versions.read(State.HOLES)));
+        } catch (RocksDBException e) {
+            reader.doubt("the list of keys that were damaged earlier is unreadable");
+            return Holes.NONE;
         }
     }
 

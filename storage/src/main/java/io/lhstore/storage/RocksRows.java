@@ -65,6 +65,9 @@ final class RocksRows implements Rows, AutoCloseable {
 
     private static final Duration LONGEST_WRITE = Duration.ofSeconds(60);
 
+    /** A {@link Rescue} reads only the tables, and a hold stops the flushes that the safe point asks for. */
+    private static final long LONGEST_UNFLUSHED_MILLIS = 60_000;
+
     private final Disk disk;
     private final Database database;
     private final SizeSample sample;
@@ -92,6 +95,11 @@ final class RocksRows implements Rows, AutoCloseable {
     private long safePoint;
 
     private long floor;
+
+    // What was durable at the last look, and since when it has been just that.
+    private long flushedStamp;
+    private long flushedMillis;
+
     private volatile boolean isCleaning;
     private volatile long commitsFrom;
     private volatile long deletionsFrom = Long.MAX_VALUE;
@@ -390,10 +398,28 @@ final class RocksRows implements Rows, AutoCloseable {
         boolean hasRoom = disk.freeBytes() > database.tuning.stageBytes;
         tend(() -> {
             if (hasRoom) {
+                flushIfOld(nowMillis);
                 farCommits.advance(nowMillis, withinMillis);
             }
             eraser.erase(floor, nowMillis, withinMillis, hasRoom);
         });
+    }
+
+    private void flushIfOld(long nowMillis) throws RocksDBException {
+        if (writer.flushedStamp() == flushedStamp
+                && writer.stamp() > flushedStamp
+                && Math.abs(nowMillis - flushedMillis) >= LONGEST_UNFLUSHED_MILLIS) {
+            writer.flush();
+        }
+        if (writer.flushedStamp() != flushedStamp) {
+            flushedStamp = writer.flushedStamp();
+            flushedMillis = nowMillis;
+        }
+    }
+
+    @Override
+    public void caughtUpAt(long millis) {
+        eraser.caughtUpAt(millis);
     }
 
     @Override

@@ -285,6 +285,11 @@ class DamagedRowsTest {
             public void lostValue(ByteString key) {}
 
             @Override
+            public void doubt(String reason) {
+                throw new AssertionError(reason);
+            }
+
+            @Override
             public void lostKeys(Range range) {
                 lost.add(range);
             }

@@ -152,14 +152,73 @@ class ErasureTest {
     }
 
     @Test
-    void aNodeThatWasDownIsLateOnlyIfItDoesNotCatchUp() throws Exception {
+    void aNodeThatWasDownPastTheDeadlineIsLateUntilItHasErased() throws Exception {
         passADay();
         restart();
         now += 2 * DAY;
+        assertThat(rows.isErasureLate(now, DAY)).isTrue();
+        pass(0);
         assertThat(rows.isErasureLate(now, DAY)).isFalse();
-        rows.erase(now, DAY);
-        assertThat(rows.isErasureLate(now + 6 * HOUR, DAY)).isFalse();
-        assertThat(rows.isErasureLate(now + 7 * HOUR, DAY)).isTrue();
+    }
+
+    @Test
+    void aNodeThatStopsBeforeItsFirstStepKnowsHowLongItWasDown() throws Exception {
+        restart();
+        assertThat(rows.isErasureLate(now + 2 * DAY, DAY)).isTrue();
+    }
+
+    @Test
+    void stepsOfANodeThatHasNotCaughtUpDoNotCount() throws Exception {
+        passADay();
+        rows.caughtUpAt(0);
+        for (int hour = 0; hour < 24; hour++) {
+            now += HOUR;
+            finishAStep();
+        }
+        restart();
+        assertThat(rows.scrub(now, DAY).getAgeMillis()).isLessThan(DAY);
+        assertThat(rows.isErasureLate(now, DAY)).isTrue();
+
+        rows.caughtUpAt(now);
+        pass(0);
+        assertThat(rows.isErasureLate(now, DAY)).isFalse();
+    }
+
+    @Test
+    void deletionsThatArriveLateUnderAHoldAreErasedAtOnce() throws Exception {
+        List<Version> secrets = new ArrayList<>();
+        for (int row = 0; row < 40; row++) {
+            secrets.add(write(key("row" + row, ""), noise(SMALL)));
+        }
+        passADay();
+        restart();
+        now += 20 * HOUR;
+        long deleted = time + 1000;
+        releaseAll();
+        write(key("after the hold", ""), noise(SMALL));
+        secrets.forEach(secret -> rows.write(0, List.of(new Version(secret.key(), deleted - 1, deleted, null))));
+
+        pass(0);
+        for (Version secret : secrets) {
+            assertGone(secret.value());
+        }
+    }
+
+    /** With a walk down the key's versions for each of its values, this takes 800 million lookups. */
+    @Test
+    void aLargeValueThatIsWrittenVeryOftenUnderAHoldStopsNothing() throws Exception {
+        Version dead = write(MOVED, noise(LARGE));
+        hot.add(write(MOVED, noise(LARGE)));
+        releaseAll();
+        ByteString value = noise(1024);
+        for (int count = 0; count < 40_000; count++) {
+            hot.add(write(MOVED, value));
+        }
+        pass(DAY);
+
+        assertGone(dead.value());
+        assertHotKeyIsWhole();
+        assertThat(rows.read(MOVED, safePoint)).isEqualTo(hot.getFirst());
     }
 
     @Test
@@ -635,12 +694,16 @@ class ErasureTest {
     private void assertErasedInADay(ByteString secret) throws Exception {
         for (int minutes = 0; minutes < 24 * 60; minutes += 5) {
             now += HOUR / 12;
-            do {
-                rows.collect(safePoint);
-                rows.erase(now, DAY);
-                Thread.sleep(2);
-            } while (rows.metrics().get("erasure_running") > 0);
+            finishAStep();
         }
         assertGone(secret);
+    }
+
+    private void finishAStep() throws InterruptedException {
+        do {
+            rows.collect(safePoint);
+            rows.erase(now, DAY);
+            Thread.sleep(2);
+        } while (rows.metrics().get("erasure_running") > 0);
     }
 }

@@ -13,6 +13,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.storage.kept.KeptFiles;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
@@ -26,6 +27,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RescueTest implements Rescue.Reader {
     private static final Range MOVED_AWAY = Range.of(3, 2);
@@ -33,6 +36,7 @@ class RescueTest implements Rescue.Reader {
     private final List<Version> rescued = new ArrayList<>();
     private final List<ByteString> lostValues = new ArrayList<>();
     private final List<Range> lostRanges = new ArrayList<>();
+    private final List<String> doubts = new ArrayList<>();
     private List<Version> live;
     private Path damaged;
 
@@ -49,6 +53,11 @@ class RescueTest implements Rescue.Reader {
     @Override
     public void lostKeys(Range range) {
         lostRanges.add(range);
+    }
+
+    @Override
+    public void doubt(String reason) {
+        doubts.add(reason);
     }
 
     private static List<Version> rows(long commit) {
@@ -100,6 +109,63 @@ class RescueTest implements Rescue.Reader {
         rescued.clear();
         Rescue.read(damaged, Range.of(1, 1), this);
         assertThat(rescued).isEqualTo(outside(Range.of(0, 1), live));
+    }
+
+    @Test
+    void holesThatAreUnreadableDoNotPassForNone() throws IOException {
+        Rescue.read(damaged, Range.ALL, this);
+        assertThat(doubts).contains("the list of keys that were damaged earlier is unreadable");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, the list of tables is cut short", "true, the tables are older than the start of the log"})
+    void aCutManifestDoesNotPassForWhole(boolean wasStarted, String doubt, @TempDir Path path) throws IOException {
+        Path contents = path.resolve("current");
+        try (TestFolder folder = new TestFolder()) {
+            DataFolder open = folder.reopen(path);
+            open.log().replay(0, _ -> {});
+            Path manifest = contents.resolve(
+                    "rows", Files.readString(contents.resolve("rows/CURRENT")).strip());
+            long firstSize = 0;
+            for (int sequence = 1; sequence <= 5; sequence++) {
+                open.log().startAfresh();
+                open.log().append(LogBatch.newBuilder().setSequence(sequence).build());
+                open.log().dropThrough(sequence);
+                if (sequence % 4 == 1) {
+                    open.rows().write(sequence, List.of(version(key("row", ""), 10L * sequence, "value")));
+                    open.rows().flush();
+                    firstSize = firstSize == 0 ? Files.size(manifest) : firstSize;
+                }
+            }
+            open.close();
+            Rescue.read(contents, Range.ALL, this);
+            assertThat(doubts).isEmpty();
+
+            FaultyDisk.truncate(manifest, firstSize + 20);
+            if (wasStarted) {
+                folder.reopen(path);
+            }
+        }
+        Rescue.read(contents, Range.ALL, this);
+        assertThat(doubts).contains(doubt);
+    }
+
+    @Test
+    void commitsReachTheTablesWithinAMinuteUnderAHold(@TempDir Path path) throws IOException {
+        Version later = version(key("row", ""), 20, "later");
+        try (TestFolder folder = new TestFolder()) {
+            Rows rows = folder.reopen(path).rows();
+            rows.write(1, List.of(version(later.key(), 10, "earlier")));
+            for (int second = 1; second <= 62; second++) {
+                rows.collect(1);
+                rows.erase(1000L * second, 86_400_000);
+                if (second == 2) {
+                    rows.write(2, List.of(later));
+                }
+            }
+        }
+        Rescue.read(DataFolder.setAside(path), Range.ALL, this);
+        assertThat(rescued).containsExactly(later);
     }
 
     @Test

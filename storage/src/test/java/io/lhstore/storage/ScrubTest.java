@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +37,7 @@ class ScrubTest {
     @TempDir
     Path path;
 
+    private FaultyDisk disk;
     private RocksRows rows;
     private long now = 1000 * DAY;
 
@@ -47,7 +49,8 @@ class ScrubTest {
     }
 
     private void open() throws IOException {
-        rows = RocksRows.open(path, TestFolder.MEMORY_BYTES, new Disk(path));
+        disk = new FaultyDisk(path);
+        rows = RocksRows.open(path, TestFolder.MEMORY_BYTES, disk);
         rows.erase(now, DAY);
     }
 
@@ -91,6 +94,25 @@ class ScrubTest {
     @ParameterizedTest
     @ValueSource(strings = {".sst", ".values"})
     void itFindsDamageThatNobodyReadsOnAnIdleNode(String suffix) throws Exception {
+        Path file = largestFileAfterARound(suffix);
+        FaultyDisk.flipBit(file, Files.size(file) / 2, 0);
+        pass(20);
+        assertThat(rows.holes().list()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({".sst, false", ".values, false", ".values, true"})
+    void itFindsDamageThatThePageCacheHides(String suffix, boolean isWrittenTo) throws Exception {
+        Path file = largestFileAfterARound(suffix);
+        disk.badBelowCache.put(file, Files.size(file) / 2);
+        if (isWrittenTo) {
+            rows.write(0, List.of(version(key("later", ""), 2 * SAFE_POINT, "value")));
+        }
+        pass(20);
+        assertThat(rows.holes().list()).hasSize(1);
+    }
+
+    private Path largestFileAfterARound(String suffix) throws Exception {
         write(2000, 400);
         write(100, 3000);
         pass(24);
@@ -98,13 +120,10 @@ class ScrubTest {
         close();
         open();
         try (Stream<Path> files = Files.walk(path)) {
-            Path largest = files.filter(file -> file.toString().endsWith(suffix))
+            return files.filter(file -> file.toString().endsWith(suffix))
                     .max(Comparator.comparingLong(file -> file.toFile().length()))
                     .orElseThrow();
-            FaultyDisk.flipBit(largest, Files.size(largest) / 2, 0);
         }
-        pass(20);
-        assertThat(rows.holes().list()).hasSize(1);
     }
 
     @Test

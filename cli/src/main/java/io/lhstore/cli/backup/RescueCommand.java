@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
             "Print the sound keys of data that a node has set aside as damaged, as JSON Lines.",
             "",
             "It changes nothing. The keys are as that disk last stored them, and are no snapshot. Exits with 1 if some"
-                    + " are unreadable."
+                    + " are unreadable, or may be older than that."
         },
         footer = {"  lhstore node rescue /data/damaged --range 8000000000000000-bfffffffffffffff > keys.jsonl"})
 public final class RescueCommand implements Callable<Integer> {

@@ -242,6 +242,9 @@ public interface Rows {
         return false;
     }
 
+    /** Tells {@link #erase} the last Unix time up to which the rows have all deletions, or 0 if that was before the start. */
+    default void caughtUpAt(long millis) {}
+
     /** Whether {@link #erase} has missed its deadline. It never waits, so the node's thread may ask. */
     default boolean isErasureLate(long nowMillis, long withinMillis) {
         return false;

@@ -66,6 +66,7 @@ final class Checkpoints {
     private long lastAt;
     private boolean saving;
     private boolean skipped;
+    private boolean hasEarlierLog;
 
     private long replayedSequence;
     private long replayedBytes;
@@ -134,7 +135,13 @@ final class Checkpoints {
         context.log.endReplay(replayedSequence, replayedBytes, replayedFileBytes);
         membership.ownership.adopt(replicas);
         // Nothing says how old the files of an earlier run are.
-        eraseAt = replayedSequence == 0 ? eraseEveryMillis : Math.min(eraseEveryMillis, EVERY_MILLIS);
+        hasEarlierLog = replayedSequence != 0;
+        eraseAt = hasEarlierLog ? Math.min(eraseEveryMillis, EVERY_MILLIS) : eraseEveryMillis;
+    }
+
+    /** Whether the log's files of an earlier run are yet to be erased. */
+    boolean hasEarlierLog() {
+        return hasEarlierLog;
     }
 
     /** What a restart would replay. */
@@ -155,7 +162,7 @@ final class Checkpoints {
         }
         if (erases) {
             eraseAt = context.clock.now() + (long) ((double) eraseEveryMillis * (1 + ownShare()) / 2);
-            inLogLane(Log::startAfresh, () -> {});
+            inLogLane(Log::startAfresh, () -> hasEarlierLog = false);
         }
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setTable(context.layout.whole())

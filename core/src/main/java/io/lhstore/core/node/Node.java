@@ -103,7 +103,13 @@ public final class Node {
         checkpoints = new Checkpoints(
                 context, environment, replicas, membership, starts, oldCopies, highWater, admission.reserve);
         upkeep = new Upkeep(
-                context, replicas, environment.log(), oracleWatch, admission.reserve, admission.bulk::isYielding);
+                context,
+                replicas,
+                environment.log(),
+                oracleWatch,
+                admission.reserve,
+                admission.bulk::isYielding,
+                new CatchUpWatch(context, replicas, () -> reporter.isInformed() && !checkpoints.hasEarlierLog()));
         mender = new Mender(context, replicas, admission.reserve);
         context.rows.mendWith(mender);
         Activities activities = new Activities(context, replicas, admission.shares);

@@ -154,6 +154,11 @@ final class Reporter {
         }
     }
 
+    /** Whether the control group's leader answers, so that this node has the newest safe point. */
+    boolean isInformed() {
+        return controlTerm != 0 && unanswered <= PATIENCE;
+    }
+
     Condition condition() {
         ControlService control = control();
         boolean controlSilent =

@@ -25,7 +25,9 @@ final class Upkeep {
     private final OracleWatch oracle;
     private final CommitKeeper keeper;
     private final BooleanSupplier transactionsRun;
+    private final CatchUpWatch catchUp;
     private final Period period;
+    private long writtenThroughMillis;
     private int rounds;
     private boolean collecting;
     private boolean measuring;
@@ -37,7 +39,9 @@ final class Upkeep {
             Log log,
             OracleWatch oracle,
             Reserve reserve,
-            BooleanSupplier transactionsRun) {
+            BooleanSupplier transactionsRun,
+            CatchUpWatch catchUp) {
+        this.catchUp = catchUp;
         this.transactionsRun = transactionsRun;
         this.reserve = reserve;
         this.context = context;
@@ -55,6 +59,8 @@ final class Upkeep {
             return;
         }
         keeper.tick();
+        long appliedThrough = catchUp.lastCaughtUp(context.clock.wall());
+        context.rows.maybeAfterWritten(() -> writtenThroughMillis = appliedThrough);
         if (!collecting && keeper.collectable() > 0) {
             collect();
         }
@@ -75,6 +81,7 @@ final class Upkeep {
         long keptFrom = keeper.keptFrom();
         long deletionsFrom = context.deletionsFrom();
         long issued = oracle.newest();
+        long writtenThrough = writtenThroughMillis;
         context.log.afterSync(() -> context.rows.inBulk(
                 rows -> {
                     rows.keepCommitsFrom(keptFrom);
@@ -82,6 +89,7 @@ final class Upkeep {
                     rows.collect(safePoint);
                     boolean wantsTime = rows.observeOracle(issued);
                     rows.yieldToTransactions(isBusy);
+                    rows.caughtUpAt(writtenThrough);
                     rows.erase(now, context.settings.get(Setting.ERASE_MILLIS));
                     return wantsTime;
                 },

@@ -204,6 +204,15 @@ public final class SharedRows {
         afterChanges.add(action);
     }
 
+    /** As {@link #afterWritten}, for a caller that asks again and again: it drops an action that would need a write of its own. */
+    public void maybeAfterWritten(Runnable action) {
+        if (!changes.isEmpty()) {
+            afterWritten(action);
+        } else if (writingBytes == 0) {
+            action.run();
+        }
+    }
+
     public void tick() {
         awaited |= clock.now() >= writeAt;
     }

@@ -49,6 +49,7 @@ public final class MemoryRows implements Rows {
     private boolean freeingSpace;
     private long sequence;
     private long collectedAt;
+    private long caughtUpMillis;
     private long commitsFrom;
     private long deletionsFrom = Long.MAX_VALUE;
     private long collected;
@@ -391,6 +392,15 @@ public final class MemoryRows implements Rows {
     @Override
     public boolean isFreeingSpace() {
         return freeingSpace;
+    }
+
+    @Override
+    public void caughtUpAt(long millis) {
+        caughtUpMillis = millis;
+    }
+
+    public long caughtUpMillis() {
+        return caughtUpMillis;
     }
 
     @Override

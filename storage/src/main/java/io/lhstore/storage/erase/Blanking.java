@@ -3,8 +3,8 @@ package io.lhstore.storage.erase;
 import io.lhstore.protocol.Keys;
 import io.lhstore.storage.gc.Survey;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rows.LiveValues;
 import io.lhstore.storage.rows.RowWriter;
-import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.values.Blanks;
 import io.lhstore.storage.values.Records;
 import io.lhstore.storage.values.ValueFile;
@@ -25,8 +25,11 @@ final class Blanking {
     /** A file, and its length at a moment whose writes are all durable by now. */
     record Part(ValueFile file, int end) {}
 
+    /** What a lookup counts for after a key's first, which has brought its versions into memory. */
+    private static final int NEXT_LOOKUP_BYTES = 512;
+
     private final ValueLog values;
-    private final VersionReader reader;
+    private final LiveValues live;
     private final RowWriter writer;
     private final LongPredicate isExported;
     private final Deque<Part> parts;
@@ -37,12 +40,12 @@ final class Blanking {
     Blanking(
             Database database,
             ValueLog values,
-            VersionReader reader,
+            LiveValues live,
             RowWriter writer,
             LongPredicate isExported,
             List<Part> parts) {
         this.values = values;
-        this.reader = reader;
+        this.live = live;
         this.writer = writer;
         this.isExported = isExported;
         this.parts = new ArrayDeque<>(parts);
@@ -59,9 +62,9 @@ final class Blanking {
             return survey.advance(budget);
         }
         Part part = parts.getFirst();
-        Records file = records == null ? new Records(values, part.file) : records;
+        Records file = records == null ? values.recordsOnDisk(part.file) : records;
         Blanks blanks = new Blanks(part.file.id);
-        writer.beginErasing(part.file);
+        live.beginErasing(part.file);
         while (budget > 0 && file.offset() < part.end && values.has(part.file)) {
             budget = findDead(file, part.end, floor, budget, blanks);
         }
@@ -83,11 +86,14 @@ final class Blanking {
         int from = file.offset();
         for (ValueFile.Entry record : file.next(end)) {
             if (survey == null || !survey.found(record.address())) {
-                budget -= Survey.LOOKUP_BYTES;
-                if (reader.reaches(record.key(), record.address(), floor)) {
+                long before = live.lookups();
+                LiveValues.Verdict verdict = live.judge(record, floor, budget / NEXT_LOOKUP_BYTES);
+                long lookups = live.lookups() - before;
+                budget -= lookups == 0 ? 0 : Math.max(Survey.LOOKUP_BYTES, lookups * NEXT_LOOKUP_BYTES);
+                if (verdict == LiveValues.Verdict.LIVE) {
                     continue;
                 }
-                if (isExported.test(Keys.position(record.key()))) {
+                if (verdict == LiveValues.Verdict.UNFINISHED || isExported.test(Keys.position(record.key()))) {
                     file.seek((int) record.address());
                     return 0;
                 }

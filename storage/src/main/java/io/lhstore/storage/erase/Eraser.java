@@ -6,6 +6,7 @@ import io.lhstore.storage.gc.Compactor;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.State;
 import io.lhstore.storage.rocks.Table;
+import io.lhstore.storage.rows.LiveValues;
 import io.lhstore.storage.rows.LongBurials;
 import io.lhstore.storage.rows.Pruning;
 import io.lhstore.storage.rows.RowWriter;
@@ -60,7 +61,7 @@ public final class Eraser {
     private volatile ScrubProgress progress;
 
     /** While the floor keeps up with the last stamp of the step before, compactions find all that is dead. */
-    private long stampAtLastStep;
+    private long stampAtLastStep = Long.MAX_VALUE;
 
     /** For each sector, what its last step {@linkplain Pruning#leftToFloor left to the floor}. */
     private final long[] leftToFloor = new long[Sectors.COUNT];
@@ -69,6 +70,8 @@ public final class Eraser {
     private volatile long unprunedSinceMillis = Long.MAX_VALUE;
     private volatile long firstCallMillis = Long.MAX_VALUE;
     private volatile long oldestMillis = Long.MAX_VALUE;
+    private volatile long erasedThroughMillis = Long.MAX_VALUE;
+    private volatile long caughtUpMillis = Long.MAX_VALUE;
 
     public Eraser(
             Database database,
@@ -90,8 +93,10 @@ public final class Eraser {
         this.checkTable = checkTable;
         sectors = new Sectors(State.ERASED.read(database));
         progress = sectors.progress();
-        oldestMillis = sectors.oldestMillis() == 0 ? Long.MAX_VALUE : sectors.oldestMillis();
-        stampAtLastStep = writer.stamp();
+        if (sectors.oldestMillis() != 0) {
+            oldestMillis = sectors.oldestMillis();
+            erasedThroughMillis = sectors.erasedThroughMillis();
+        }
     }
 
     /** What the floor had passed so long before the last call is in no table and no value file. */
@@ -104,12 +109,18 @@ public final class Eraser {
         return oldestMillis;
     }
 
-    /** It goes by the caller's clock, since calls may have stopped. A node that was down gets a step's time to catch up. */
-    public boolean isLate(long now, long withinMillis) {
-        long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
-        return isOverdue(now, withinMillis) || now - unprunedSinceMillis > deadline / 4;
+    /** A step erases nothing that was deleted after this time, so it counts only up to then. */
+    public void caughtUpAt(long millis) {
+        caughtUpMillis = millis;
     }
 
+    /** It goes by the caller's clock, since calls may have stopped. */
+    public boolean isLate(long now, long withinMillis) {
+        long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
+        return now - erasedThroughMillis > deadline || now - unprunedSinceMillis > deadline / 4;
+    }
+
+    /** A node that was down gets a step's time to check its files. */
     private boolean isOverdue(long now, long withinMillis) {
         long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
         return now - oldestMillis > deadline && now - firstCallMillis > deadline / 4;
@@ -134,19 +145,25 @@ public final class Eraser {
     public void erase(long floor, long now, long withinMillis, boolean hasRoom) throws RocksDBException {
         if (sectors.notAfter(now)) {
             writer.save(State.ERASED, sectors.save());
+            if (hasRoom) {
+                // A restart that finds no times counts from itself.
+                writer.flush();
+            }
         }
         firstCallMillis = Math.min(firstCallMillis, now);
         oldestMillis = sectors.oldestMillis();
         long roundMillis = withinMillis - withinMillis / 4;
-        long age = now - oldestMillis;
+        long caughtUp = Math.clamp(caughtUpMillis, sectors.lastCaughtUpMillis(), now);
+        // Hurrying gains nothing until the node has caught up.
+        long age = Math.max(now - oldestMillis, caughtUp - sectors.erasedThroughMillis());
         if (hasRoom && step == null) {
             Sectors.Span span = sectors.next(sectorsPerStep());
             if (age >= roundMillis || now - sectors.newestMillis() >= roundMillis / Sectors.COUNT * span.size()) {
-                step = new Step(span, now, floor);
+                step = new Step(span, now, caughtUp, floor);
             }
         }
         if (hasRoom && step != null && step.advance(floor, budget(age, withinMillis))) {
-            sectors.erased(step.span, step.beganMillis, step.floor);
+            sectors.erased(step.span, step.beganMillis, step.caughtUpMillis, step.floor);
             long left = step.pruning == null ? 0 : step.pruning.leftToFloor();
             Arrays.fill(leftToFloor, step.span.from(), step.span.to(), left);
             step = null;
@@ -154,10 +171,15 @@ public final class Eraser {
             writer.save(State.ERASED, sectors.save());
             writer.flush();
         }
+        if (now - caughtUp > withinMillis / 100) {
+            // Late deletions get stamps that the floor may not pass, so the next step prunes.
+            stampAtLastStep = Long.MAX_VALUE;
+        }
         boolean isAnyLeft = Arrays.stream(leftToFloor).anyMatch(stamp -> stamp != 0 && stamp >= floor);
         unprunedSinceMillis = isAnyLeft ? Math.min(unprunedSinceMillis, now) : Long.MAX_VALUE;
         oldestMillis = sectors.oldestMillis();
-        ageMillis = now - oldestMillis;
+        erasedThroughMillis = sectors.erasedThroughMillis();
+        ageMillis = now - erasedThroughMillis;
     }
 
     /** On schedule, a step begins when its range is three quarters of the time old. */
@@ -177,6 +199,7 @@ public final class Eraser {
     private final class Step {
         final Sectors.Span span;
         final long beganMillis;
+        final long caughtUpMillis;
         final long floor;
 
         /** Whether anything can have died in it since its last step. */
@@ -191,12 +214,14 @@ public final class Eraser {
         /** RocksDB's sequence number after the pruning. An export from before it keeps dead values in the tables. */
         private long prunedAt;
 
+        private @Nullable LiveValues live;
         private @Nullable Blanking blanking;
         private @Nullable CompletableFuture<Boolean> compacted;
 
-        Step(Sectors.Span span, long beganMillis, long floor) throws RocksDBException {
+        Step(Sectors.Span span, long beganMillis, long caughtUpMillis, long floor) throws RocksDBException {
             this.span = span;
             this.beganMillis = beganMillis;
+            this.caughtUpMillis = caughtUpMillis;
             this.floor = floor;
             isStale = !sectors.isErasedThrough(span, writer.stamp());
             List<ValueFile> files = values.files().stream()
@@ -267,7 +292,14 @@ public final class Eraser {
                     left -= some.getLast().end()) {
                 some.add(parts.removeFirst());
             }
-            return new Blanking(database, values, reader, writer, isExported, some);
+            if (live == null || !live.covers(some.getLast().file())) {
+                live = new LiveValues(
+                        reader,
+                        writer,
+                        some.stream().map(Blanking.Part::file).toList(),
+                        parts.stream().map(Blanking.Part::file).toList());
+            }
+            return new Blanking(database, values, live, writer, isExported, some);
         }
     }
 }

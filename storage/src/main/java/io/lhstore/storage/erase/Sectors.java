@@ -3,6 +3,7 @@ package io.lhstore.storage.erase;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ScrubProgress;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** The positions in equal parts, and for each the time and the floor at which its last erasure began. */
@@ -24,18 +25,26 @@ final class Sectors {
     private final long[] millis = new long[COUNT];
     private final long[] floors = new long[COUNT];
 
+    /** Up to when the node had all deletions then. It is in the same order as {@link #millis}, and never later. */
+    private final long[] caughtUp = new long[COUNT];
+
     Sectors(ByteBuffer saved) {
-        for (int i = 0; saved.hasRemaining(); i++) {
+        for (int i = 0; i < COUNT && saved.hasRemaining(); i++) {
             millis[i] = saved.getLong();
             floors[i] = saved.getLong();
+        }
+        for (int i = 0; i < COUNT; i++) {
+            // Formats before 6 end here.
+            caughtUp[i] = saved.hasRemaining() ? saved.getLong() : millis[i];
         }
     }
 
     byte[] save() {
-        ByteBuffer out = ByteBuffer.allocate(COUNT * 2 * Long.BYTES);
+        ByteBuffer out = ByteBuffer.allocate(COUNT * 3 * Long.BYTES);
         for (int i = 0; i < COUNT; i++) {
             out.putLong(millis[i]).putLong(floors[i]);
         }
+        out.asLongBuffer().put(caughtUp);
         return out.array();
     }
 
@@ -44,6 +53,7 @@ final class Sectors {
         boolean changed = false;
         for (int i = 0; i < COUNT; i++) {
             if (millis[i] == 0 || millis[i] > now) {
+                caughtUp[i] = millis[i] == 0 ? now : Math.min(caughtUp[i], now);
                 millis[i] = now;
                 changed = true;
             }
@@ -57,6 +67,15 @@ final class Sectors {
 
     long newestMillis() {
         return IntStream.range(0, COUNT).mapToLong(i -> millis[i]).max().orElseThrow();
+    }
+
+    /** What was dead by then is erased everywhere. */
+    long erasedThroughMillis() {
+        return Arrays.stream(caughtUp).min().orElseThrow();
+    }
+
+    long lastCaughtUpMillis() {
+        return Arrays.stream(caughtUp).max().orElseThrow();
     }
 
     /** A round ends with the last sector, whose floor is 0 until its first step. */
@@ -76,7 +95,8 @@ final class Sectors {
     private int oldest() {
         int oldest = 0;
         for (int i = 1; i < COUNT; i++) {
-            oldest = millis[i] < millis[oldest] ? i : oldest;
+            boolean isOlder = millis[i] == millis[oldest] ? caughtUp[i] < caughtUp[oldest] : millis[i] < millis[oldest];
+            oldest = isOlder ? i : oldest;
         }
         return oldest;
     }
@@ -86,9 +106,10 @@ final class Sectors {
         return IntStream.range(span.from, span.to).allMatch(i -> floors[i] > stamp);
     }
 
-    void erased(Span span, long beganMillis, long floor) {
+    void erased(Span span, long beganMillis, long caughtUpMillis, long floor) {
         for (int i = span.from; i < span.to; i++) {
             millis[i] = beganMillis;
+            caughtUp[i] = caughtUpMillis;
             floors[i] = floor;
         }
     }

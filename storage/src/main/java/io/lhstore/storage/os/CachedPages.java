@@ -29,6 +29,7 @@ public final class CachedPages {
     private static final int RWF_NOWAIT = 8;
     private static final int FADV_RANDOM = 1;
     private static final int FADV_WILLNEED = 3;
+    private static final int FADV_DONTNEED = 4;
     private static final MethodHandle OPEN = Libc.function(
             "open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
     private static final MethodHandle CLOSE = Libc.function("close", FunctionDescriptor.ofVoid(JAVA_INT));
@@ -74,6 +75,13 @@ public final class CachedPages {
         if (length > 0) {
             advise(descriptor, offset, length, FADV_WILLNEED);
         }
+    }
+
+    /** Pages that wait to be written stay, and replace what the disk has. */
+    static void drop(Path file) {
+        int descriptor = open(file);
+        advise(descriptor, 0, 0, FADV_DONTNEED);
+        close(descriptor);
     }
 
     private static void advise(int descriptor, long offset, long length, int advice) {

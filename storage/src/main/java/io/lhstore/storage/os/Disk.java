@@ -78,6 +78,11 @@ public class Disk {
         sync(folder);
     }
 
+    /** The next reads of the file come from the disk. The kernel's copy may be sound while that is not. */
+    public void dropCached(Path file) {
+        CachedPages.drop(file);
+    }
+
     public long freeBytes() {
         try {
             return store.getUsableSpace() / sharers;

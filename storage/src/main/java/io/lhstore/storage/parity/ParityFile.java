@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -66,6 +67,15 @@ public final class ParityFile {
             entry.checksum = in.readInt();
             in.readFully(entry.parity);
         }
+    }
+
+    /** The files that are shorter than they once were. */
+    public List<Path> cutFiles() {
+        return entries.entrySet().stream()
+                .filter(covered -> Files.exists(covered.getKey())
+                        && covered.getKey().toFile().length() < covered.getValue().length)
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Repairs what it can in the files of up to so many bytes, which nothing may have open. Returns whether it changed any. */

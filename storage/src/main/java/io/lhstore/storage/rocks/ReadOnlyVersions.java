@@ -36,14 +36,10 @@ public final class ReadOnlyVersions implements AutoCloseable {
         }
     }
 
-    /** Empty also if it can't be read. */
-    public ByteBuffer read(State state) {
-        try {
-            byte[] value = rocks.get(families.getLast(), state.key());
-            return ByteBuffer.wrap(value == null ? new byte[0] : value);
-        } catch (RocksDBException e) {
-            return ByteBuffer.allocate(0);
-        }
+    /** Empty if it was never written. */
+    public ByteBuffer read(State state) throws RocksDBException {
+        byte[] value = rocks.get(families.getLast(), state.key());
+        return ByteBuffer.wrap(value == null ? new byte[0] : value);
     }
 
     @Override

@@ -140,6 +140,11 @@ public final class RowWriter {
         return clears;
     }
 
+    /** It changes with every clear, and every mend that writes a version. */
+    synchronized long lastClearStamp() {
+        return lastClearStamp;
+    }
+
     /** No deletion has a later stamp. */
     public long lastDeletionStamp() {
         return lastDeletionStamp;

@@ -251,15 +251,6 @@ public final class VersionReader implements AutoCloseable {
         return null;
     }
 
-    /** Whether a version that can be read at this floor has its value at the address. */
-    public boolean reaches(ByteString key, long address, long floor) throws RocksDBException {
-        Stored version = peek(key);
-        while (version != null && !version.pointsTo(address)) {
-            version = version.stamp() > floor ? at(key, version.stamp() - 1) : null;
-        }
-        return version != null;
-    }
-
     /** For a version whose value is not there. A table's hole may bring back one whose value is long gone. */
     void noteLost(Stored version) {
         if (!ledger.since(ledger.now()).isWholeFrom(version.key, version.commit())) {
@@ -310,7 +301,8 @@ public final class VersionReader implements AutoCloseable {
     }
 
     /** The version with the highest stamp up to this one. Null also if that stamp is below the floor. */
-    private @Nullable Stored at(ByteString key, long stamp) throws RocksDBException {
+    @Nullable
+    Stored at(ByteString key, long stamp) throws RocksDBException {
         byte[] value = find(new FlatKey(key), stamp);
         return value == null ? null : new Stored(key, value);
     }

@@ -31,6 +31,7 @@ public final class TableSalvage {
     private static final Logger LOG = LoggerFactory.getLogger(TableSalvage.class);
 
     private final Path folder;
+    private final Disk disk;
     private final HoleLedger ledger;
     private final LostKeys file;
     private final TableParities parities;
@@ -45,6 +46,7 @@ public final class TableSalvage {
     public TableSalvage(Path folder, Disk disk, HoleLedger ledger) throws IOException {
         this.ledger = ledger;
         this.folder = folder;
+        this.disk = disk;
         file = new LostKeys(folder.resolveSibling("lost_keys"), disk);
         parities = new TableParities(folder);
         unflushed = file.read();
@@ -103,6 +105,7 @@ public final class TableSalvage {
 
     /** Reads a table of the open RocksDB from the disk, and salvages it if it is damaged. */
     public void check(Database database, Table table) {
+        disk.dropCached(table.path());
         try (TableKeys keys = new TableKeys(table)) {
             keys.verify();
         } catch (RocksDBException e) {

@@ -61,7 +61,7 @@ public final class Scrub {
 
     private int readValues() {
         if (records == null) {
-            records = new Records(values, files.getFirst());
+            records = values.recordsOnDisk(files.getFirst());
             end = records.file.length;
         }
         int from = records.offset();

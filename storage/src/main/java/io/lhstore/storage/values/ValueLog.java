@@ -126,6 +126,12 @@ public final class ValueLog implements AutoCloseable {
         this.salvager = salvager;
     }
 
+    /** The file as the disk has it, for a check. */
+    public Records recordsOnDisk(ValueFile file) {
+        disk.dropCached(path(file.id));
+        return new Records(this, file);
+    }
+
     /** For the thread that cleans and erases. */
     public void salvageSuspects() {
         List.copyOf(suspects).forEach(this::salvage);

@@ -4,9 +4,12 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -15,6 +18,9 @@ public final class FaultyDisk extends Disk {
     public final AtomicBoolean failNextSync = new AtomicBoolean();
     public final AtomicBoolean failNextSyncOfNames = new AtomicBoolean();
     public final AtomicInteger syncs = new AtomicInteger();
+
+    /** For each file, a byte that is bad on the disk, and shows once the cached pages are dropped. */
+    public final Map<Path, Long> badBelowCache = new ConcurrentHashMap<>();
 
     public FaultyDisk(Path folder) throws IOException {
         super(folder);
@@ -35,6 +41,18 @@ public final class FaultyDisk extends Disk {
             throw new IOException("Input/output error");
         }
         super.syncNames(folder);
+    }
+
+    @Override
+    public void dropCached(Path file) {
+        Long offset = badBelowCache.remove(file);
+        try {
+            if (offset != null) {
+                flipBit(file, offset, 0);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     public static void flipBit(Path file, long offset, int bit) throws IOException {
