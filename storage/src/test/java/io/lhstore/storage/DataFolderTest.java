@@ -277,7 +277,7 @@ class DataFolderTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*", "CURRENT", "FORMAT", "log", "rows", "values"})
+    @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*", "FORMAT", "log", "rows", "values"})
     void aMissingPartIsDamage(String pattern) throws IOException {
         fill();
         Disk.deleteTree(files(pattern).getFirst());
@@ -360,7 +360,7 @@ class DataFolderTest {
 
     /** A bit that nothing reads may flip unnoticed, so the test is that no answer changes and most are noticed. */
     @ParameterizedTest
-    @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*", "CURRENT"})
+    @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*"})
     void aFlippedBitIsDamageOrHarmless(String pattern) throws IOException {
         fill();
         Files.delete(files("PARITY").getFirst());

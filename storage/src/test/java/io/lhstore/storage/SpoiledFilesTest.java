@@ -175,6 +175,19 @@ class SpoiledFilesTest {
         }
     }
 
+    @Test
+    void theFileThatNamesTheManifestMayBeSpoiledOrLost() throws IOException {
+        Path current = path.resolve("current/rows/CURRENT");
+        int length = intact.get(current).length;
+        for (int at : new int[] {0, length - 2, length - 1}) {
+            FaultyDisk.flipBit(current, at, 0);
+            assertHoldsEveryCommit("a flip at " + at);
+            mend();
+        }
+        Files.delete(current);
+        assertHoldsEveryCommit("its loss");
+    }
+
     private Path manifest() throws IOException {
         return Disk.list(path.resolve("current/rows")).stream()
                 .filter(file -> file.getFileName().toString().startsWith("MANIFEST"))

@@ -109,6 +109,9 @@ public final class Database {
         NativeLibrary.load(folder.resolveSibling("unpacked"));
         this.folder = folder;
         this.disk = disk;
+        if (!create && Disk.exists(folder)) {
+            Manifest.mendName(folder);
+        }
         if (!create && !Disk.exists(folder.resolve("CURRENT"))) {
             throw new DamagedException(folder.resolve("CURRENT") + " is missing", null);
         }

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -20,6 +21,7 @@ import java.util.zip.CRC32C;
  * looked at the checksum, and at the types of a recycled log it spins for ever.
  */
 final class Manifest {
+    private static final String NAMES = "MANIFEST-\\d{1,20}";
     private static final int BLOCK_BYTES = 32 << 10;
 
     /** A checksum (4), a length (2) and a type (1). */
@@ -77,10 +79,26 @@ final class Manifest {
         return Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
     }
 
+    /** CURRENT only names the manifest, so it can be written anew if there is just one. */
+    static void mendName(Path folder) throws IOException {
+        List<String> manifests = Disk.list(folder).stream()
+                .map(file -> file.getFileName().toString())
+                .filter(name -> name.matches(NAMES))
+                .toList();
+        if (manifests.size() != 1) {
+            return;
+        }
+        Path current = folder.resolve("CURRENT");
+        String content = manifests.getFirst() + "\n";
+        if (!Disk.exists(current) || !Files.readString(current, ISO_8859_1).equals(content)) {
+            Files.writeString(current, content, ISO_8859_1);
+        }
+    }
+
     /** What RocksDB can judge by itself, such as a torn end or a missing manifest, is left to it. */
     static void check(Path folder) throws IOException {
         String name = name(folder);
-        if (!name.matches("MANIFEST-\\d{1,20}") || !Disk.exists(folder.resolve(name))) {
+        if (!name.matches(NAMES) || !Disk.exists(folder.resolve(name))) {
             return;
         }
         ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);

@@ -3,11 +3,13 @@ package io.lhstore.storage.log;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.io.LogContract;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Snapshot;
@@ -343,6 +345,14 @@ class SegmentedLogTest extends LogContract {
         FaultyDisk.flipBit(end, 15, 0);
         FaultyDisk.flipBit(end, LogFrame.BLOCK + 15, 0);
         assertThat(replay(restart(), 0).equals(batches)).isTrue();
+    }
+
+    @KnownIssue("the replay")
+    void aLostBlockCostsNothing() throws IOException {
+        started(batches(1, 3, 100_000));
+        Place place = places().get(1);
+        FaultyDisk.overwrite(place.file, place.offset + LogFrame.BLOCK, new byte[LogFrame.BLOCK]);
+        assertThat(catchThrowable(() -> replay(restart(), 0))).as("the replay").isNull();
     }
 
     @Test
