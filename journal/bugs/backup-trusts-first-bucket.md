@@ -11,4 +11,4 @@ With `--skip-unavailable` it goes by those that answer within 5 s.
 
 **Test.** `ShelfFaultsTest.aSnapshotIsTornThoughTheFirstBucketToAnswerKnowsOfNoDrop` now also asks for a backup's observers, and failed without the fix.
 
-**Not covered.** A partial backup can still have them from a bucket that misses those 5 s and then answers for its part.
+**Not covered.** A bucket that misses those 5 s and then answers for its part was [fixed later](partial-backup-takes-namesake.md).

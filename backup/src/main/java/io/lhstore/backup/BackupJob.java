@@ -26,7 +26,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.NamedHold;
-import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
@@ -169,15 +169,17 @@ final class BackupJob {
         if (earlier != null) {
             requireChanges(earlier, snapshot);
         }
+        ObserverSet observers = observers(snapshot);
         return new Plan(
                 job.getId(),
                 layout.parameters().getCluster(),
                 RecoveryPlans.id(layout.recovery()),
                 snapshot.timestamp(),
                 isPoint() ? pointParts : layout.buckets(),
-                observers(snapshot),
+                toRecord(observers),
                 earlier == null ? null : Parent.of(earlier.links().getFirst(), archive),
-                backfills(layout, snapshot));
+                backfills(layout, snapshot),
+                observers.getBirthsMap());
     }
 
     private List<Backfill> backfills(Layout layout, Snapshot snapshot) {
@@ -310,17 +312,19 @@ final class BackupJob {
         contents.report(tally);
     }
 
-    private List<Contents.Observer> observers(Snapshot snapshot) {
-        List<ObserverDefinition> defined;
+    private ObserverSet observers(Snapshot snapshot) {
         try {
-            defined = store.admin().copying().observersAt(snapshot.timestamp(), job.getSkipUnavailable());
+            return store.admin().copying().observersAt(snapshot.timestamp(), job.getSkipUnavailable());
         } catch (UnavailableException e) {
             if (!job.getSkipUnavailable()) {
                 throw e;
             }
-            defined = store.admin().copying().newestLayout().observers().getObserversList();
+            return store.admin().copying().newestLayout().observers();
         }
-        return defined.stream()
+    }
+
+    private static List<Contents.Observer> toRecord(ObserverSet defined) {
+        return defined.getObserversList().stream()
                 .map(observer -> new Contents.Observer(
                         observer.getName(),
                         observer.hasColumnPrefix()
@@ -343,6 +347,7 @@ final class BackupJob {
                                 .filter(backfill -> backfill.reaches(range))
                                 .map(backfill -> backfill.order(range))
                                 .toList())
+                        .putAllBirths(Objects.requireNonNullElse(plan.births(), Map.of()))
                         .setObserved(!plan.observers().isEmpty())
                         .setFirst(range.first())
                         .setLast(range.last()));

@@ -15,8 +15,11 @@ import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Copying;
 import io.lhstore.client.driver.Pager;
+import io.lhstore.client.engine.observe.Backlogs;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.KeyGap;
@@ -28,6 +31,7 @@ import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Copies one hash range, or its changes, to a file. Values pass as they are stored, without being unpacked. */
 final class PartSaver {
@@ -39,6 +43,8 @@ final class PartSaver {
     private final Errand.Save save;
     private final boolean skipUnavailable;
     private final Tally tally;
+    /** The one whose notifications are being saved. They come bucket by bucket. */
+    private @Nullable BucketBacklog bucket;
 
     PartSaver(Store store, Archive archive, Errand errand, Tally tally) {
         this.store = store;
@@ -117,7 +123,9 @@ final class PartSaver {
                     .iterator();
             while (pending.hasNext()) {
                 Observers.Notification next = pending.next();
-                file.writeNotice(Notices.notice(next.observer(), next.key().encoded()));
+                if (save.getBirthsCount() == 0 || !isForNamesake(next)) {
+                    file.writeNotice(Notices.notice(next.observer(), next.key().encoded()));
+                }
             }
             for (Errand.Save.Backfill backfill : save.getBackfillsList()) {
                 saveOwed(backfill, file);
@@ -129,6 +137,15 @@ final class PartSaver {
             }
             throw e;
         }
+    }
+
+    /** A bucket that was silent when the observers were chosen may have had another of that name in the snapshot. */
+    private boolean isForNamesake(Observers.Notification notification) {
+        long position = Keys.position(notification.key().encoded());
+        if (bucket == null || Long.compareUnsigned(position, bucket.getLastPosition()) > 0) {
+            bucket = store.admin().copying().backlog(save.getTimestamp(), position);
+        }
+        return Backlogs.namesakes(bucket, save.getBirthsMap()).contains(notification.observer());
     }
 
     private void saveOwed(Errand.Save.Backfill backfill, PartFile file) throws IOException {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import io.lhstore.backup.archive.Archive;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param buckets the parts are the buckets of a file of that size, whatever splits later
  * @param parent null for a full backup
  * @param backfills null if there are none
+ * @param births tell the observers from others of their names. Null if every bucket has vouched for them
  */
 public record Plan(
         long job,
@@ -26,7 +28,10 @@ public record Plan(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Parent parent,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-        List<Backfill> backfills) {
+        List<Backfill> backfills,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
+        Map<String, Long> births) {
     public static final String FILE = "plan.json";
 
     public long since() {

@@ -29,6 +29,7 @@ final class FakeS3 implements AutoCloseable {
     final AtomicBoolean breakAListing = new AtomicBoolean();
     volatile String brokenListing = "<ListBucketResult><Contents>";
     volatile boolean heedsConditions = true;
+    volatile boolean listsNewFiles = true;
     volatile String key = "key";
 
     /** Runs before each request takes effect. */
@@ -92,6 +93,7 @@ final class FakeS3 implements AutoCloseable {
                     x,
                     200,
                     objects.entrySet().stream()
+                            .filter(_ -> listsNewFiles)
                             .map(object -> "<Contents><Key>%s</Key><Size>%d</Size></Contents>"
                                     .formatted(object.getKey(), object.getValue().length))
                             .collect(Collectors.joining("", "<ListBucketResult>", "</ListBucketResult>")));

@@ -3,6 +3,7 @@ package io.lhstore.backup.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.core.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -92,6 +93,12 @@ class S3FaultsTest {
         assertThat(archive().claim("plan", new byte[] {2}))
                 .as("the second claim")
                 .isFalse();
+    }
+
+    @KnownIssue("the second claim")
+    void soItIsIfTheServerAlsoListsLate() throws IOException {
+        server.listsNewFiles = false;
+        aNameIsClaimedOnceOnAServerThatIgnoresConditions();
     }
 
     /** A claim takes six requests. */

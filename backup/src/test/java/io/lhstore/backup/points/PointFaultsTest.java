@@ -379,7 +379,15 @@ class PointFaultsTest {
             long timestamp = nextSnapshot();
             Parent parent = since == 0 ? null : new Parent("", "", since, "");
             Plan plan = new Plan(
-                    id, CLUSTER, 0, timestamp, 1 + random.nextInt(3), List.of(observerOf(timestamp)), parent, null);
+                    id,
+                    CLUSTER,
+                    0,
+                    timestamp,
+                    1 + random.nextInt(3),
+                    List.of(observerOf(timestamp)),
+                    parent,
+                    null,
+                    null);
             List<Contents.Part> parts = new ArrayList<>();
             for (int bucket = 0; bucket < plan.buckets(); bucket++) {
                 parts.add(save(plan, Range.of(bucket, Lh.bucketLevel(bucket, plan.buckets()))));

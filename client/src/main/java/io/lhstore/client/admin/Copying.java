@@ -16,12 +16,13 @@ import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Member;
-import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
@@ -80,11 +81,18 @@ public final class Copying {
                 : layout();
     }
 
-    /** The observers that a backup of that snapshot needs, as the buckets' leaders know them. */
-    public List<ObserverDefinition> observersAt(long snapshot, boolean skipUnavailable) {
+    /** The observers that a backup of that snapshot needs, as the buckets' leaders know them. Only a partial one needs births. */
+    public ObserverSet observersAt(long snapshot, boolean skipUnavailable) {
         return driver.awaitInTime(engine -> skipUnavailable
                 ? Backlogs.observersOfAvailable(engine, snapshot)
-                : Backlogs.observersAt(engine, snapshot));
+                : Backlogs.observersAt(engine, snapshot)
+                        .thenApply(all ->
+                                ObserverSet.newBuilder().addAllObservers(all).build()));
+    }
+
+    /** What the bucket with that position says of its observers in the snapshot. */
+    public BucketBacklog backlog(long snapshot, long position) {
+        return driver.awaitInTime(engine -> Backlogs.of(engine, position, snapshot));
     }
 
     /** The notifications of one range, with no word from any other. Only those of {@link #observersAt} are whole. */

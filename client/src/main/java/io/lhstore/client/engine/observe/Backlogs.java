@@ -95,11 +95,12 @@ public final class Backlogs {
      */
     public static CompletableFuture<List<ObserverDefinition>> observersAt(Engine engine, long snapshot) {
         long end = engine.deadline();
-        return vouchedFor(engine, snapshot, () -> ofAll(engine, snapshot, end));
+        return vouchedFor(engine, snapshot, () -> ofAll(engine, snapshot, end))
+                .thenApply(ObserverSet::getObserversList);
     }
 
-    /** The same for a partial backup, by the buckets that answer soon. */
-    public static CompletableFuture<List<ObserverDefinition>> observersOfAvailable(Engine engine, long snapshot) {
+    /** The same for a partial backup, by the buckets that answer soon. The others may have {@link #namesakes}. */
+    public static CompletableFuture<ObserverSet> observersOfAvailable(Engine engine, long snapshot) {
         List<BucketBacklog> answers = new ArrayList<>();
         long end = engine.deadline();
         return vouchedFor(
@@ -110,7 +111,7 @@ public final class Backlogs {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private static CompletableFuture<List<ObserverDefinition>> vouchedFor(
+    private static CompletableFuture<ObserverSet> vouchedFor(
             Engine engine, long snapshot, Supplier<CompletableFuture<List<BucketBacklog>>> survey) {
         CompletableFuture<BucketBacklog> first = new CompletableFuture<>();
         CompletableFuture.allOf(IntStream.range(
@@ -124,12 +125,26 @@ public final class Backlogs {
                     return null;
                 });
         return first.thenCompose(witness -> inSnapshot(witness).isEmpty()
-                ? CompletableFuture.completedFuture(List.of())
-                : survey.get()
-                        .thenApply(Backlogs::torn)
-                        .thenApply(torn -> inSnapshot(witness).stream()
-                                .filter(observer -> !torn.contains(observer.getName()))
-                                .toList()));
+                ? CompletableFuture.completedFuture(ObserverSet.getDefaultInstance())
+                : survey.get().thenApply(Backlogs::torn).thenApply(torn -> without(torn, witness)));
+    }
+
+    private static ObserverSet without(Set<String> torn, BucketBacklog witness) {
+        ObserverSet.Builder whole = ObserverSet.newBuilder();
+        for (ObserverDefinition observer : inSnapshot(witness)) {
+            if (!torn.contains(observer.getName())) {
+                whole.addObservers(observer).putBirths(observer.getName(), birth(witness, observer.getName()));
+            }
+        }
+        return whole.build();
+    }
+
+    /** The names under which the bucket had, in the snapshot, other observers than those with these births. */
+    public static List<String> namesakes(BucketBacklog bucket, Map<String, Long> births) {
+        return inSnapshot(bucket).stream()
+                .map(ObserverDefinition::getName)
+                .filter(name -> births.getOrDefault(name, birth(bucket, name)) != birth(bucket, name))
+                .toList();
     }
 
     /** Gives that name, or refuses if what that range has in the snapshot is only a part of that observer's backlog. */
