@@ -144,6 +144,35 @@ class RecoverCommandTest {
         assertThat(cli.run("scan").ok()).isEqualTo(before);
     }
 
+    @Test
+    void theReportNamesWhatIsLeftOfATransactionAndTheObserversThatMayRunAgain() throws IOException {
+        start(1);
+        try (var store = cluster.builder().connect()) {
+            store.observers().define("indexer", "content");
+            cli.run("backup", "saved").ok();
+            store.transact(tx -> {
+                IntStream.range(0, 40).forEach(row -> tx.put(Key.of("half" + row), new byte[1]));
+                return null;
+            });
+            assertThat(cli.run("scan", "--row-prefix", "half").ok().lines()).hasSize(40);
+        }
+        cluster.kill(3);
+        Files.move(cluster.data(3), folder.resolve("lost"));
+        cluster.start(3);
+
+        String report = cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
+                .ok();
+        try (var store = cluster.builder().connect();
+                Snapshot now = store.snapshot()) {
+            assertThat(now.scan(Scan.all().rowPrefix("half")))
+                    .as(report)
+                    .hasSizeBetween(1, 39)
+                    .allMatch(
+                            left -> report.contains("(" + new String(left.key().row(), UTF_8) + ", )"));
+        }
+        assertThat(report).contains("are pending again", "indexer").doesNotContain("(key", "cut short");
+    }
+
     /** A new process would spend an unknown part of a short timeout on loading its classes. */
     private static Exit failureInThisProcess(String... arguments) {
         RecoverCommand command = CommandLine.populateCommand(new RecoverCommand(), arguments);

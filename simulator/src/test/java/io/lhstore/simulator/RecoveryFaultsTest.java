@@ -17,6 +17,7 @@ import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Timestamps;
@@ -572,6 +573,60 @@ class RecoveryFaultsTest extends Script {
 
         assertThat(recover().rebuilt.getFirst().sinceMillis()).isBetween(before, acknowledged);
         assertThat(peek("k/")).isEmpty();
+    }
+
+    @KnownIssue("the writes of one transaction")
+    void aTransactionThatTheSurvivorMissedIsWholeOrGone() {
+        startWith(8, BUCKETS);
+        String primary = keyIn(safeBucket(), BUCKETS, "p");
+        String lost = keyIn(0, BUCKETS, "lost");
+        survivor.crash();
+        long start = timestamp();
+        List.of(primary, lost).forEach(key -> send(prewrite(key, start, primary, "v")));
+        long commit = timestamp();
+        send(commit(primary, start, commit));
+        send(secondaryCommit(lost, start, commit));
+        recoverFromTheReturningSurvivor();
+        assertThat(peek(lost)).as("the writes of one transaction").isEqualTo(peek(primary));
+    }
+
+    @KnownIssue("the value that was read")
+    void aCommitThatAReaderHasSeenIsNotRolledBack() {
+        startWith(5, 1);
+        long start = timestamp();
+        send(prewrite("k/", start, "k/", "seen"));
+        world.run(SECOND / 5);
+        survivor.crash();
+        send(commit("k/", start, timestamp()));
+        assertThat(peek("k/")).isEqualTo("seen");
+        assertThat(recoverFromTheReturningSurvivor().casualties)
+                .extracting(Casualty::start)
+                .containsExactly(start);
+        assertThat(peek("k/")).as("the value that was read").isEqualTo("seen");
+    }
+
+    @KnownIssue("the listed transactions")
+    void aTransactionThatWasRolledBackLongAgoIsNotListed() {
+        retentionMillis = 1000;
+        startWith(8, BUCKETS);
+        List<String> keys = List.of(keyIn(safeBucket(), BUCKETS, "p"), keyIn(0, BUCKETS, "stale"));
+        long start = timestamp();
+        keys.forEach(key -> send(prewrite(key, start, keys.getFirst(), "v")));
+        world.run(SECOND / 5);
+        survivor.crash();
+        keys.forEach(key -> send(rollback(key, start)));
+        eventually("its outcome is cleaned up", () -> cluster.layout.safePoint() > start);
+        seconds(5);
+        assertThat(recoverFromTheReturningSurvivor().casualties)
+                .as("the listed transactions")
+                .isEmpty();
+    }
+
+    private Rescuer recoverFromTheReturningSurvivor() {
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        trustAll();
+        return recover();
     }
 
     @Test

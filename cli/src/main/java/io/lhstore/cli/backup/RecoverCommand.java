@@ -132,16 +132,20 @@ public final class RecoverCommand implements Callable<Integer> {
         if (plan == null) {
             System.out.println("no group has lost a majority");
         } else if (acceptLoss || !plan.isDone()) {
-            carryOut(store, recovery, plan);
+            plan = carryOut(store, recovery, plan);
         }
-        return explain(Refill.run(store, backup, openEmpty, this::withOptions));
+        List<Range> awaiting = Refill.run(store, backup, openEmpty, this::withOptions);
+        if (plan != null && awaiting.isEmpty()) {
+            SurvivingWrites.print(store, plan);
+        }
+        return explain(awaiting);
     }
 
     private Backups withOptions(Backups backups) {
         return backups.skippingUnavailable(skipUnavailable).allowingDeletedKeys(allowDeletedKeys);
     }
 
-    private void carryOut(Store store, Recovery recovery, Recovery.Plan plan) {
+    private Recovery.Plan carryOut(Store store, Recovery recovery, Recovery.Plan plan) {
         List<Range> bare = plan.losses().stream()
                 .filter(loss -> loss.survivor() == 0 && Groups.isBucket(loss.group()))
                 .map(loss -> Range.of(loss.group(), loss.level()))
@@ -159,6 +163,7 @@ public final class RecoverCommand implements Callable<Integer> {
             RecoveryReports.print(done.losses());
         }
         RecoveryReports.conclude(done);
+        return done;
     }
 
     private static int explain(List<Range> awaiting) {

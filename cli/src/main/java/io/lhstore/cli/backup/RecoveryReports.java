@@ -105,7 +105,7 @@ public final class RecoveryReports {
         return ids.isEmpty() ? "-" : ids.stream().sorted().map(String::valueOf).collect(Collectors.joining(","));
     }
 
-    private static String text(Key key) {
+    static String text(Key key) {
         return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(key.column()) + ")";
     }
 

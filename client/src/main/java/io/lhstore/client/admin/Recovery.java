@@ -82,6 +82,11 @@ public final class Recovery {
             return recorded.getStage() == RecoveryPlan.Stage.DONE;
         }
 
+        /** What it may have cost was committed below this. 0 until it has taken one. */
+        public long timestamp() {
+            return recorded.getTimestamp();
+        }
+
         /** The nodes that were named. */
         public List<Integer> lost() {
             return recorded.getLostList();

@@ -1,0 +1,57 @@
+# What no fix can do
+
+This is a model's reasoning, not a run. Most arguments have one form: two histories leave the same state on all that is left, and need different answers. Any code is then wrong in one of them.
+
+## After a lost majority
+
+### Half a transaction
+
+One replica of a bucket is down. In the first history a transaction writes a key there and a key elsewhere. In the second it writes only the other key. Then the bucket's two current disks are lost.
+Both leave one version, with its start and its commit. To undo it loses a whole, acknowledged commit in the second history. To keep it tears the first. The lost value is nowhere.
+
+If each version named its transaction's other buckets, the report could tell the two apart, at a cost for every write. It still could not complete the transaction, nor undo it once others have read it.
+So the report [lists what was written in the time in doubt](bugs/recovery-leaves-half-transaction.md).
+
+### A value that was read, and is rolled back
+
+The survivor has a lock, and missed its end. Either the lost replicas committed it and a reader saw the value, or they rolled it back and its owner ran it again. To complete it does the second one's work twice.
+So it is rolled back and listed, unless [some key shows the commit](bugs/recovery-rolls-back-last-commit.md). `RecoveryFaultsTest.aCommitThatAReaderHasSeenIsNotRolledBack` is expected to fail.
+
+### A listed transaction that ended long ago
+
+A stale survivor has a lock, and its primary's records have been cleaned up. Either it was rolled back, or it committed and its keys were overwritten. In the second history the survivor lacks an acknowledged write, so it must be listed in both.
+Only outcomes that are kept for ever would tell. `RecoveryFaultsTest.aTransactionThatWasRolledBackLongAgoIsNotListed` is expected to fail.
+
+### Runs that are repeated or lost
+
+A backup has a notification. Either its run committed before the bucket was lost, or it did not, and only that bucket knew. Even a record elsewhere would not settle it:
+a run that wrote in the lost bucket must be repeated, and one that wrote elsewhere must not. A notification from after the backup is lost with its write.
+
+### Orders that only the lost disks knew
+
+A node is down while an observer is defined, and is then the only one left. Its disk is the same as if no order had been given. A recovery takes the newest table and the newest observers that any node has, and says since when orders may be undone.
+
+### Two sides of a partition
+
+To a node, a peer that is cut off and one that is destroyed look the same. A recovery must work in the second case, so it works in the first, on both sides. Nodes that were given up, and that have majorities of their own, serve until their first contact.
+They could be stopped only by a lease from the others, and then every minority's failure would stop the cluster. The same holds for a promoted standby and a source that it can't reach.
+
+## Others
+
+| limit | why it stays |
+|---|---|
+| A promotion loses the source's last commits. | They never left the source. To keep them, every commit would wait for the standby, and stop with it. That is a replica, not a standby. |
+| An order takes effect after its command has timed out or was killed. | Its sender can't tell a lost order from a lost answer, and [an entry in a log can't be taken back](bugs/order-shows-after-its-timeout.md). A late deletion [spares later writes](bugs/killed-delete-takes-later-writes.md). |
+| A cancelled commit may have happened. | The same. `outcome` tells within the retention time, and a longer one takes more disk. |
+| Behind a proxy that buffers, a slow link looks like a silent node. | In both cases the bytes are taken and no answer comes. Any timeout is too short for some link. How many copies are [sent meanwhile](bugs/resends-swamp-link.md) is a choice, and not forced. |
+| The default isolation allows write skew. | That is what snapshot isolation means. Serializable transactions don't. |
+| An idle client that knows only removed nodes can't find the cluster. | [No address that it has](bugs/idle-client-outlives-its-nodes.md) leads there. |
+| Swapped folders of 0.1.0 start. | With the same groups and no vote since a checkpoint, a folder does not show its owner. Nothing is deleted then. |
+| A bucket that 0.2.0 refilled in part looks whole. | It is [stored just as a whole one](bugs/upgrade-forgets-unfinished-recovery.md) with fewer keys. |
+
+## Open, but not beyond a fix
+
+| bug | what a fix takes | expected to fail |
+|---|---|---|
+| A lost block of the log empties a node. So do two bad places in a checkpoint, and damage to the manifest's newest part. | A larger parity or a second copy, in [a new format](damaged-logs.md). Some damage exceeds any. | `SegmentedLogTest.aLostBlockCostsNothing` |
+| Two backups claim one place on a server that ignores `If-None-Match` and lists late. | Ballots under names that rivals can read without a listing. If reads are late too, the rivals can't see each other at all, and nothing helps. | `S3FaultsTest.soItIsIfTheServerAlsoListsLate` |
