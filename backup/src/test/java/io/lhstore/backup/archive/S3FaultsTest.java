@@ -87,18 +87,22 @@ class S3FaultsTest {
 
     @Test
     void aNameIsClaimedOnceOnAServerThatIgnoresConditions() throws IOException {
+        assertClaimedOnceWithoutConditions();
+    }
+
+    @KnownIssue("the second claim")
+    void soItIsIfTheServerAlsoListsLate() throws IOException {
+        server.listsNewFiles = false;
+        assertClaimedOnceWithoutConditions();
+    }
+
+    private void assertClaimedOnceWithoutConditions() throws IOException {
         server.heedsConditions = false;
         assertThat(archive().claim("plan", new byte[] {1})).isTrue();
 
         assertThat(archive().claim("plan", new byte[] {2}))
                 .as("the second claim")
                 .isFalse();
-    }
-
-    @KnownIssue("the second claim")
-    void soItIsIfTheServerAlsoListsLate() throws IOException {
-        server.listsNewFiles = false;
-        aNameIsClaimedOnceOnAServerThatIgnoresConditions();
     }
 
     /** A claim takes six requests. */
