@@ -99,7 +99,7 @@ def write_cursor(timestamp: int, generation: int) -> str:
 
 def read_cursor(cursor: str) -> tuple[int, int]:
     """Gives its timestamp and its generation."""
-    if not (parts := re.fullmatch("([0-9]+)@([0-9a-f]{16})(?:/[0-9a-f]*/[0-9a-f]*)?", cursor)):
+    if not (parts := re.fullmatch("([0-9]+)@([0-9a-f]{16})", cursor)):
         raise ValueError(f"{cursor!r} is not a whole cursor")
     timestamp, generation = parts.groups()
     return int(timestamp), int(generation, 16)

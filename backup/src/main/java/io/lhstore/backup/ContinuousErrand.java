@@ -42,6 +42,11 @@ final class ContinuousErrand {
                 .build());
         refuse(ContinuousPlans.problem(plan.build()));
         points.claim(layout.parameters().getCluster(), plan.getKeepMillis());
+        if (running == null) {
+            points.probe();
+        }
+        // A longer time drops nothing, whatever becomes of the order.
+        points.change(catalog -> catalog.keeping(Math.max(catalog.keepMillis(), plan.getKeepMillis())));
         // This throws if the command has gone while the place was slow.
         tally.add(0, 0);
         store.admin()
@@ -52,7 +57,11 @@ final class ContinuousErrand {
                                 .setContinuous(plan.setUrl(archive.url()))
                                 .build(),
                         errand.getContinuous());
-        points.change(catalog -> catalog.keeping(plan.getKeepMillis()));
+        try {
+            points.change(catalog -> catalog.keeping(plan.getKeepMillis()));
+        } catch (IOException | IllegalArgumentException e) {
+            // The order stands. The place's time is only the default for a later job.
+        }
     }
 
     private static void refuse(@Nullable String objection) {

@@ -3,6 +3,7 @@ package io.lhstore.backup;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.DamagedBackupException;
 import io.lhstore.backup.format.Tally;
 import io.lhstore.backup.points.Catalog;
 import io.lhstore.backup.points.MergePolicy;
@@ -93,7 +94,7 @@ final class PointTaker {
         Catalog catalog = archive.readOwn(layout.parameters().getCluster());
         Catalog.Link last = catalog.newest().orElse(null);
         boolean follows = position.isPresent() ? last != null && position.get() <= last.timestamp() : createFeed(last);
-        Chain parent = follows && last != null ? archive.open(List.of(last)) : null;
+        Chain parent = follows && last != null ? openIfSound(last) : null;
         if (parent != null && parent.newest().generation() != RecoveryPlans.id(layout.recovery())) {
             parent = null;
         }
@@ -130,6 +131,14 @@ final class PointTaker {
             copyingAll = false;
         }
         return publish(folder, errand, layout);
+    }
+
+    private @Nullable Chain openIfSound(Catalog.Link link) throws IOException {
+        try {
+            return archive.open(List.of(link));
+        } catch (DamagedBackupException | NoSuchFileException e) {
+            return null;
+        }
     }
 
     private Catalog publish(Archive folder, Errand errand, Layout layout) throws IOException {

@@ -82,6 +82,38 @@ class DamagedPointsTest {
     }
 
     @Test
+    void soIsOneThatHasLostItsChecksums() throws IOException {
+        Files.delete(folderOf(fullCopies().getFirst()).resolve("SHA256SUMS"));
+
+        await().atMost(PATIENCE).until(() -> fullCopies().size() > 1);
+    }
+
+    @Test
+    void soIsANewestPointThatCannotBeOpened() throws IOException {
+        job.start(url, Duration.ofHours(1), null);
+        long now = store.timestamp();
+        job.start(url, Duration.ofHours(2), null);
+        await().atMost(PATIENCE)
+                .until(() -> points.read().newest().orElseThrow().timestamp() > now);
+        damage(folderOf(points.read().newest().orElseThrow()), "manifest.json");
+
+        job.start(url, Duration.ofSeconds(1), null);
+
+        await().atMost(PATIENCE).until(() -> fullCopies().size() > 1);
+    }
+
+    @Test
+    void anOrderThatFailsAtItsPlaceHasNoEffect() throws IOException {
+        job.stop();
+        Files.createDirectories(place.resolve("points/probe/in the way"));
+
+        assertThatThrownBy(() -> job.start(url, Duration.ofSeconds(1), Duration.ofSeconds(5)))
+                .hasMessageContaining("probe");
+
+        assertThat(job.status()).isEmpty();
+    }
+
+    @Test
     void aCheckReadsWhatOnlyOlderPointsNeed() throws IOException {
         store.admin().feeds().drop(store.admin().feeds().list().getFirst().name());
         await().atMost(PATIENCE).until(() -> fullCopies().size() > 1);
@@ -126,11 +158,11 @@ class DamagedPointsTest {
     }
 
     private void damageFirstCopy() throws IOException {
-        damage(
-                place.resolve(
-                        "links",
-                        HexFormat.of().toHexDigits(fullCopies().getFirst().id())),
-                ".keys");
+        damage(folderOf(fullCopies().getFirst()), ".keys");
+    }
+
+    private Path folderOf(Catalog.Link link) {
+        return place.resolve("links", HexFormat.of().toHexDigits(link.id()));
     }
 
     private static void damage(Path in, String ending) throws IOException {

@@ -17,11 +17,13 @@ import io.lhstore.client.feed.Feed;
 import io.lhstore.server.LocalCluster;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -119,6 +121,9 @@ class FeedTest {
         assertThatThrownBy(() -> take(feed.rowPrefix("filtered-ab"))).hasMessageContaining("a feed of their own");
         assertThat(take(feed.rowPrefix("filtered-a"))).isEmpty();
         run("client", "changes --from " + cursor).ok();
+        assertThatThrownBy(() -> Cursor.parse(cursor))
+                .as("a program would drop its prefixes")
+                .isInstanceOf(IllegalArgumentException.class);
     }
 
     @Test
@@ -142,12 +147,14 @@ class FeedTest {
         try (var first = new FileOutputStream(out.toFile(), true);
                 var _ = first.getChannel().lock()) {
             first.write('{');
-            second = cli.process(List.of(as("client", command)))
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(out.toFile()))
-                    .start();
+            ProcessBuilder reader = cli.process(List.of(as("client", command)));
+            // If this process opened the file for it, it would lose its lock.
+            reader.command().addAll(0, List.of("sh", "-c", "exec \"$@\" >>shared", "sh"));
+            second = reader.start();
             await().atMost(Duration.ofMinutes(2))
                     .until(() -> !second.isAlive()
-                            || Files.readString(Path.of("/proc/locks")).contains(" " + second.pid() + " "));
+                            || Files.readAllLines(Path.of("/proc/locks")).stream()
+                                    .anyMatch(lock -> lock.contains("->") && lock.contains(" " + second.pid() + " ")));
             first.write(line.substring(1).getBytes(UTF_8));
         }
         second.waitFor();
@@ -171,6 +178,23 @@ class FeedTest {
         admin.admin().feeds().create(name);
 
         assertThatThrownBy(() -> take(store.feed(name))).hasMessageContaining("admin certificate");
+    }
+
+    @Test
+    void aStandbyThatOnlyAcknowledgesHasConfirmedNoRevocation() {
+        String name = "standby-0123456789abcdef-5";
+        admin.admin().feeds().create(name);
+        try (Store hasty = cluster.builder()
+                .tls(cluster.tlsFolder("admin").orElseThrow())
+                .timeout(Duration.ofSeconds(15))
+                .connect()) {
+            var revoked = CompletableFuture.runAsync(() -> hasty.admin().revoke(BigInteger.TEN));
+            while (!revoked.isDone()) {
+                take(admin.feed(name));
+            }
+
+            assertThatThrownBy(revoked::join).hasMessageContaining(name);
+        }
     }
 
     @Test

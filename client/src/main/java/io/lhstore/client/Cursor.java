@@ -12,14 +12,13 @@ public record Cursor(long timestamp, long generation) {
     /** Stands for an empty store, so the changes since it are all keys. */
     public static final Cursor EMPTY = new Cursor(0, 0);
 
-    /** Reads what {@link #toString} has written, or what {@code changes --feed} prints, which may add its prefixes. */
+    /** Reads what {@link #toString} has written. */
     public static Cursor parse(String text) {
-        if (!text.matches("[0-9]{1,19}@[0-9a-f]{16}((/([0-9a-f]{2})*+){2})?")) {
+        if (!text.matches("[0-9]{1,19}@[0-9a-f]{16}")) {
             throw new IllegalArgumentException("'" + text + "' is not a whole cursor");
         }
         int at = text.indexOf('@');
-        return new Cursor(
-                Long.parseLong(text.substring(0, at)), HexFormat.fromHexDigitsToLong(text.substring(at + 1, at + 17)));
+        return new Cursor(Long.parseLong(text.substring(0, at)), HexFormat.fromHexDigitsToLong(text.substring(at + 1)));
     }
 
     /** Throws {@link SnapshotTooOldException} if that snapshot is of another cluster, or a recovery lies between. */

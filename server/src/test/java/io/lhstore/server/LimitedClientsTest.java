@@ -17,6 +17,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.recipes.Combiner;
+import io.lhstore.client.recipes.Index;
 import io.lhstore.client.testing.Crashes;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.rights.Rights;
@@ -104,6 +105,21 @@ class LimitedClientsTest {
 
     private static void assertRefused(String reason, ThrowingCallable call) {
         assertThatThrownBy(call).isInstanceOf(RefusedException.class).hasMessageContaining(reason);
+    }
+
+    @Test
+    void aReaderOpensAnIndexWhoseNumberOfRowsHasExpired() {
+        Index index = new Index(admin, "swept", 4);
+        admin.transact(tx -> {
+            index.put(tx, "term", VALUE);
+            tx.delete(Key.of("swept#index", "rows"));
+            return true;
+        });
+        try (Store store = builder(issue(new Rights("lister", List.of(copyFromUtf8("swept")), List.of())))
+                        .connect();
+                var now = store.snapshot()) {
+            assertThat(new Index(store, "swept", 4).get(now, "term")).isPresent();
+        }
     }
 
     @ParameterizedTest

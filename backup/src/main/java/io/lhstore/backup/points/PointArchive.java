@@ -83,6 +83,12 @@ public final class PointArchive {
         return readOwn(cluster);
     }
 
+    /** Throws if the place takes no writes. */
+    public void probe() throws IOException {
+        index.write("probe", _ -> {});
+        index.delete("probe");
+    }
+
     public Catalog readOwn(long cluster) throws IOException {
         Catalog catalog = read();
         if (catalog.cluster() != cluster) {
@@ -201,6 +207,9 @@ public final class PointArchive {
                 throw new IllegalStateException("links of " + root + " were taken for neighbours, and are not");
             }
             Archive folder = folder(link.id());
+            if (!folder.list().contains(Contents.SUMS)) {
+                throw new DamagedBackupException(folder + " has lost its " + Contents.SUMS);
+            }
             Contents contents = Contents.read(folder);
             if (contents.backup() != link.id()
                     || contents.since() != link.since()

@@ -258,7 +258,7 @@ public final class ChangesCommand implements Callable<Integer> {
                 Closeable _ = out::flush) {
             print(round, out);
             if (complete != null) {
-                out.writeComplete(Cursor.parse(complete).timestamp(), complete);
+                out.writeComplete(FeedCursor.parse(complete).timestamp(), complete);
             }
         }
     }

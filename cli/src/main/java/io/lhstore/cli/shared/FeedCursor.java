@@ -19,8 +19,13 @@ public final class FeedCursor {
         return cursor + (prefixes.equals("//") ? "" : prefixes);
     }
 
+    /** Without its prefixes. Programs refuse those, since they would acknowledge more than was read. */
+    public static Cursor parse(String text) {
+        return Cursor.parse(text.replaceFirst("(/([0-9a-f]{2})*+){2}$", ""));
+    }
+
     public static void acknowledge(Feed feed, String text) {
-        Cursor cursor = Cursor.parse(text);
+        Cursor cursor = parse(text);
         String[] parts = (text + "//").split("/", -1);
         feed.rowPrefix(HEX.parseHex(parts[1]))
                 .columnPrefix(HEX.parseHex(parts[2]))

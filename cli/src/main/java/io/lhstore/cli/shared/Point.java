@@ -23,7 +23,7 @@ public record Point(Moment moment, @Nullable Cursor cursor, boolean bare) {
                 return new Point(new Moment.Converter().convert(text), null, text.matches("[0-9]+"));
             }
             try {
-                Cursor cursor = Cursor.parse(text);
+                Cursor cursor = FeedCursor.parse(text);
                 return new Point(_ -> cursor.timestamp(), cursor, false);
             } catch (IllegalArgumentException e) {
                 throw new TypeConversionException(String.valueOf(e.getMessage()));

@@ -58,7 +58,7 @@ final class RevocationSpread {
             if (!behind.isEmpty()) {
                 throw unconfirmed(
                         "the standbys with the feeds " + String.join(", ", behind),
-                        "Revoke it there too, or again here once they have caught up");
+                        "Revoke it there too, or again here once they are upgraded and have caught up");
             }
             return true;
         });
@@ -66,7 +66,7 @@ final class RevocationSpread {
 
     private static List<String> standbysUpTo(long timestamp, Layout layout) {
         return layout.feeds().stream()
-                .filter(feed -> feed.getKeptFrom() <= timestamp)
+                .filter(feed -> feed.getRevocationsUntil() <= timestamp)
                 .map(FeedState::getName)
                 .filter(StandbyFeeds::includes)
                 .toList();

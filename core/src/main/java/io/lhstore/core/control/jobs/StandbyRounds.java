@@ -267,7 +267,8 @@ final class StandbyRounds {
             acknowledged = whole;
             FeedPart.Builder all =
                     FeedPart.newBuilder().setLast(Range.ALL.last()).setTimestamp(whole);
-            tell(admin(AdminRequest.newBuilder().setFeed(feedOrder().setAcknowledge(all))));
+            tell(admin(AdminRequest.newBuilder()
+                    .setFeed(feedOrder().setAcknowledge(all).setHasRevocations(true))));
         }
     }
 

@@ -204,6 +204,9 @@ public final class FeedCatalog {
             return refusal("the feed " + feed.getName() + " has " + MOST_PARTS + " parts already: read it in fewer");
         }
         FeedState.Builder next = feed.toBuilder().clearParts().addAllParts(parts);
+        if (order.getHasRevocations()) {
+            next.setRevocationsUntil(done.getTimestamp());
+        }
         if (feed.getFiltersCount() == 0) {
             next.addAllFilters(order.getFiltersList());
         }
