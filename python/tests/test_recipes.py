@@ -122,3 +122,14 @@ def test_a_combiner_folds_each_addition_once_also_when_its_folds_must_shrink(sto
             range(2, 200)
         )
         assert list(snapshot.scan(row_prefix=f"combiner:{row}")) == []
+
+
+@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the queue uses its own store on the other's event loop")
+def test_a_queue_takes_another_stores_transaction(cluster, store, row):
+    queue = DueQueue(store, row, 1)
+    with lhstore.connect(cluster.addresses, timeout=120) as other:
+        other.transact(lambda tx: queue.add(tx, b"item"))
+        claims = queue.claim(1, 3600)
+        other.transact(lambda tx: queue.finish(tx, claims))
+    assert [claim.item for claim in claims] == [b"item"]
+    assert store.transact(queue.is_empty)
