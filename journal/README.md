@@ -198,3 +198,12 @@ the [manual](../README.md#manual) describes the product. A *design study* is a p
 | [tail-pretouch.patch](tail-pretouch.patch) | `37bfffd` |
 | [threads.patch](threads.patch) | `dc02c45` |
 | [wire-generated.patch](wire-generated.patch) | `3c29485` |
+
+## The fixes of 0.6.0
+
+- [What no fix can do](beyond-any-fix.md)
+- [What the fixes of 0.6.0 cost](costs-0.6.0.md)
+- [Mends of any size](mends-of-any-size.md)
+- [Catching old copies of a disk](old-copies.md)
+- [Timestamps and the time of day](time-of-day.md)
+- [What a lost bucket gets back](what-a-lost-bucket-gets-back.md)

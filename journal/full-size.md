@@ -94,7 +94,7 @@ Every client committed afterwards. In the second run 11 of the 30 workers failed
 - `--nodes 30 --stores 2000 --speed 0.1 --round-trip 8 --rate 12 --flood 80 --rounds 12 --cold --faults`. The minute's flood is about five times what the nodes can do, and commits fell from 9 a second and node to none.
   The backlog went in 53 s. The next two rounds committed 4 and 9 of the 12 offered, with no failure; before the fix, none. No client was refused a third forward until the faults, and 27 then.
 - `--nodes 600 --rate 20 --seconds 2 --rounds 5 --cold --faults`, with 2,000 clients that were 472 splits stale. Four rounds committed 0, 1, 23 and 28 a second and node, and no transaction failed.
-  But 1,683 requests were refused a third forward. The 19 that we looked at were for the oracle, which was swamped by the nodes that stood in for relays and had changed its leader. That is [still open](../docs/known-issues.md).
+  But 1,683 requests were refused a third forward. The 19 that we looked at were for the oracle, which was swamped by the nodes that stood in for relays and had changed its leader. That is [still open](../README.md#known-issues).
 
 Both were stopped for lack of time before their closing check of the history, and the second before its faults. A flood on 600 nodes was not run to its end.
 

@@ -561,3 +561,124 @@ The file gives only a likely cause.
 
 - [Clean-up was slow beside lost buckets (no bug found)](clean-up-beside-lost-buckets.md)
 - [Under large values, followers kept needing snapshots, and nodes outgrew their memory](large-values-need-snapshots.md)
+
+## Found in or after 0.5.0, and not yet grouped
+
+- [After a promotion, the link agent led new workers to the old site](agent-keeps-old-site.md)
+- [The link agent sent a worker's commits to another cluster](agent-sends-worker-to-other-cluster.md)
+- [`backlog` was 0 after a commit whose run had not begun](backlog-omits-committed-changes.md)
+- [A backward listing gives overwritten values](backward-listing-gives-old-values.md)
+- [A backward listing leaves live columns out](backward-listing-omits-columns.md)
+- [A restore of a chain's earlier link could not be joined](chain-restore-cannot-be-joined.md)
+- [The changes since a while ago lacked a commit](changes-since-a-while-ago-is-short.md)
+- [`restore --check` passed a backup with a damaged point](check-passes-damaged-points.md)
+- [A claim missed an item that was due now](claim-misses-item-due-now.md)
+- [A jump of the clocks ended a feed](clock-jump-ends-feed.md)
+- [A failed run showed a limited certificate another team's row](conflict-of-a-run-names-hidden-row.md)
+- [A key with many markers is never mended](contended-key-is-never-mended.md)
+- [A program dropped the prefixes of a printed cursor](cursor-prefixes-are-dropped.md)
+- [One bit in the newest catalog ended a continuous backup](damaged-catalog-ends-backup.md)
+- [Two kinds of damage got past a continuous backup's new check](damaged-file-ends-points.md)
+- [Restore points were added to a damaged full copy](damaged-full-copy-goes-unnoticed.md)
+- [A recovery's period in doubt starts late if all clocks are ahead (open)](doubt-starts-late-if-all-clocks-are-ahead.md)
+- [Erasure after a move stops a node's writes](erasure-after-a-move-blocks-writes.md)
+- [An expiry rule hid an index's terms](expiry-rule-hides-index-terms.md)
+- [One fast clock ended leases, and made items due](fast-clock-ends-leases.md)
+- [One fast clock misdated restore points](fast-clock-misdates-restore-points.md)
+- [Fast clocks kept a recovery from repeating a deletion](fast-clocks-revive-deleted-keys.md)
+- [A reader with a prefix took another reader's changes](filtered-reader-skips-other-keys.md)
+- [`import --finish` missed parked additions](finish-misses-parked-additions.md)
+- [A standby's first copy stayed in one row's notifications (open)](first-copy-stays-in-one-row.md)
+- [A stopped follower left half a line, and the next one appended to it](follower-tears-its-file.md)
+- [A few hot values stopped erasure](hot-value-stops-erasure.md)
+- [After a power loss, `import --resume` failed for ever](import-resume-after-power-loss.md)
+- [`import` took base64 that was cut short](import-takes-cut-base64.md)
+- [An import wrote a line again, over a later commit](import-undoes-later-commit.md)
+- [A deletion whose command had been killed took later writes](killed-delete-takes-later-writes.md)
+- [A limited certificate could keep others' locks and tickets alive](limited-client-holds-others-up.md)
+- [A sweep gave a short count as exact after a bucket was lost](lost-ledger-counts-short.md)
+- [A mend crawls beside a replica that is behind](mend-crawls-beside-lagging-replica.md)
+- [A mend drops versions that a hold keeps](mend-drops-held-versions.md)
+- [A mend fills the disk for good](mend-fills-disk.md)
+- [A mend of deleted keys fills the heap](mend-of-deleted-keys-fills-heap.md)
+- [A replaced authority's certificate went on working through a link agent](old-authority-lives-on-through-agent.md)
+- [An old disk of a small cluster went on serving](old-disk-of-a-small-cluster-serves-on.md)
+- [A dropped feed's follower acknowledged its successor](old-follower-skips-first-copy.md)
+- [A dropped feed's follower skipped a replay](old-follower-skips-replay.md)
+- [A lost old version takes a sound newer one with it](old-hole-takes-newer-value.md)
+- [A late `feed ack` skipped a replay](old-readers-ack-skips-replay.md)
+- [One old disk and one empty disk lost a commit](one-old-and-one-empty-disk-lose-commits.md)
+- [On slow disks, the oracle's return to its preferred leader stopped all transactions](oracle-hands-back-on-slow-disks.md)
+- [One team's backlog kept another's worker from its notifications](other-teams-backlog-starves-observer.md)
+- [Readers of several parts tore each other's lines](part-readers-tear-shared-file.md)
+- [A partial backup gave an observer its dropped namesake's notifications](partial-backup-takes-namesake.md)
+- [A late `backup --continuous` undid a later order, and dropped points](paused-node-drops-restore-points.md)
+- [`revoke` succeeded, and a paused node still served the certificate](paused-node-serves-revoked-certificate.md)
+- [A pipe's reader of all keys did not tie its feed](piped-feed-is-never-tied.md)
+- [A planned switch after restarts lost commits](planned-switch-after-failover-loses-commits.md)
+- [A promotion dropped the rest of a running backfill](promotion-drops-backfill.md)
+- [After a promotion, the old source could not list what the standby never got](promotion-forgets-lost-changes.md)
+- [A purged queue hid new items](purged-queue-hides-items.md)
+- [Python refused a cursor that it had written](python-refuses-its-own-cursor.md)
+- [A reader could not open an index whose number of rows had expired](reader-cannot-open-swept-index.md)
+- [A certificate that could only read emptied another team's feed](reader-empties-other-teams-feed.md)
+- [A certificate that could only read ended a standby](reader-stops-standby.md)
+- [A source that was once recovered refused the snapshot that `promote` printed](recovered-source-refuses-way-back.md)
+- [An abandoned standby left its feed at the source](recovered-standby-leaves-its-feed.md)
+- [A recovered standby served no key of its snapshot](recovered-standby-serves-nothing.md)
+- [A recovery dropped an acknowledged import, and listed nothing](recovery-drops-imported-page.md)
+- [A recovery gave up a bucket whose survivor had missed the promotion](recovery-drops-promoted-keys.md)
+- [A recovery left half a transaction, and its report did not say so](recovery-leaves-half-transaction.md)
+- [A recovery brought back keys that a rule in force had expired](recovery-revives-expired-keys.md)
+- [A redefined observer was told of commits from before the drop](redefined-observer-gets-old-notifications.md)
+- [A refill loaded a point that a restore had undone](refill-brings-undone-writes.md)
+- [A refill took restored keys for expired](refill-drops-restored-keys.md)
+- [A refill brought back the keys of a deletion that the cluster had forgotten](refill-forgets-old-deletion.md)
+- [Refilled keys expired late](refill-renews-expiring-keys.md)
+- [A refill repeated observers' runs, and the report warned only of lost ones](refill-repeats-observer-runs.md)
+- [A refill from another cluster's backup ignored expiry](refill-revives-expired-keys.md)
+- [A refill showed keys that a running deletion had taken](refill-shows-deleted-keys.md)
+- [A refused `finish` had finished some items](refused-finish-loses-items.md)
+- [A `backup --continuous` that failed took effect](refused-order-drops-points.md)
+- [A refused read spoiled a serializable transaction](refused-read-spoils-transaction.md)
+- [A refused `standby start` hid the promotion before it](refused-start-hides-promotion.md)
+- [Shared reads of a hot key counted for no client](relayed-reads-count-for-nobody.md)
+- [A worker with a renewed certificate never used its agent again](renewed-worker-never-uses-agent-again.md)
+- [The manual's way to finish a restore could take another point](repeated-restore-takes-newest-point.md)
+- [Replicas that have lost different things can't mend each other (partly open)](replicas-lose-different-versions.md)
+- [A rewind that was run again undid itself](rerun-rewind-brings-bad-values-back.md)
+- [`node rescue` printed values that the node had refused as lost](rescue-forgets-holes.md)
+- [Under a hold, `node rescue` lacked far more than a minute](rescue-lacks-old-commits.md)
+- [`node rescue` took a cut manifest for whole](rescue-trusts-cut-manifest.md)
+- [A restore without `--to` took an earlier restore's point](restore-takes-forgotten-point.md)
+- [A cluster could not be refilled from the point that it came from](restored-point-cannot-refill.md)
+- [A resumed import doubled a combiner's additions](resumed-import-doubles-additions.md)
+- [A resumed import skipped lines that a restore had taken back](resumed-import-skips-after-restore.md)
+- [A restore that went on after a node's death left hash ranges out](resumed-restore-leaves-keys-out.md)
+- [Python's resumed scan skipped the transaction's own writes](resumed-scan-skips-own-writes.md)
+- [A node that had been away kept deleted values past the deadline, and was healthy](returning-node-keeps-deleted-values.md)
+- [Another cluster at an old address of the source stopped the standby for good](reused-address-stops-standby.md)
+- [`revoke` took a standby of 0.5.0 to have heard](revoke-trusts-old-standby.md)
+- [A revoked certificate worked at a standby and in a restored cluster](revoked-certificate-works-at-standby.md)
+- [A rewind to a time undid a commit from before it](rewind-by-time-undoes-earlier-commit.md)
+- [The daily check read the kernel's cache, and not the disk](scrub-reads-page-cache.md)
+- [A second prefix widened a scan](second-prefix-widens-scan.md)
+- [Fewer replicas keep only the damaged copy](shrink-drops-the-sound-copies.md)
+- [`backup --since` followed a damaged backup](since-trusts-earlier-files.md)
+- [One slow clock silenced the standby's alert](slow-clock-silences-standby-alert.md)
+- [A mend over a slow link never ends](slow-link-never-mends.md)
+- [One bit in `rows/CURRENT` emptied a node](spoiled-current-empties-node.md)
+- [A transaction commits from a stale backward listing](stale-backward-listing-commits.md)
+- [A standby's changes lacked the deletions from before its first copy](standby-changes-lack-deletions.md)
+- [One fast clock ended a standby's retention time](standby-clock-ends-retention.md)
+- [A standby's snapshot went back at a failover of its oracle](standby-snapshot-goes-back.md)
+- [A standby answered for timestamps between its snapshots](standby-snapshot-lacks-commit.md)
+- [`standby start` joined a standby that was being abandoned](start-joins-abandon.md)
+- [A team could not import its own combiner's queues](team-cannot-import-its-combiner.md)
+- [A team read and deleted another's queued additions](team-deletes-others-additions.md)
+- [`transact` returned, and nothing was committed](transact-returns-without-commit.md)
+- [Trust in an old disk lost commits](trust-in-an-old-disk-loses-commits.md)
+- [Two old disks of three lost commits unnoticed](two-old-disks-lose-commits.md)
+- [A rewind of other columns made a refill forget a deletion](unrelated-rewind-revives-deleted-keys.md)
+- [A fast clock at the source hid how far behind its standby was](way-back-loses-commits.md)
+- [A wide hole cuts the history of an undamaged key](wide-hole-cuts-undamaged-history.md)

@@ -16,7 +16,7 @@ They assume that nodes and clients run this code, and that `fdatasync` means wha
 
 The [simulator](../../docs/internals/testing.md) and [`lhstore chaos`](../../docs/promises.md#checking-them) check all seven on every run.
 [Changes](../../docs/changes.md), [observers](../../docs/observers.md#what-is-promised), [sweeps](../../docs/sweeps.md#what-is-promised) and the [erasure of deleted values](../../docs/internals/disk-format.md#erasure) make promises of their own.
-See also the [known issues](../../docs/known-issues.md).
+See also the [known issues](../../README.md#known-issues).
 
 **Worse damage costs availability.** However many disks are emptied, no answer is wrong: a group that has lost its majority waits. [Damaged rows](../../docs/operations.md#when-rows-are-damaged) count only for their own keys,
 so every disk may have some. A key with no sound copy gives an error, and is never absent or an older version. A flipped bit in a log or a checkpoint is [repaired](../../docs/internals/disk-format.md#the-log), and does not count.

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three nodes with default settings. Another program fills node 3's disk but for 24 MiB, and 40 MiB are put without it.
 # Long after that, node 2 is restarted once (HOW=TERM, or KILL), with its own sound disk. All three are then up. It needs root.
-# Right: the buckets serve again, as they do beside a node that is dead (R4, R9, R14).
+# Right: the buckets serve again, as they do beside a node that is dead.
 # Wrong: they take no put or deletion until an operator acts.
 # NO_BYTE_LEFT=1 fills it to the last byte, and NODES=5 FULL_FOR=1 has spare nodes.
 # CONTROL_RUN=1 ends the full node's process before the restart, which is the worse fault.

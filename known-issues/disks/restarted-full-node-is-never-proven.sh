@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three nodes with default settings. Node 3's disk is just full: nearly all of its reserve is free, and it misses only 8 MiB.
 # It is restarted cleanly. 20 s later node 2 dies. It needs root.
-# Right: puts may be refused, but reads and deletions go on (R10, R16).
+# Right: puts may be refused, but reads and deletions go on.
 # Wrong: buckets wait under the restart rule, however long ago the restart was.
 # CONTROL_RUN=1 leaves the restart out, and CONTROL_RUN=room leaves the disk its room.
 source "$(dirname "$0")/../lib/lib.sh"

@@ -40,7 +40,7 @@ public @interface KnownIssue {
                 return;
             }
             throw new AssertionError("The known issue did not show. If it is fixed, make this a @Test, and take its"
-                    + " line out of docs/known-issues.md.");
+                    + " line out of README.md.");
         }
     }
 }

@@ -1,0 +1,1 @@
+# What the fixes of 0.6.0 cost
