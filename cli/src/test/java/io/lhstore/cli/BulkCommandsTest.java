@@ -147,15 +147,18 @@ class BulkCommandsTest {
         List<Key> keys = IntStream.range(0, 200)
                 .mapToObj(row -> Key.of("paged" + row, "paged"))
                 .toList();
+        String large = "v".repeat(1 << 20);
         String file = IntStream.range(0, 200)
                         .mapToObj(row -> line("paged" + row, "paged", 1))
                         .collect(Collectors.joining())
-                + "{\"row\":\"paged0\",\"column\":\"paged\",\"deleted\":true}\n";
+                + "{\"row\":\"paged0\",\"column\":\"paged\",\"deleted\":true}\n"
+                + "{\"row\":\"paged199\",\"column\":\"paged\",\"value\":\"" + large + "\"}\n";
         Map<Key, Boolean> present = new ConcurrentHashMap<>();
         try (Store store = Store.connect(cluster.addresses())) {
             store.observers().define("paged", "paged");
 
             cli.piped(file, "import", "-").ok();
+            assertThat(cli.run("get", "paged199", "paged").ok().strip()).isEqualTo(large);
 
             try (var _ = store.observers()
                     .run("paged", 16, (tx, key) -> present.put(key, tx.get(key).isPresent()))) {

@@ -34,6 +34,7 @@ final class RaftSimulation {
 
     boolean beatsAlways;
     boolean benches;
+    boolean healing;
     private final boolean trustEveryDisk;
     final List<SimulatedReplica> replicas = new ArrayList<>();
     private final List<Consumer<SimulatedReplica>> actions = new ArrayList<>();
@@ -139,6 +140,7 @@ final class RaftSimulation {
     }
 
     private void heal() {
+        healing = true;
         beatsAlways = false;
         straggler = null;
         cutOff = 0;

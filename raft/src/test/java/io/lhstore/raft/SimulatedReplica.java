@@ -266,10 +266,10 @@ final class SimulatedReplica implements RaftHost {
         return node == givenUp;
     }
 
-    /** The wider quorums, since no two processes run as one node here. */
+    /** The wider quorums must be safe, since no two processes run as one node here, and the narrower must heal. */
     @Override
     public boolean isCaught(int node) {
-        return true;
+        return !simulation.healing;
     }
 
     @Override

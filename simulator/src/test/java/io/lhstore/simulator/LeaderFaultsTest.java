@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Leaders that don't know that they were deposed, wrong clocks, and an oracle or control group that is gone. */
 class LeaderFaultsTest extends Script {
@@ -73,12 +75,13 @@ class LeaderFaultsTest extends Script {
         reconnect.run();
     }
 
-    @Test
-    void timestampsGrowWhenTheOraclesClockGoesHoursAheadAndBack() {
+    @ParameterizedTest(name = "all clocks: {0}")
+    @ValueSource(booleans = {false, true})
+    void timestampsGrowWhenTheOraclesClockGoesHoursAheadAndBack(boolean all) {
         start(3, 1);
         List<Long> timestamps = new ArrayList<>();
         for (long hours : new long[] {0, 5, -5, -5}) {
-            shiftAllClocks(hours);
+            shiftClocks(all, hours);
             seconds(1);
             timestamps.add(await(write(someone, "at " + timestamps.size(), "k/")));
         }
@@ -91,8 +94,9 @@ class LeaderFaultsTest extends Script {
         assertThat(get("k/")).isEqualTo("at 3");
     }
 
-    @Test
-    void historyIsKeptForTheTimeThatPassesThroughClockJumpsAndFailovers() {
+    @ParameterizedTest(name = "all clocks: {0}")
+    @ValueSource(booleans = {false, true})
+    void historyIsKeptForTheTimeThatPassesThroughClockJumpsAndFailovers(boolean all) {
         retentionMillis = 60_000;
         start(3, 1);
         put("k/", "old");
@@ -100,7 +104,7 @@ class LeaderFaultsTest extends Script {
         put("k/", "new");
         for (int jumps = 0; jumps < 2; jumps++) {
             Host oracle = leader(Groups.ORACLE);
-            shiftAllClocks(10);
+            shiftClocks(all, 10);
             seconds(2);
             oracle.crash();
             timestamp();
@@ -132,15 +136,16 @@ class LeaderFaultsTest extends Script {
         assertThat(send(getAt("k/", snapshot)).getValue().toStringUtf8()).isEqualTo("old");
     }
 
-    @Test
-    void anOpenSnapshotOutlastsAJumpOfMoreThanItsLimit() {
+    @ParameterizedTest(name = "all clocks: {0}")
+    @ValueSource(booleans = {false, true})
+    void anOpenSnapshotOutlastsAJumpOfMoreThanItsLimit(boolean all) {
         retentionMillis = 1000;
         start(3, 1);
         put("k/", "old");
         Client holder = client();
         Recorded txn = begin(holder);
         put("k/", "new");
-        shiftAllClocks(10);
+        shiftClocks(all, 10);
         seconds(30);
 
         assertThat(await(on(holder, () -> txn.get(List.of("k/"))))).containsEntry("k/", "old");
@@ -267,8 +272,9 @@ class LeaderFaultsTest extends Script {
         crashed.start();
     }
 
-    /** The oracle would not follow its own alone. */
-    private void shiftAllClocks(long hours) {
-        cluster.hosts().forEach(host -> host.clock().shiftWall(hours * 3_600_000));
+    /** All, or only the oracle's. Timestamps jump only with all. */
+    private void shiftClocks(boolean all, long hours) {
+        List<Host> wrong = all ? cluster.hosts() : List.of(leader(Groups.ORACLE));
+        wrong.forEach(host -> host.clock().shiftWall(hours * 3_600_000));
     }
 }

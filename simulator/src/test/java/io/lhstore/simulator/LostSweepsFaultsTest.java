@@ -613,6 +613,7 @@ class LostSweepsFaultsTest extends LostSweepsScript {
         ClusterJob refill = beginRefill(Range.ALL, timestamp);
         stop(reach(later, now -> now.getSweep().getRefillsCount() > 0));
         finishLoading(refill, entries);
+        assertThat(values(TAKEN)).containsOnly(ABSENT);
         backup.starts.release();
 
         assertThat(end(backup.deletion).getProgress().getKeys()).isEqualTo(TAKEN.size());
