@@ -342,3 +342,31 @@ A model that had written none of them read the open cases above, and each change
 | `bin/upgrade-test`, `PointFaultsTest`, `AgentFaultsTest`, `ManualTest` | As strict, or stricter. |
 
 `OwnSyncWaitTest` replaces `VigilTest`, without its two tests of polling, which was deleted.
+
+## The reading for 0.6.0
+
+A model that had written none of them read each change since c30eb61f to an existing test, to the simulator and its plants, and to `chaos`. The checker did not change.
+It did not read the cases that were only added. Its own repairs had no second reader.
+
+| test | change | verdict |
+|---|---|---|
+| `LeaderFaultsTest`, three cases | All clocks jump, since the oracle's alone no longer moves timestamps. | Needed, but it dropped the old fault. **Repaired:** each runs with both. |
+| `SimulatedReplica` | Every emptied replica counts as a caught old copy, which widens a pair's quorums. | Right for safety, but progress was then shown only with the wider quorums. **Repaired:** the group heals with the narrower. |
+| `LostSweepsFaultsTest.itCountsThoseKeys…` | It demanded that a running deletion's keys show after a refill, which was the bug. | The line was only removed. **Repaired:** it demands that they are absent before the sweep goes on. |
+| `BulkCommandsTest`, an import's notifications | It runs the command, since pages are gone. | It lost its value of 1 MiB. **Repaired.** |
+| Cases in `BenchFaultsTest`, `CleanUpFaultsTest`, `DiskFaultsTest`, `FormerMembersFaultsTest`, `LostMajorityFaultsTest`, `RecoveryFaultsTest` and `ReserveTest`; `RaftSimulation`; `chaos` at five nodes | Beside an emptied disk, they give the trust that `status` advises. | As strict about answers: the trust comes after each check that nothing stale is served, and never goes to an old copy. **Looser about serving unaided,** which is the price of the safe quorum and a known issue. |
+| `FormerMembersFaultsTest.oneEmptyDisk…`, `DiagnosisTest.noTrustIsAdvised…`, `BenchingTest.anEmptiedOneOfThePair…` | They demanded the quorum that lost commits, and now demand the wait. | The old ones were wrong. As strict. |
+| `MeetingFaultsTest`, a slow and empty disk; `BenchingTest.beginToLeave` | New set-ups reach the same states. | As strict. |
+| `DiskLoss`, `RaftSimulation`, the old disk of `chaos` | Old copies also come beside emptied disks, and in half of the seeds nobody can tell a copy's age. | Stricter. But if such a run has not healed, the old disk is emptied too and a recovery may follow, so it shows no progress. False accusations are bounded only by a count. |
+| `ImportFaultsTest`, three plants, `LossCheck`, `Durability`, `Recorded`, `RightsTest`, `SavedCluster` | Commits in one phase are gone. | Gone with their code. A page is refused and writes nothing, and `LossCheck` lost an excuse. Only saved clusters still have pages in a log. |
+| Cases for 0.4.0 in `BenchFaultsTest`, `FeedFaultsTest`, `HotReadsTest`, `LoopsFaultsTest`, `MendFaultsTest`, `ResizeFaultsTest`, `SerializableFaultsTest`, `SharesTest` and `ObserverCatalogTest` | Deleted. | Each needed level 4 or a client of 0.4.0. `OldNodesTest`, `MeetingFaultsTest`, `DataFolderTest` and Python's fake nodes moved up by one version. |
+| `MemoryRows` | It passes over a replayed version whose value is lost. | As `RowWriter.findStored` does. It makes the fault harder. |
+| `StandbyFaultsTest`, `Sites` | A promotion need not drop the feed. A read is compared with the source at its own timestamp. | The drop was the bug, and another case demands the opposite. Stricter. |
+| `FeedFaultsTest`, `OrderedRecipesTest` | They wait for time that passes, and not for a clock. | The same assertions. |
+| `RestoreWorkTest`, `ForgottenOrdersFaultsTest`, `ShelfFaultsTest`, `SwitchboardTest`, `StandbyTest`, `DeletionsTest`, `OvertakenSweepTest`, `JsonLinesTest`, `SavedStoreTest` and four tests of backups | They follow an interface, or demand more. | As strict. |
+
+### Tests that were only in patches
+
+Two patches held tests of known issues that CI never ran. The two of sweeps beyond lost keys are now in `LostRowsTest`, and that of a folder's loops in `LoopsTest`, all expected to fail.
+Those of a bad sector and of a class first used on a full heap are scripts in `known-issues/`. The second depends on the collector, so it must not fail the build if it does not show.
+Relayed reads in `HotReadsTest` and a rewind of parked additions in `WholeOrNothingTest` now pass, and are ordinary tests.

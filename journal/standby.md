@@ -68,6 +68,21 @@ Seed 1000000000107 showed a mistake in that check: a read that had waited for th
 On real processes, the drill killed the source with 2,487 notifications pending, and the indexer carried on to 188,679 keys with no difference from the batch computation. Its pages had all been stored by then, so that no second crawl could hide a lost notification.
 In another run the source was frozen under `crawl`, just after a node of the standby was killed. The promoted cluster's export had the same SHA-256 as the source's at that snapshot. So it had after a promotion in the middle of a catch-up. [The manual](../docs/standby.md#what-it-costs) has the times.
 
+## Under load
+
+The goals, at 70% of the source's peak with 80 ms between the sites: a lag under 2 s, under a tenth of the source's rate, and a promotion in under 10 s.
+A script ran once on 32 virtual cores, and [the manual](../docs/performance.md#a-standby) has its figures. `git show c30eb61f:journal/known-issues-memory-standby.patch` has the script and its table. A proxy adds the delay, since the kernel had no netem.
+
+| goal | result |
+|---|---|
+| Lag | Missed. The source itself could not carry the rate. Under the closed loop, at 6,007 a second, the lag had a p50 of 1.55 s and was at most 2.13. |
+| Cost | Not shown to be met. At the peak a commit cost the source 271 µs alone, 673 with the standby, 399 with the backup, and 684 alone again. In the open loops it cost 335, 509, 425 and 594. |
+| Promotion | Met once, on a crawl of 200,000 pages. |
+
+No answer was wrong. Three rounds were planned, but the run's limit of 450 s came while the second standby was being filled.
+The virtual cores waited 300 s for their host, and ran for 2,504. That may explain why the peak alone halved, and so may clean-up and compactions, or something that the standby or the backup left behind. It was not traced.
+A warm-up of 5 s is short for 2,000 new clients, which may inflate the open loops' p99. A better run needs a new source for each turn, turns of minutes, and a second disk.
+
 ## What is left
 
 - The lag at 70% of a source's peak, and what the source loses, are not measured. Nor is anything with more than a few hundred buckets. Each round costs every bucket a request, a log entry and a report, changed or not.

@@ -25,3 +25,6 @@ with two cores could fit into 3 s. The next step would be a cache for the keeper
 
 That cache was tried later, by turns on four busy cores at a raised priority: 3.6, 4.1 and 3.9 s without, and 3.0, 3.6 and 3.7 s with it. It was left out, since it adds 45 MB and still misses the aim.
 The keeper then takes 1.0 s, the nodes 1.6 s until they listen, and `init` 1.0 s. No step of a node's start takes over 0.15 s. No cache holds picocli's classes.
+
+**On 32 otherwise idle cores,** `TestCluster.start()` took 4.6, 4.1 and 4.7 s, and the first commit had ended after 5.5, 5.1 and 5.9 s. That misses the goal of 3 s.
+The nodes ran from a new checkout, without the caches of `bin/train`. A release archive was not timed there.

@@ -28,4 +28,4 @@ At bebfdbd7, 29 failed. Three were one wrong answer (2776, 17826, 66556), which 
 | 15608, 96218 | A node did not join. |
 | 15318; 16403 | Observers did not finish; a sweep did not end. |
 
-Tests for eight known issues were written too late for a whole run of CI. They are in [two](../known-issues-damage.patch) [patches](../known-issues-memory-standby.patch).
+Tests for eight known issues were written too late for a whole run of CI. They [run since 0.6.0](../changed-tests.md#tests-that-were-only-in-patches).

@@ -144,6 +144,26 @@ class WholeOrNothingTest {
     }
 
     @Test
+    void soAreThoseThatARewindHasParkedAgain() {
+        Combiner sums = combiner("reparked");
+        String queues = "combiner:reparked:";
+        write(tx -> sums.add(tx, Key.of("reparked hub"), 7));
+        String additions = cli.run("export", "-", "--row-prefix", queues).ok();
+        cli.piped(additions, "import", "-").ok();
+        try (Snapshot held = store.snapshot()) {
+            cli.run("import", "--finish").ok();
+            store.admin().sweeps().run(Sweep.Task.rewind(held.timestamp()).rowPrefix(queues));
+        }
+        cli.run("import", "--finish").ok();
+        String finished = cli.run("export", "-", "--row-prefix", queues).ok();
+
+        cli.piped(finished, "import", "-", "--finish").ok();
+        fold(sums);
+        assertThat(count(sums, Key.of("reparked hub"))).isEqualTo(7);
+        assertThat(finished).as("the queue after the second finish").isEqualTo(additions);
+    }
+
+    @Test
     void soAreThoseOfACombinerThatIsDefinedAfterTheImport() {
         Combiner sums = combiner("later");
         Key hub = Key.of("later hub");

@@ -10,6 +10,8 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Status;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.storage.DataFolder;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -119,6 +121,20 @@ class LoopsTest {
         Path plan = folder.resolve("cluster.json");
         Files.writeString(plan, Files.readString(plan).replace("\"loops\" : 2", "\"loops\" : 0"));
         assertThatIllegalStateException().isThrownBy(() -> cluster.start(1)).withMessageContaining("--loops 2");
+    }
+
+    @KnownIssue("the least memory of all loops' rows")
+    void aFoldersLoopsFitTheMemoryThatItIsStartedWith() throws IOException {
+        Path data = folder.resolve("data");
+        for (int loop = 1; loop < 8; loop++) {
+            Files.createDirectories(data.resolve("loop-" + loop));
+        }
+        NodeConfig config = config("--data=" + data, "--memory=512MiB");
+
+        assertThat(config.loops()).isEqualTo(8);
+        assertThat(config.loops() * DataFolder.MIN_MEMORY_BYTES)
+                .as("the least memory of all loops' rows")
+                .isLessThanOrEqualTo(config.memory().storageBytes());
     }
 
     @Test

@@ -114,6 +114,33 @@ class BenchFaultsTest extends Script {
 
     @Test
     void aCleanStopWaitsForAMoveBetweenLoopsAndThenForTheBench() {
+        List<Host> others = besideAMoveBetweenLoops();
+        others.getFirst().kill();
+
+        stop(others.getLast());
+        others.getLast().start();
+
+        seconds(3);
+        eventually("every group serves", () -> status().leaderless() == 0);
+        others.getFirst().start();
+    }
+
+    @KnownIssue("the groups without a leader")
+    void aMoveBetweenLoopsOutlastsACrashBesideADeadNode() {
+        List<Host> others = besideAMoveBetweenLoops();
+        others.getFirst().kill();
+        seconds(4);
+
+        restart(List.of(others.getLast()));
+        seconds(20);
+        long leaderless = status().leaderless();
+        others.getFirst().start();
+
+        assertThat(leaderless).as("the groups without a leader").isZero();
+    }
+
+    /** Returns the other two nodes of the bucket that moves. */
+    private List<Host> besideAMoveBetweenLoops() {
         loopsEach = 3;
         start(3, 1);
         Hold<RaftMessage> sharing = hold(
@@ -126,18 +153,10 @@ class BenchFaultsTest extends Script {
         until("two loops share a vote", sharing::hasCaught);
         int bucket = sharing.caught.getFirst().message().getGroup();
         sharing.release();
-        List<Host> others = Votes.of(configuration(bucket)).stream()
+        return Votes.of(configuration(bucket)).stream()
                 .filter(siblings -> siblings.size() == 1)
                 .map(alone -> cluster.host(Loops.nodeOf(alone.getFirst(), cluster.layout)))
                 .toList();
-        others.getFirst().kill();
-
-        stop(others.getLast());
-        others.getLast().start();
-
-        seconds(3);
-        eventually("every group serves", () -> status().leaderless() == 0);
-        others.getFirst().start();
     }
 
     @Test
@@ -444,6 +463,23 @@ class BenchFaultsTest extends Script {
 
         restart(List.of(leader(0)));
 
+        assertAMajorityServesWithout(dead);
+    }
+
+    @KnownIssue("a majority serves")
+    void aBenchedNodeThatReturnsMakesAMajorityWithOneOfThePair() {
+        controlNodes = 3;
+        start(3, 1);
+        put("k/", "kept");
+        Host dead = followers(0).getLast();
+        Host benched = bench(followers(0).getFirst());
+        dead.kill();
+        benched.start();
+
+        assertAMajorityServesWithout(dead);
+    }
+
+    private void assertAMajorityServesWithout(Host dead) {
         CompletableFuture<String> read = read(client(), "k/");
         boolean served = world.runUntil(read::isDone, 20 * SECOND);
         dead.start();
