@@ -12,6 +12,8 @@ A model made these changes. Only the chosen designs were built, and the others l
 3. **A rewind excuses only its own keys.** A deletion used to be dropped if a rewind touched any part of it. Now it lists such rewinds, and spares their prefixes. Older nodes would ignore that list, so it needs feature level 6.
 4. **A sweep that runs as a refill opens has taken all that is due to it.** It could have, so that is a history which readers may see. To show the keys is not, since it may have deleted them before the loss.
 5. **Where a refill would have to guess, it is refused:** after a stopped sweep, beyond the 1,024 jobs that are remembered, and for a backup that a restore has undone.
+6. **Only what a pass has recorded is taken again.** The first version worked out which refills a rule must have taken, and [deleted live keys](bugs/recovery-deletes-keys-of-old-refill.md).
+7. **A rewind leaves doubt, unless it changed nothing.** [The first version](bugs/rewind-cancels-deletions-in-refill.md) took it as proof that the keys were back. Now a refill is refused, and a recovery's report names the sweep.
 
 | option | why it lost |
 |---|---|
@@ -27,5 +29,6 @@ A model made these changes. Only the chosen designs were built, and the others l
   Two histories, in which the sweep did and did not reach a key before its stop, leave the survivor the same. To delete the key loses data in one, and to keep it revives it in the other.
   So these deletions are lost like any other write of that period. `RevivedKeysFaultsTest.aSurvivorLacksWhatAStoppedDeletionTook` shows it.
 - So it does with a deletion that no surviving node has heard of, or that it has missed together with 1,024 later jobs.
+- So it does under the prefixes of a rewind that changed some key, and may have undone the sweep. The report says so.
 - A deletion that is stopped while a refill loads spares its keys there, without the refusal.
 - The refusals are made by whoever directs the refill. A node or command of 0.5.0 makes only its own.

@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
@@ -14,13 +15,16 @@ import org.jspecify.annotations.NullMarked;
 /**
  * The keys of a backup of which nothing says whether a sweep has deleted them since. To guess would lose keys, or bring
  * deleted ones back. A sweep that was stopped has taken an unknown part of its keys. And only their commits tell which
- * keys a deletion that ran during the backup spares, but early releases saved none.
+ * keys a deletion that ran during the backup spares, but early releases saved none. Nor does anything say which keys a
+ * rewind has brought back, or what it has put in place of a value that it undid.
  */
 @NullMarked
 final class KeysInDoubt {
     private final List<ClusterJob> jobs;
     private final RestorePlan refill;
     private final List<SweepPlan> suspects;
+    private final List<SweepPlan> rewound;
+    private final List<ClusterJob> rewinds;
 
     /** These take their keys once more after the refill. */
     private final List<SweepPlan> running;
@@ -34,9 +38,18 @@ final class KeysInDoubt {
         }
         this.jobs = jobs;
         refill = deletions.listedIn(plan);
-        List<SweepPlan> begun = deletions.begunSince(plan);
+        long backup = plan.getBackupTimestamp();
+        List<SweepPlan> all = deletions.begunSince(plan);
+        rewinds = deletions.rewindsSince(plan);
+        rewound = all.stream()
+                .filter(sweep -> !sweep.getTask().getAgain()
+                        && !deletions.rewindsOf(sweep, backup).isEmpty())
+                .toList();
+        List<SweepPlan> begun = all.stream()
+                .flatMap(sweep -> deletions.lessRewinds(sweep, backup))
+                .toList();
         suspects = begun.stream()
-                .filter(sweep -> isSuspect(sweep, plan.getBackupTimestamp()))
+                .filter(sweep -> isSuspect(sweep, backup) || deletions.mayHaveSpared(sweep, plan))
                 .toList();
         running = begun.stream()
                 .filter(sweep -> SweepPlans.isRule(sweep.getTask())
@@ -58,19 +71,54 @@ final class KeysInDoubt {
 
     /** If not, the backup's keys need not be read. */
     boolean mayHaveAny() {
-        return !suspects.isEmpty();
+        return !suspects.isEmpty()
+                || !rewound.isEmpty()
+                || rewinds.stream().anyMatch(job -> job.getSweep().getTask().getTo() < refill.getBackupTimestamp());
     }
 
     /** Throws if that key is one. */
     void refuse(Response.Entry entry) {
         long latest = entry.getCommit() == 0 ? refill.getBackupTimestamp() : entry.getCommit();
+        if (Deletions.leavesOut(refill, entry.getKey(), entry.getCommit())
+                || running.stream().anyMatch(sweep -> Deletions.took(sweep, entry.getKey(), latest))) {
+            return;
+        }
         for (SweepPlan sweep : suspects) {
-            if (Deletions.took(sweep, entry.getKey(), entry.getCommit())
-                    && !Deletions.leavesOut(refill, entry.getKey(), entry.getCommit())
-                    && running.stream().noneMatch(other -> Deletions.took(other, entry.getKey(), latest))) {
+            if (Deletions.took(sweep, entry.getKey(), entry.getCommit())) {
                 throw refusal(reason(sweep));
             }
         }
+        refuseRewound(entry, latest);
+    }
+
+    private void refuseRewound(Response.Entry entry, long latest) {
+        List<ClusterJob> ofKey = rewinds.stream()
+                .filter(job -> SweepPlans.takes(job.getSweep().getTask(), entry.getKey()))
+                .toList();
+        for (ClusterJob rewind : ofKey) {
+            if (rewind.getSweep().getTask().getTo() < latest) {
+                throw refusal("the backup has values that the `rewind` of sweep " + rewind.getId()
+                        + " may have undone. Name a backup from after it, or add --allow-deleted-keys to load those");
+            }
+        }
+        for (SweepPlan sweep : rewound) {
+            if (Deletions.took(sweep, entry.getKey(), entry.getCommit())
+                    && (ofKey.isEmpty() || !broughtBack(ofKey.getLast(), sweep, entry.getCommit()))) {
+                throw refusal(
+                        "nothing says which deleted or expired keys a `rewind` has brought back: see `lhstore sweeps`."
+                                + " Name a backup from after it, or add --allow-deleted-keys to load them all");
+            }
+        }
+    }
+
+    /** Whether it began after the sweep's end, and went back to before the sweep could take a key with that commit. */
+    private static boolean broughtBack(ClusterJob rewind, SweepPlan sweep, long commit) {
+        long untouchedUntil = SweepPlans.isRule(sweep.getTask())
+                ? commit + Timestamps.ofMillis(sweep.getTask().getAfterMillis())
+                : sweep.getTimestamp();
+        return rewind.getState() == ClusterJob.State.DONE
+                && SweepPlans.end(sweep) < rewind.getSweep().getTimestamp()
+                && rewind.getSweep().getTask().getTo() <= untouchedUntil;
     }
 
     private String reason(SweepPlan sweep) {

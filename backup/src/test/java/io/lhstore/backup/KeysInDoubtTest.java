@@ -50,6 +50,53 @@ class KeysInDoubtTest {
         assertThat(refusal(deletion("site", 200, State.DONE), rewind.build())).hasMessageContaining("sweep 200");
     }
 
+    @Test
+    void aRewindExcusesADeletedKeyOnlyIfItHasSurelyBroughtItBack() {
+        ClusterJob deletion = deletion("site", 200, State.DONE);
+        assertThat(refusal(deletion, rewind(150, 300, State.DONE))).isNull();
+        assertThat(refusal(deletion, rewind(205, 300, State.DONE))).hasMessageContaining("has brought back");
+        assertThat(refusal(deletion, rewind(150, 300, State.ABANDONED))).hasMessageContaining("has brought back");
+        assertThat(refusal(deletion, rewind(150, 300, State.DONE), rewind(250, 400, State.DONE)))
+                .hasMessageContaining("has brought back");
+        assertThat(refusal(deletion, rewind(5, 300, State.DONE))).hasMessageContaining("sweep 300");
+    }
+
+    @Test
+    void aValueThatARewindHasUndoneIsNotLoaded() {
+        assertThat(refusal(rewind(5, 300, State.DONE))).hasMessageContaining("sweep 300");
+        assertThat(refusal(rewind(50, 300, State.DONE))).isNull();
+        assertThat(refusal(rewind(5, 50, State.DONE))).isNull();
+        assertThat(refusal(rewind(5, 300, State.DONE), deletion("site", 400, State.DONE)))
+                .isNull();
+    }
+
+    @Test
+    void aRuleThatPassedOverAnEarlierRefillLeavesItsKeysInDoubt() {
+        ClusterJob.Builder earlier = ClusterJob.newBuilder();
+        earlier.getRestoreBuilder()
+                .setUrl("backup")
+                .setPhase(RestorePlan.Phase.OPENING)
+                .setBackupTimestamp(BACKUP)
+                .setTimestamp(200)
+                .addRangesBuilder();
+        ClusterJob.Builder rule = deletion("site", 300, State.ABANDONED).toBuilder();
+        rule.getSweepBuilder()
+                .setWrittenBefore(150)
+                .setExpiredBefore(150)
+                .getTaskBuilder()
+                .setAction(Action.EXPIRE)
+                .setName("old");
+        assertThat(refusal(earlier.build(), rule.build())).hasMessageContaining("the rule old");
+        rule.getSweepBuilder().addExpiredRefills(200);
+        assertThat(refusal(earlier.build(), rule.build())).isNull();
+    }
+
+    private static ClusterJob rewind(long to, long timestamp, State state) {
+        ClusterJob.Builder job = deletion("site", timestamp, state).toBuilder();
+        job.getSweepBuilder().getTaskBuilder().setAction(Action.REWIND).setTo(to);
+        return job.build();
+    }
+
     private static ClusterJob[] manyFrom(long timestamp) {
         return IntStream.range(0, Layout.MOST_RETIRED)
                 .mapToObj(i -> deletion("other" + i, timestamp + 20L * i, State.DONE))

@@ -150,7 +150,9 @@ class ForgottenOrdersFaultsTest extends Script {
         Recovery.Plan done = rescuer.recovery.last().orElseThrow();
         assertThat(done.repeatedDeletions())
                 .containsExactly(
-                        "delete --row-prefix \"site\" --column-prefix \"earlier\"", "delete --row-prefix \"site\"");
+                        "delete --row-prefix \"site\" --column-prefix \"earlier\"",
+                        "delete --row-prefix \"site\"",
+                        "(what the rule dropped had expired) --row-prefix \"site\"");
         assertThat(done.undoneSweeps()).singleElement().asString().startsWith("rewind");
     }
 

@@ -140,6 +140,21 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         assertThat(values(KEYS)).containsOnly(ABSENT);
     }
 
+    @Test
+    void norDoesARewindThatChangedNothingExcuseExpiredKeys() {
+        ageSeconds = 30;
+        loseBucketAfter(() -> {
+                    ClusterJob rule = expireOnce(20_000);
+                    end(submit(task(Action.REWIND).setTo(timestamp())));
+                    stop(rule);
+                })
+                .release();
+
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        assertThat(new Rescuer(cluster).recovery.last().orElseThrow().repeatedDeletions())
+                .containsExactly("(what the rule old had expired) --row-prefix \"site\"");
+    }
+
     private void deleteAndRewindSome() {
         long before = timestamp();
         end(submit(task(Action.DELETE)));

@@ -60,7 +60,10 @@ public final class RecoveryReports {
                     "a sweep is undone in a lost bucket if it ran in the period in doubt, or after the backup that"
                             + " fills it, except for the deletions that the cluster repeats: run it again if it is still wanted");
         }
-        done.repeatedDeletions().forEach(sweep -> System.out.println("repeated by the cluster: lhstore " + sweep));
+        done.repeatedDeletions().forEach(sweep -> System.out.println("repeated by the cluster: " + sweep));
+        done.rewoundDeletions()
+                .forEach(sweep -> System.out.println(
+                        "not repeated where a rewind followed, so keys that it took may be back: " + sweep));
         done.undoneSweeps().forEach(sweep -> System.out.println(undone(sweep)));
         done.stoppedSweeps()
                 .forEach(sweep -> System.out.println("stopped, so run it again if it is wanted: lhstore " + sweep));

@@ -131,6 +131,11 @@ public final class Recovery {
                     .toList());
         }
 
+        /** The deletions and rules whose keys may be back, since nothing says which of those a rewind had brought back. */
+        public List<String> rewoundDeletions() {
+            return commands(recorded.getRewoundList());
+        }
+
         private static List<String> commands(List<SweepTask> tasks) {
             return tasks.stream()
                     .map(task -> new Sweep.Task(task.toBuilder()).toString())

@@ -103,12 +103,12 @@ public record Sweep(
             return new Task(wire.toBuilder().setDryRun(true));
         }
 
-        /** The command that starts it, as a shell takes it. */
+        /** The command that starts it, as a shell takes it. None starts the repetition of a rule's passes. */
         @Override
         public String toString() {
             String name = wire.getName().matches("[\\w.:/-]*") ? wire.getName() : quoted(wire.getNameBytes());
             String command = switch (wire.getAction()) {
-                case DELETE -> "delete";
+                case DELETE -> name.isEmpty() ? "delete" : "(what the rule " + name + " had expired)";
                 case REWIND -> "rewind --to " + wire.getTo();
                 case EXPIRE -> "expire set " + name + " --after " + format(Duration.ofMillis(wire.getAfterMillis()));
                 case BACKFILL -> "observers backfill " + name;

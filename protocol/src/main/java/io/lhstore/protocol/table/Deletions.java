@@ -36,7 +36,9 @@ public final class Deletions {
 
     public Deletions(List<ClusterJob> jobs, int featureLevel) {
         this.jobs = jobs;
-        rewinds = jobs.stream().filter(job -> does(job, Action.REWIND)).toList();
+        rewinds = jobs.stream()
+                .filter(job -> does(job, Action.REWIND) && !changedNothing(job))
+                .toList();
         restoresNewestFirst = jobs.stream()
                 .filter(Restorations::hasOpenedWhole)
                 .map(ClusterJob::getRestore)
@@ -44,6 +46,18 @@ public final class Deletions {
                 .toList();
         horizon = Restorations.horizon(jobs);
         canSpare = featureLevel >= SPARING_LEVEL;
+    }
+
+    /** One that has started over may have found its keys already back, with a survivor or a refill. */
+    private static boolean changedNothing(ClusterJob rewind) {
+        SweepPlan plan = rewind.getSweep();
+        return plan.getTimestamp() == 0
+                ? rewind.getState() == State.FAILED
+                : rewind.getState() == State.DONE
+                        && rewind.getRound() == rewind.getId()
+                        && plan.getTallied()
+                        && !plan.getUndercounted()
+                        && rewind.getProgress().getKeys() == 0;
     }
 
     /** The plan, with all that had ended. No clock can tell which of them a survivor lacks. */
@@ -57,10 +71,20 @@ public final class Deletions {
                 .toList();
         RecoveryPlan.Builder listed =
                 plan.toBuilder().clearDeletions().clearUndone().addAllUndone(undone);
+        listed.clearRewound().addAllRewound(mayRevive(plan) ? rewoundTasks() : List.of());
         if (mayRevive(plan)) {
             listed.addAllDeletions(merged(Stream.concat(finished().map(Deletions::reach), wholePasses(rules(0)))));
         }
         return listed.build();
+    }
+
+    private List<SweepTask> rewoundTasks() {
+        return Stream.concat(deletionsSince(0), rulesSince(0))
+                .filter(sweep ->
+                        !sweep.getTask().getAgain() && !rewindsOf(sweep, 0).isEmpty())
+                .map(SweepPlan::getTask)
+                .distinct()
+                .toList();
     }
 
     /** A whole restore that is loading has found the cluster empty, and clears a survivor that has missed that. */
@@ -84,8 +108,8 @@ public final class Deletions {
         Stream<SweepPlan> straddling = since.stream()
                 .filter(deletion -> deletion.getTimestamp() <= backup)
                 .map(Deletions::reach);
-        Stream<SweepPlan> expired =
-                wholePasses(rules(backup).filter(rule -> finds(rule, rule.getExpiredBefore(), refill)));
+        Stream<SweepPlan> expired = wholePasses(rules(backup)
+                .filter(rule -> finds(rule, rule.getExpiredBefore(), refill) && !mayHaveSpared(rule, refill)));
         return refill.toBuilder()
                 .clearDeletions()
                 .addAllDeletions(whole.distinct().toList())
@@ -95,22 +119,32 @@ public final class Deletions {
     }
 
     /**
-     * The reaches of all deletions and passes that were at work after the refill's backup, ended or not. Of those that
-     * were stopped, nothing says how much they took.
+     * The reaches of all deletions and passes that were at work after the refill's backup, even if rewound. Of those
+     * that were stopped, nothing says how much they took.
      */
     public List<SweepPlan> begunSince(RestorePlan refill) {
         long backup = refill.getBackupTimestamp();
-        Stream<SweepPlan> deletions = jobs.stream()
-                .filter(this::hasBegun)
-                .map(ClusterJob::getSweep)
-                .filter(deletion -> backup < SweepPlans.end(deletion))
-                .flatMap(deletion -> lessRewinds(deletion, deletion.getTimestamp()));
         Stream<SweepPlan> passes = rulesSince(backup)
                 .filter(rule -> finds(rule, RefillCommits.dueBefore(rule), refill))
                 .map(rule -> rule.toBuilder()
                         .setTimestamp(RefillCommits.dueBefore(rule))
                         .build());
-        return Stream.concat(deletions, passes).toList();
+        return Stream.concat(deletionsSince(backup), passes).toList();
+    }
+
+    /** Those that may have changed keys after the refill's backup, oldest first. */
+    public List<ClusterJob> rewindsSince(RestorePlan refill) {
+        return rewinds.stream()
+                .filter(job -> refill.getBackupTimestamp() < SweepPlans.end(job.getSweep()) && outlasts(job.getSweep()))
+                .sorted(Comparator.comparingLong(ClusterJob::getId))
+                .toList();
+    }
+
+    private Stream<SweepPlan> deletionsSince(long snapshot) {
+        return jobs.stream()
+                .filter(this::hasBegun)
+                .map(ClusterJob::getSweep)
+                .filter(deletion -> snapshot < SweepPlans.end(deletion));
     }
 
     /**
@@ -157,20 +191,19 @@ public final class Deletions {
                 .filter(job -> job.getState() == State.DONE
                         || job.getSweep().getEnded() != 0
                         || job.getSweep().getTask().getAgain())
-                .flatMap(job -> lessRewinds(job.getSweep(), job.getSweep().getTimestamp()))
+                .flatMap(job -> lessRewinds(job.getSweep(), 0))
                 .filter(this::nodesUnderstand);
     }
 
     private Stream<SweepPlan> rules(long snapshot) {
-        return rulesSince(snapshot).filter(this::nodesUnderstand);
+        return rulesSince(snapshot).flatMap(rule -> lessRewinds(rule, snapshot)).filter(this::nodesUnderstand);
     }
 
     /** The expiry rules, dropped ones too, that were at work after that snapshot. */
     private Stream<SweepPlan> rulesSince(long snapshot) {
         return jobs.stream()
                 .map(ClusterJob::getSweep)
-                .filter(rule -> SweepPlans.isRuleSince(rule, snapshot) && outlasts(rule))
-                .flatMap(rule -> lessRewinds(rule, Math.max(snapshot, rule.getExpiredBefore())));
+                .filter(rule -> SweepPlans.isRuleSince(rule, snapshot) && outlasts(rule));
     }
 
     private boolean nodesUnderstand(SweepPlan sweep) {
@@ -180,28 +213,42 @@ public final class Deletions {
     /** For each rule, the reach of a deletion that takes the same keys as its whole passes did. */
     private Stream<SweepPlan> wholePasses(Stream<SweepPlan> rules) {
         return rules.filter(rule -> rule.getExpiredBefore() != 0)
-                .map(rule -> reach(
-                        rule.getTask(),
-                        rule.getExpiredBefore(),
-                        refilledBefore(rule.getExpiredBefore()).stream()
-                                .filter(commit -> commit < SweepPlans.end(rule))
-                                .toList()));
+                .map(rule -> reach(rule.getTask(), rule.getExpiredBefore(), rule.getExpiredRefillsList()));
     }
 
-    /** The sweep, sparing the keys of the rewinds that may have undone its work after that time. None if that leaves no key. */
-    private Stream<SweepPlan> lessRewinds(SweepPlan sweep, long since) {
+    /**
+     * Whether a dropped rule may have spared old keys of the backup, since it met them with an earlier refill's commits.
+     * Passes below feature level 6 do so.
+     */
+    public boolean mayHaveSpared(SweepPlan rule, RestorePlan refill) {
+        return rule.getStage() == SweepPlan.Stage.STOPPING
+                && refilledBefore(rule.getExpiredBefore()).stream()
+                        .anyMatch(commit -> refill.getBackupTimestamp() < commit
+                                && commit < SweepPlans.end(rule)
+                                && !rule.getExpiredRefillsList().contains(commit));
+    }
+
+    /** The rewinds that may have brought back keys which the sweep took, and which that snapshot has with their old commits. */
+    public List<SweepTask> rewindsOf(SweepPlan sweep, long snapshot) {
+        long since = SweepPlans.isRule(sweep.getTask())
+                ? Math.max(snapshot, sweep.getExpiredBefore())
+                : sweep.getTimestamp();
+        return rewinds.stream()
+                .filter(job -> job.getState() == State.RUNNING || SweepPlans.end(job.getSweep()) > since)
+                .map(job -> job.getSweep().getTask())
+                .filter(rewind -> rewind.getTo() < SweepPlans.end(sweep) && SweepPlans.overlap(rewind, sweep.getTask()))
+                .toList();
+    }
+
+    /** The sweep, sparing the keys of {@link #rewindsOf} it. None if that leaves no key. */
+    public Stream<SweepPlan> lessRewinds(SweepPlan sweep, long snapshot) {
         SweepTask.Builder task = sweep.getTask().toBuilder();
-        for (ClusterJob job : rewinds) {
-            SweepTask rewind = job.getSweep().getTask();
-            if (rewind.getTo() < SweepPlans.end(sweep)
-                    && (job.getState() == State.RUNNING || SweepPlans.end(job.getSweep()) > since)
-                    && SweepPlans.overlap(rewind, sweep.getTask())) {
-                if (task.getRowPrefix().startsWith(rewind.getRowPrefix())
-                        && task.getColumnPrefix().startsWith(rewind.getColumnPrefix())) {
-                    return Stream.of();
-                } else if (!task.getSparedList().contains(rewind)) {
-                    task.addSpared(rewind);
-                }
+        for (SweepTask rewind : rewindsOf(sweep, snapshot)) {
+            if (task.getRowPrefix().startsWith(rewind.getRowPrefix())
+                    && task.getColumnPrefix().startsWith(rewind.getColumnPrefix())) {
+                return Stream.of();
+            } else if (!task.getSparedList().contains(rewind)) {
+                task.addSpared(rewind);
             }
         }
         return Stream.of(sweep.toBuilder().setTask(task).build());
@@ -247,11 +294,11 @@ public final class Deletions {
         return reach(deletion.getTask(), deletion.getTimestamp(), deletion.getRefillsList());
     }
 
+    /** It keeps a rule's name, so that nobody takes it for a deletion that was ordered. */
     public static SweepPlan reach(SweepTask task, long timestamp, List<Long> refills) {
         return SweepPlan.newBuilder()
                 .setTask(task.toBuilder()
                         .setAction(Action.DELETE)
-                        .clearName()
                         .clearAfterMillis()
                         .clearAgain())
                 .setTimestamp(timestamp)

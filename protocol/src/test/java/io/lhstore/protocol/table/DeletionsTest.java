@@ -58,13 +58,47 @@ class DeletionsTest {
         assertThat(listed(deletion("a", 20), restore(10, 50, true))).isEmpty();
     }
 
+    @Test
+    void itTakesRefilledKeysOnlyIfTheRuleHasRecordedThatItDid() {
+        ClusterJob.Builder refill = restore(10, 50, true).toBuilder();
+        refill.getRestoreBuilder().setUrl("backup").addRangesBuilder();
+        ClusterJob.Builder rule = deletion("a", 60).toBuilder();
+        rule.getSweepBuilder().setExpiredBefore(20).getTaskBuilder().setAction(SweepTask.Action.EXPIRE);
+        assertThat(listed(refill.build(), rule.build()).get(0).getRefillsList()).isEmpty();
+        rule.getSweepBuilder().addExpiredRefills(50);
+        assertThat(listed(refill.build(), rule.build()).get(0).getRefillsList()).containsExactly(50L);
+    }
+
+    @Test
+    void itNamesADeletionThatItDoesNotRepeatBecauseOfARewind() {
+        ClusterJob deletion = deletion("a", 20);
+        ClusterJob.Builder idle = deletion("a", 60).toBuilder();
+        idle.getSweepBuilder()
+                .setTallied(true)
+                .getTaskBuilder()
+                .setAction(SweepTask.Action.REWIND)
+                .setTo(10);
+        assertThat(listed(deletion, idle.build())).hasSize(1);
+        assertThat(recovery(deletion, idle.build()).getRewoundList()).isEmpty();
+
+        ClusterJob.Builder busy = idle.clone();
+        busy.getProgressBuilder().setKeys(1);
+        for (ClusterJob rewind : List.of(busy.build(), idle.setRound(1).build())) {
+            assertThat(listed(deletion, rewind)).isEmpty();
+            assertThat(recovery(deletion, rewind).getRewoundList())
+                    .containsExactly(deletion.getSweep().getTask());
+        }
+    }
+
     private static List<SweepPlan> listed(ClusterJob... jobs) {
+        return recovery(jobs).getDeletionsList();
+    }
+
+    private static RecoveryPlan recovery(ClusterJob... jobs) {
         RecoveryPlan plan = RecoveryPlan.newBuilder()
                 .addGroups(LostGroup.newBuilder().setSurvivor(1).setSinceMillis(600_000))
                 .build();
-        return new Deletions(List.of(jobs), FeatureLevel.SUPPORTED)
-                .listedIn(plan)
-                .getDeletionsList();
+        return new Deletions(List.of(jobs), FeatureLevel.SUPPORTED).listedIn(plan);
     }
 
     private static ClusterJob deletion(String prefix, long timestamp, Long... refills) {

@@ -194,7 +194,7 @@ public final class LostDeletions {
         if (!SweepPlans.isRule(rule.getTask()) || rule.getStage() != Stage.SWEEPING) {
             return Stream.of();
         }
-        List<Long> taken = deletions.refilledBefore(rule.getExpiredBefore());
+        List<Long> taken = rule.getExpiredRefillsList();
         return deletions.refilledBefore(rule.getWrittenBefore()).stream().filter(commit -> !taken.contains(commit));
     }
 

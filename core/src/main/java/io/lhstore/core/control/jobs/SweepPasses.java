@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -299,8 +300,7 @@ public final class SweepPasses implements JobKind {
         }
         if (tally.isWhole() && rule) {
             tally.record(job);
-            plan.setStage(Stage.RESTING).clearRefills();
-            plan.setExpiredBefore(Math.max(plan.getExpiredBefore(), plan.getWrittenBefore()));
+            rest(plan);
         } else if (tally.isWhole()) {
             if (!watch.ended && fresh != 0 && watch.askedWhenWhole) {
                 watch.ended = true;
@@ -322,6 +322,20 @@ public final class SweepPasses implements JobKind {
                 plan.setLapTimestamp(fresh).setLapWrittenBefore(expired);
             }
         }
+    }
+
+    /** Records what a rule's whole pass has taken, which is all that a recovery or a refill may take again. */
+    private static void rest(SweepPlan.Builder rule) {
+        long bound = Math.max(rule.getExpiredBefore(), rule.getWrittenBefore());
+        List<Long> refills = Stream.concat(rule.getExpiredRefillsList().stream(), rule.getRefillsList().stream())
+                .filter(commit -> commit >= bound)
+                .distinct()
+                .toList();
+        rule.setStage(Stage.RESTING)
+                .setExpiredBefore(bound)
+                .clearRefills()
+                .clearExpiredRefills()
+                .addAllExpiredRefills(refills);
     }
 
     /**
