@@ -345,7 +345,7 @@ A model that had written none of them read the open cases above, and each change
 
 ## The reading for 0.6.0
 
-A model that had written none of them read each change since c30eb61f to an existing test, to the simulator and its plants, and to `chaos`. The checker did not change.
+A model that had written none of them read each change from c30eb61f to f033560b to an existing test, to the simulator and its plants, and to `chaos`. The checker did not change.
 It did not read the cases that were only added. Its own repairs had no second reader.
 
 | test | change | verdict |
@@ -363,7 +363,9 @@ It did not read the cases that were only added. Its own repairs had no second re
 | `MemoryRows` | It passes over a replayed version whose value is lost. | As `RowWriter.findStored` does. It makes the fault harder. |
 | `StandbyFaultsTest`, `Sites` | A promotion need not drop the feed. A read is compared with the source at its own timestamp. | The drop was the bug, and another case demands the opposite. Stricter. |
 | `FeedFaultsTest`, `OrderedRecipesTest` | They wait for time that passes, and not for a clock. | The same assertions. |
-| `RestoreWorkTest`, `ForgottenOrdersFaultsTest`, `ShelfFaultsTest`, `SwitchboardTest`, `StandbyTest`, `DeletionsTest`, `OvertakenSweepTest`, `JsonLinesTest`, `SavedStoreTest` and four tests of backups | They follow an interface, or demand more. | As strict. |
+| `DataFolderTest` | A lost or spoiled `CURRENT` no longer counts as damage. | `SpoiledFilesTest` demands every commit instead, which is stricter, but of three flips where there were 24. |
+| `ErasureTest`, a node that was down; `FeedTest`, a shared file | The node has no hours of grace. The reader must really wait for the lock. | Stricter. |
+| `ScrubTest`, `RescueTest`, `DamagedRowsTest`, `DamagedPointsTest`, `RestoreWorkTest`, `ForgottenOrdersFaultsTest`, `ShelfFaultsTest`, `SwitchboardTest`, `StandbyTest`, `DeletionsTest`, `OvertakenSweepTest`, `JsonLinesTest`, `SavedStoreTest` and four tests of backups | They follow an interface, or demand more. | As strict. |
 
 ### Tests that were only in patches
 
