@@ -3,10 +3,11 @@
 import functools
 import math
 import operator
-from collections.abc import Generator, Iterable
+import time
+from collections.abc import Awaitable, Callable, Generator, Iterable
 from dataclasses import dataclass, field, replace
 from datetime import datetime, timedelta
-from typing import Any, Self
+from typing import Any, Self, TypeVar
 
 from lhstore._attempt import Attempt
 from lhstore._columns import Columns
@@ -22,6 +23,11 @@ from lhstore.aio.recipes._shared import Reader, SpreadOverRows, Writer, unique
 _ITEM_BYTES = 32 << 10
 _MOST_CLAIMED = 1000
 _LAST_MILLI = (1 << 48) - 1
+_SLACK_MILLIS = 250
+#: If every commit is slow, no renewal helps.
+_MOST_RENEWALS = 3
+
+_Held = TypeVar("_Held")
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,12 +89,19 @@ class DueQueue(SpreadOverRows):
         millis = _lease_millis(lease)
         has_run = False
 
-        async def take(attempt: Attempt) -> list[Claim]:
+        async def take(held: list[Claim], attempt: Attempt) -> list[Claim]:
             nonlocal has_run
             window, has_run = self._spread.window(most, has_run), True
             now = await self._times.now()
+            kept = await attempt.get_all([claim._key for claim in held]) if held else {}
             claims = []
-            for row, column, item in share(await self._claimable(attempt, now, most, window), most):
+            for claim in held:
+                if claim._key in kept:
+                    attempt.delete(*claim._key)
+                    claims.append(self._put_until(Transaction(attempt), claim, now + millis))
+            needed = most - len(claims)
+            found = share(await self._claimable(attempt, now, needed, window), needed) if needed else []
+            for row, column, item in found:
                 due, name, earlier = _parse(column)
                 claims.append(Claim(item, earlier + 1, row, name, due, min(now + millis, _LAST_MILLI)))
                 attempt.delete(row, column)
@@ -96,7 +109,7 @@ class DueQueue(SpreadOverRows):
                 self._wrote(Transaction(attempt))
             return claims
 
-        return await self._store._attempts().run(take)
+        return await _fresh(millis, list[Claim](), lambda held: self._store._attempts().run(functools.partial(take, held)))
 
     async def finish(self, tx: Writer, claims: Claim | Iterable[Claim]) -> None:
         """Removes one claim's item, or several in one round trip, if the transaction commits.
@@ -131,14 +144,17 @@ class DueQueue(SpreadOverRows):
         """Gives the claim a new lease from now, in a transaction of its own. The result takes its place."""
         millis = _lease_millis(lease)
 
-        async def renew(tx: Transaction) -> Claim:
-            await self.finish(tx, claim)
-            longer = replace(claim, _lease_end=min(await self._times.now() + millis, _LAST_MILLI))
-            tx.put(*longer._key, claim.item)
-            self._wrote(tx)
-            return longer
+        async def renew(held: Claim, tx: Transaction) -> Claim:
+            await self.finish(tx, held)
+            return self._put_until(tx, held, await self._times.now() + millis)
 
-        return await self._store.transact(renew)
+        return await _fresh(millis, claim, lambda held: self._store.transact(functools.partial(renew, held)))
+
+    def _put_until(self, tx: Transaction, claim: Claim, lease_end: int) -> Claim:
+        longer = replace(claim, _lease_end=min(lease_end, _LAST_MILLI))
+        tx.put(*longer._key, claim.item)
+        self._wrote(tx)
+        return longer
 
     async def is_empty(self, snapshot: Reader) -> bool:
         """Whether every item has been finished."""
@@ -191,6 +207,16 @@ def _millis(due: float | datetime) -> int:
         raise ValueError("the due time is not a number")
     # A float may fall just short of the millisecond that it was made from.
     return int(min(max(seconds * 1000 + 0.01, 0), _LAST_MILLI))
+
+
+async def _fresh(lease_millis: int, held: _Held, renew: Callable[[_Held], Awaitable[_Held]]) -> _Held:
+    """A lease's end is fixed before its commit, so one that has lost over a tenth to waiting is renewed."""
+    for _ in range(1 + _MOST_RENEWALS):
+        began = time.monotonic()
+        held = await renew(held)
+        if (time.monotonic() - began) * 1000 <= max(_SLACK_MILLIS, lease_millis / 10):
+            break
+    return held
 
 
 def _lease_millis(lease: float | timedelta) -> int:

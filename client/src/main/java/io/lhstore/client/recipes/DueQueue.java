@@ -136,13 +136,27 @@ public final class DueQueue {
             throw new IllegalArgumentException("a claim is for 1 to " + MOST_CLAIMED + " items");
         }
         long leaseMillis = millis(lease);
+        return Leases.fresh(leaseMillis, List.of(), held -> take(held, most, leaseMillis));
+    }
+
+    /** Renews those that still hold, and adds new claims up to that number. */
+    private List<Claim> take(List<Claim> held, int most, long leaseMillis) {
         AtomicBoolean hasRun = new AtomicBoolean();
         return store.transact(tx -> {
             long now = now();
             count.confirm(tx);
-            List<Entry> found = claimable(tx, now, most, spread.window(most, hasRun.getAndSet(true)));
+            Map<Key, byte[]> kept = tx.getAll(held.stream().map(Claim::key).toList());
             List<Claim> claims = new ArrayList<>();
-            for (Entry entry : ClaimSpread.share(found, most)) {
+            for (Claim claim : held) {
+                if (kept.containsKey(claim.key())) {
+                    tx.delete(claim.key());
+                    claims.add(putUntil(tx, claim, leaseEnd(now, leaseMillis)));
+                }
+            }
+            int needed = most - claims.size();
+            List<Entry> found =
+                    needed == 0 ? List.of() : claimable(tx, now, needed, spread.window(needed, hasRun.getAndSet(true)));
+            for (Entry entry : ClaimSpread.share(found, needed)) {
                 QueueColumn column = QueueColumn.parse(columnOf(entry)).claimedUntil(leaseEnd(now, leaseMillis));
                 Claim claim = new Claim(entry.key().row(), column, entry.value());
                 count.write(tx, () -> {
@@ -206,16 +220,20 @@ public final class DueQueue {
      */
     public Claim extend(Claim claim, Duration lease) {
         long leaseMillis = millis(lease);
+        return Leases.fresh(
+                leaseMillis,
+                claim,
+                held -> store.transact(tx -> {
+                    finish(tx, held);
+                    return putUntil(tx, held, leaseEnd(now(), leaseMillis));
+                }));
+    }
+
+    private Claim putUntil(Transaction tx, Claim claim, long leaseEnd) {
         QueueColumn old = claim.column;
-        return store.transact(tx -> {
-            finish(tx, claim);
-            Claim longer = new Claim(
-                    claim.row,
-                    new QueueColumn(old.id(), old.due(), old.claims(), leaseEnd(now(), leaseMillis)),
-                    claim.item);
-            count.write(tx, () -> tx.put(longer.key(), claim.item));
-            return longer;
-        });
+        Claim longer = new Claim(claim.row, new QueueColumn(old.id(), old.due(), old.claims(), leaseEnd), claim.item);
+        count.write(tx, () -> tx.put(longer.key(), claim.item));
+        return longer;
     }
 
     /** Whether every item has been finished. */
