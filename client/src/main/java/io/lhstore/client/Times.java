@@ -8,6 +8,8 @@ import io.lhstore.protocol.wire.Response;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
@@ -17,6 +19,9 @@ import java.util.function.Function;
 public final class Times {
     /** The cluster reads its clocks once in a tick, so this machine's is more exact if it is only a little ahead. */
     private static final long SLACK_MILLIS = 250;
+
+    /** Each is twice as long as the last, and together they outlast the longest tick. */
+    private static final int MOST_WAITS = 8;
 
     private final Function<Request.Builder, Response> cluster;
 
@@ -29,12 +34,16 @@ public final class Times {
     public Instant now() {
         long own = System.currentTimeMillis();
         Response present = present();
+        if (System.currentTimeMillis() - own > SLACK_MILLIS) {
+            // The answer may be from before a pause.
+            present = present();
+        }
         long cluster = Timestamps.timeOf(present.getTimestamp(), present.getMillis());
         return Instant.ofEpochMilli(own > cluster && own <= cluster + SLACK_MILLIS ? own : cluster);
     }
 
     /**
-     * The snapshot with what had committed by then.
+     * The snapshot with what had committed by then. It waits for a time that the cluster is about to reach, such as {@link #now}.
      *
      * @throws IllegalArgumentException if that is in the future, or before 1970
      */
@@ -43,11 +52,16 @@ public final class Times {
             throw tooEarly(time);
         }
         long millis = time.isBefore(Instant.ofEpochMilli(Long.MAX_VALUE)) ? time.toEpochMilli() : Long.MAX_VALUE;
-        Optional<Response> told = tell(TellTime.newBuilder().setAt(millis));
-        if (millis > told.map(Response::getMillis).orElseGet(this::guessedMillis)) {
-            throw new IllegalArgumentException(time + " is in the future");
+        for (int waits = 0; ; waits++) {
+            Optional<Response> told = tell(TellTime.newBuilder().setAt(millis));
+            long ahead = millis - told.map(Response::getMillis).orElseGet(this::guessedMillis);
+            if (ahead <= 0) {
+                return told.map(Response::getTimestamp).orElse(Timestamps.ofMillis(millis));
+            } else if (ahead > 2 * SLACK_MILLIS || waits == MOST_WAITS) {
+                throw new IllegalArgumentException(time + " is in the future");
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Math.max(waits == 0 ? ahead : 0, 4L << waits)));
         }
-        return told.map(Response::getTimestamp).orElse(Timestamps.ofMillis(millis));
     }
 
     /** As {@link #at}, for so long before the cluster's present. */

@@ -21,6 +21,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timestamps run ahead, and the times that the cluster tells must not. */
 class TimeOfDayTest extends Script {
@@ -99,6 +101,95 @@ class TimeOfDayTest extends Script {
         down.start();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {-20_000, HOUR})
+    void aNodeThatStartsWithAWrongClockLearnsTheTimeFromTheOnlyOther(long error) {
+        sample(250);
+        Host down = followers(Groups.ORACLE).getFirst();
+        Host wrong = leader(Groups.ORACLE);
+        down.terminate();
+        restartUntilItLeads(wrong, error, List.of(wrong));
+        sample(20);
+        assertThat(toldMillis()).isCloseTo(trueMillis(), within(GAP_MILLIS));
+        wrong.clock().correctWall();
+        down.start();
+        sample(20);
+
+        assertAllAreFound();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-20_000, HOUR})
+    void ifTwoStartWithDifferentClocksOnlyThatPeriodIsRefused(long error) {
+        sample(250);
+        seconds(3);
+        Host down = followers(Groups.ORACLE).getFirst();
+        Host wrong = leader(Groups.ORACLE);
+        down.terminate();
+        restartUntilItLeads(
+                wrong, error, List.of(wrong, followers(Groups.ORACLE).getLast()));
+        seconds(4);
+        Instant disputed = Instant.ofEpochMilli(trueMillis());
+        assertThat(times.toRecord(timestamp())).isZero();
+        assertThatThrownBy(() -> times.ago(Duration.ofSeconds(8))).hasMessageContaining("wrong clock");
+        wrong.clock().correctWall();
+        down.start();
+        seconds(2);
+        sample(20);
+
+        assertAllAreFound();
+        assertThatThrownBy(() -> times.at(disputed)).hasMessageContaining("wrong clock");
+    }
+
+    @Test
+    void aTimeThatAllClocksShowedTwiceIsRefused() {
+        seconds(5);
+        Instant twice = Instant.ofEpochMilli(trueMillis() + 2000);
+        seconds(6);
+        sample(20);
+        long error = twice.toEpochMilli() - 2000 - trueMillis();
+        cluster.hosts().forEach(host -> host.clock().shiftWall(error));
+        seconds(4);
+        cluster.hosts().forEach(host -> host.clock().correctWall());
+        seconds(1);
+        sample(5);
+
+        assertAllAreFound();
+        assertThatThrownBy(() -> times.at(twice)).hasMessageContaining("wrong clock");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -HOUR})
+    void beatsThatWaitedThroughAPauseDoNotSetTheTimeBack(long error) {
+        Host oracle = leader(Groups.ORACLE);
+        List<Host> others = followers(Groups.ORACLE);
+        seconds(1);
+        oracle.clock().shiftWall(error);
+        seconds(1);
+        Runnable first = oracle.pause();
+        world.run(150 * World.MILLI);
+        List<Runnable> rest = others.stream().map(Host::pause).toList();
+        seconds(6);
+        first.run();
+        for (int i = 0; i < 10; i++) {
+            world.run(30 * World.MILLI);
+            assertThat(oracle.inspect().getMillis()).isCloseTo(trueMillis(), within(GAP_MILLIS));
+        }
+        rest.forEach(Runnable::run);
+        oracle.clock().correctWall();
+    }
+
+    @Test
+    void aTimeJustAheadOfTheLastTickIsWaitedFor() {
+        Times slowly = new Times(request -> {
+            world.run(20 * World.MILLI);
+            return send(request);
+        });
+        long before = timestamp();
+
+        assertThat(slowly.at(Instant.ofEpochMilli(trueMillis() + GAP_MILLIS))).isBetween(before, timestamp());
+    }
+
     @KnownIssue("the start of the period in doubt")
     void aRecoveryReportsTheTrueTimeThoughAllClocksWereAhead() {
         cluster.hosts().forEach(host -> host.clock().shiftWall(HOUR));
@@ -116,6 +207,24 @@ class TimeOfDayTest extends Script {
         assertThat(rescuer.rebuilt.stream().mapToLong(Loss::sinceMillis).max().orElseThrow())
                 .as("the start of the period in doubt")
                 .isLessThanOrEqualTo(lostMillis);
+    }
+
+    private void restartUntilItLeads(Host wrong, long error, List<Host> restarted) {
+        // Until the third is benched, a node that restarts can't vote.
+        seconds(8);
+        wrong.clock().shiftWall(error);
+        restarted.forEach(Host::crash);
+        seconds(5);
+        restarted.forEach(Host::start);
+        timestamp();
+        for (int tries = 0; !leader(Groups.ORACLE).equals(wrong); tries++) {
+            assertThat(tries).isLessThan(50);
+            seconds(2);
+            Runnable repair = isolate(leader(Groups.ORACLE).port());
+            world.run((3000 + 70L * tries) * World.MILLI);
+            repair.run();
+            timestamp();
+        }
     }
 
     private void sample(int count) {

@@ -53,17 +53,28 @@ public final class Reading implements AutoCloseable {
                         .toList();
     }
 
-    /** That of the last point which was taken at or before that time. */
+    /** That of the last point which was taken at or before that time. It refuses a time that came twice. */
     public static long timestampAt(Archive archive, Instant time) throws IOException {
         List<Point> all = list(archive);
         if (all.isEmpty()) {
             throw unfinished(archive);
         }
-        return all.reversed().stream()
+        Point found = all.reversed().stream()
                 .filter(point -> !point.time.isAfter(time))
                 .findFirst()
-                .orElseThrow(() -> tooEarly(archive, all.getFirst().timestamp, all.getFirst().time))
-                .timestamp;
+                .orElseThrow(() -> tooEarly(archive, all.getFirst().timestamp, all.getFirst().time));
+        // The clocks of two leaders may differ a little.
+        Instant clearlyLater = found.time.plusSeconds(1);
+        List<Point> before = all.subList(0, all.indexOf(found));
+        for (Point earlier : before) {
+            if ((earlier.time.isAfter(time) || earlier.equals(before.getLast()))
+                    && earlier.time.isAfter(clearlyLater)) {
+                throw new IllegalArgumentException(
+                        "a clock was wrong around " + time + ", since the point " + earlier.timestamp
+                                + " is dated after the later point " + found.timestamp + ": give a point's timestamp");
+            }
+        }
+        return found.timestamp;
     }
 
     public Chain chain() {

@@ -29,9 +29,6 @@ public final class OracleService implements Service {
     /** A clock that runs fast adds a skip whenever it has gained this part of the retention time. */
     private static final int SKIPS_PER_RETENTION = 64;
 
-    /** A time that is known less exactly is not turned into a timestamp. */
-    private static final long MOST_DOUBT_MILLIS = 1000;
-
     private final Oracle oracle;
     private final Tenure tenure;
     private final Basics context;
@@ -152,7 +149,7 @@ public final class OracleService implements Service {
     private void noteTime() {
         ClusterJob standby = StandbyPlans.running(context.layout.jobs());
         if (standby == null || StandbyPlans.shown(context.layout.jobs()) == 0) {
-            timeline.note(next, context.clock.timeOfDay());
+            timeline.note(next, context.clock);
         } else {
             timeline.note(StandbyPlans.whole(standby), StandbyPlans.millis(standby));
         }
@@ -217,8 +214,8 @@ public final class OracleService implements Service {
 
     private void answer(Call call, long first) {
         if (call.request().hasTellTime()) {
-            Response.Builder told = tell(call.request().getTellTime());
-            tenure.confirm(() -> call.reply(told));
+            // A call that waited through a pause can arrive before the clocks are read again.
+            tenure.confirm(() -> call.reply(tell(call.request().getTellTime())));
             return;
         } else if (call.request().getTimestamps().getPreview()) {
             call.reply(Response.newBuilder().setCode(Response.Code.PREVIEW).setTimestamp(first));
@@ -231,13 +228,21 @@ public final class OracleService implements Service {
     }
 
     private Response.Builder tell(Request.TellTime asked) {
-        long millis = asked.hasAt() ? asked.getAt() : context.clock.timeOfDay() - asked.getAgoMillis();
-        Ceiling.Mark mark = asked.hasTimestamp() ? timeline.of(asked.getTimestamp()) : timeline.at(millis);
-        return asked.hasTimestamp() || mark.getDoubtMillis() <= MOST_DOUBT_MILLIS
+        if (asked.hasTimestamp()) {
+            // Without a time the caller takes the timestamp's, which follows the later clock and so is never too early.
+            Ceiling.Mark mark = timeline.of(asked.getTimestamp());
+            return Response.newBuilder()
+                    .setTimestamp(mark.getTimestamp())
+                    .setMillis(Timeline.isDisputed(mark) ? 0 : mark.getMillis());
+        }
+        Ceiling.Mark mark =
+                timeline.at(asked.hasAt() ? asked.getAt() : context.clock.timeOfDay() - asked.getAgoMillis());
+        long doubt = Math.max(mark.getDoubtMillis(), asked.hasAt() ? 0 : context.clock.dispute());
+        return doubt <= Timeline.MOST_DOUBT_MILLIS
                 ? Response.newBuilder().setTimestamp(mark.getTimestamp()).setMillis(mark.getMillis())
                 : Response.newBuilder()
                         .setCode(Response.Code.INVALID)
                         .setDetail(
-                                "too many failovers lie between for the cluster to place that time: give a timestamp");
+                                "the cluster can't place that time, because of a wrong clock or too many failovers: give a timestamp");
     }
 }

@@ -1,15 +1,20 @@
 package io.lhstore.core.oracle;
 
+import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Ceiling.Mark;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Which timestamp was the present one at which time of day. It keeps a mark only where the two part or meet. */
 final class Timeline {
     static final int MOST = 512;
+
+    /** A time that is known less exactly is not turned into a timestamp. */
+    static final long MOST_DOUBT_MILLIS = 1000;
 
     private static final int PRECISION_MILLIS = 10;
     private static final double MILLI = (double) Timestamps.ofMillis(1);
@@ -22,13 +27,23 @@ final class Timeline {
 
     private double steepest;
 
+    /** The time of day less the monotonic time, which changes when clocks are set. */
+    private OptionalLong lastOrigin = OptionalLong.empty();
+
+    private long lastDispute;
+
     Timeline(List<Mark> inherited) {
         marks = new ArrayList<>(inherited);
+        lastDispute = !marks.isEmpty() && isDisputed(present()) ? present().getDoubtMillis() : 0;
+    }
+
+    static boolean isDisputed(Mark mark) {
+        return mark.getUnsure() && mark.getDoubtMillis() > MOST_DOUBT_MILLIS;
     }
 
     /** Fills in how the last leader went on after its last record: until now at the latest, and up to its ceiling. */
     void resume(long ceiling, long nowMillis) {
-        if (marks.isEmpty()) {
+        if (marks.isEmpty() || isDisputed(present())) {
             return;
         }
         long from = present().getTimestamp();
@@ -43,8 +58,28 @@ final class Timeline {
         }
     }
 
-    /** The timestamp may be below earlier ones in a cluster that has become a standby. */
     void note(long timestamp, long millis) {
+        note(Mark.newBuilder().setTimestamp(timestamp).setMillis(millis).build());
+    }
+
+    /** Notes the present, and whether the clocks have come to it in a way that can be trusted. */
+    void note(long timestamp, Clock clock) {
+        long origin = clock.timeOfDay() - clock.monotonic();
+        boolean wasSet = lastOrigin.isPresent() && Math.abs(origin - lastOrigin.getAsLong()) > MOST_DOUBT_MILLIS;
+        long dispute = Math.max(lastDispute, clock.dispute());
+        lastOrigin = OptionalLong.of(origin);
+        lastDispute = clock.dispute();
+        note(Mark.newBuilder()
+                .setTimestamp(timestamp)
+                .setMillis(clock.timeOfDay())
+                .setDoubtMillis(dispute)
+                .setUnsure(wasSet || dispute > MOST_DOUBT_MILLIS)
+                .build());
+    }
+
+    /** The timestamp may be below earlier ones in a cluster that has become a standby. */
+    private void note(Mark mark) {
+        long timestamp = mark.getTimestamp();
         if (!marks.isEmpty() && present().getTimestamp() == timestamp) {
             return;
         }
@@ -52,9 +87,10 @@ final class Timeline {
             marks.removeLast();
             flattest = Double.POSITIVE_INFINITY;
         }
-        Mark mark = Mark.newBuilder().setTimestamp(timestamp).setMillis(millis).build();
         double slope = marks.size() < 2 ? Double.NaN : slope(marks.get(marks.size() - 2), mark, 0);
-        if (slope >= flattest && slope <= steepest) {
+        if (slope >= flattest
+                && slope <= steepest
+                && mark.getUnsure() == present().getUnsure()) {
             marks.removeLast();
         } else {
             flattest = Double.NEGATIVE_INFINITY;
@@ -81,8 +117,13 @@ final class Timeline {
                 .min(Comparator.comparingLong(this::doubtWithout))
                 .orElseThrow();
         long doubt = doubtWithout(spare);
-        marks.remove(spare);
-        marks.set(spare, marks.get(spare).toBuilder().setDoubtMillis(doubt).build());
+        boolean unsure = marks.remove(spare).getUnsure() && marks.get(spare).getUnsure();
+        marks.set(
+                spare,
+                marks.get(spare).toBuilder()
+                        .setDoubtMillis(doubt)
+                        .setUnsure(unsure)
+                        .build());
     }
 
     private long doubtWithout(int index) {
@@ -108,12 +149,31 @@ final class Timeline {
         return marks;
     }
 
-    /** The last timestamp whose time is not after that. Before the first mark, timestamps are taken for times. */
+    /**
+     * The last timestamp whose time is not after that. Before the first mark, timestamps are taken for times. If the clocks
+     * showed that time twice, it is in doubt by as much as they strayed in between.
+     */
     Mark at(long millis) {
-        int index = marks.size() - 1;
-        while (index >= 0 && marks.get(index).getMillis() > millis) {
-            index--;
-        }
+        int last = marks.size() - 1;
+        List<Integer> lines = IntStream.rangeClosed(-1, last)
+                .filter(i -> i < 0 || marks.get(i).getMillis() <= millis)
+                .filter(i -> i == last || marks.get(i + 1).getMillis() > millis)
+                .boxed()
+                .toList();
+        List<Integer> sure = lines.stream()
+                .filter(i ->
+                        i == last ? !isDisputed(present()) : !marks.get(i + 1).getUnsure())
+                .toList();
+        List<Integer> best = sure.isEmpty() ? lines : sure;
+        Mark found = after(best.getLast(), millis);
+        long doubt = marks.subList(best.getFirst() + 1, best.getLast() + 1).stream()
+                .mapToLong(mark -> Math.abs(mark.getMillis() - millis))
+                .reduce(found.getDoubtMillis(), Math::max);
+        return found.toBuilder().setDoubtMillis(doubt).build();
+    }
+
+    /** That time on the line which begins at that mark. */
+    private Mark after(int index, long millis) {
         if (index == marks.size() - 1) {
             return present();
         }

@@ -27,6 +27,9 @@ final class Beats {
 
     private static final long COLD_MILLIS = 5000;
 
+    /** For so long after a pause, a beat that is read may have waited through it. */
+    private static final long BACKLOG_MILLIS = 1000;
+
     private static final class Partner {
         long sharedAt = NEVER;
         long heardAt = NEVER;
@@ -35,6 +38,7 @@ final class Beats {
 
         long boot;
         long restartedAt = NEVER;
+        long agreedMillis;
         long wallMillis;
         /** The earliest monotonic time at which its clock may have shown that. */
         long wallAt;
@@ -92,16 +96,19 @@ final class Beats {
         partner.givenUp = false;
         partner.boot = boot;
         partner.wallMillis = heard.getIndex();
-        partner.wallAt = context.clock.monotonic();
+        partner.agreedMillis = heard.getAgreedMillis();
         partner.sentAt = heard.getSentAt();
         partner.heardAt = context.now();
         partner.beating = true;
         context.pace.told(node, heard.getSyncMillis());
+        long trip = 0;
         // One from the future is of an earlier process's clock.
         if (heard.getEcho() > 0 && heard.getEcho() <= context.now()) {
-            context.pace.timed(node, context.now() - heard.getEcho());
-            partner.wallAt -= context.now() - heard.getEcho();
+            trip = context.now() - heard.getEcho();
+            context.pace.timed(node, trip);
         }
+        long paused = context.clock.pausedSince(context.now() - trip - BACKLOG_MILLIS);
+        partner.wallAt = context.clock.monotonic() - trip - paused;
     }
 
     long heardAt(int node) {
@@ -134,6 +141,7 @@ final class Beats {
         }
         RaftMessage.Builder timed = beat.toBuilder()
                 .setIndex(context.clock.wall())
+                .setAgreedMillis(context.clock.isAgreed() ? context.clock.timeOfDay() : 0)
                 .setSentAt(context.now())
                 .setSyncMillis((int) context.pace.syncMillis());
         // A candidate waits for this node's vote only while the beats go on.
@@ -162,7 +170,8 @@ final class Beats {
                         Loops.process(member),
                         partner.wallMillis,
                         context.now() - partner.heardAt,
-                        context.clock.monotonic() - partner.wallAt));
+                        context.clock.monotonic() - partner.wallAt,
+                        partner.agreedMillis));
             }
         }
         context.clock.compare(self.getMachine(), readings);

@@ -5,6 +5,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * The node's own time, and the time of day by the clocks that it hears. The former counts ticks, so a node that was paused
@@ -23,8 +25,16 @@ public final class Clock {
      * What another process's clock showed.
      *
      * @param leastAge how long ago that was at least, and {@code mostAge} at most
+     * @param agreedMillis its time of day then, or 0 if that was not {@linkplain #isAgreed agreed}
      */
-    public record Reading(String machine, String process, long millis, long leastAge, long mostAge) {}
+    public record Reading(String machine, String process, long millis, long leastAge, long mostAge, long agreedMillis) {
+        private boolean fits(long time) {
+            return time >= millis + leastAge - SLACK_MILLIS && time <= millis + mostAge + SLACK_MILLIS;
+        }
+    }
+
+    /** What {@link #now} has lately left out, by when it went on. */
+    private final NavigableMap<Long, Long> pauses = new TreeMap<>();
 
     private final long longestStep;
     private long lastTick = Long.MIN_VALUE;
@@ -36,6 +46,8 @@ public final class Clock {
     private long timeOfDay;
     private long accompaniedUntil;
     private boolean agreed;
+    private boolean knowsOtherMachines;
+    private long spread;
     private long resumedAt;
 
     public Clock(long longestStep) {
@@ -45,6 +57,10 @@ public final class Clock {
     public void tick(long monotonicMillis, long wallMillis) {
         if (lastTick != Long.MIN_VALUE) {
             now += Math.clamp(monotonicMillis - lastTick, 0, longestStep);
+            if (monotonicMillis - lastTick > longestStep) {
+                pauses.headMap(now - MEMORY_MILLIS).clear();
+                pauses.put(now, monotonicMillis - lastTick - longestStep);
+            }
             if (monotonicMillis - lastTick > PAUSE_STEPS * longestStep) {
                 resumedAt = now;
             }
@@ -54,8 +70,9 @@ public final class Clock {
         lastTick = monotonicMillis;
         wall = wallMillis;
         if (now >= accompaniedUntil) {
+            agreed &= timeOfDay() == wall;
             timeOfDay = upperMiddle = wall;
-            agreed = false;
+            spread = 0;
         }
     }
 
@@ -72,6 +89,13 @@ public final class Clock {
     /** When the node last went on after a pause long enough to cost it what it led, or 0. */
     public long resumedAt() {
         return resumedAt;
+    }
+
+    /** How many milliseconds {@link #now} has left out since it was that. */
+    public long pausedSince(long then) {
+        return pauses.tailMap(then, false).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     /** Unix milliseconds, which may jump either way. */
@@ -102,6 +126,11 @@ public final class Clock {
         return agreed;
     }
 
+    /** By how much the clocks differ, if nothing says which is right. Otherwise 0. */
+    public long dispute() {
+        return agreed ? 0 : spread;
+    }
+
     private long ownIfNear(long millis) {
         return Math.abs(wall - millis) <= SLACK_MILLIS ? wall : millis;
     }
@@ -125,7 +154,12 @@ public final class Clock {
                 ? 0
                 : others.stream().mapToLong(Reading::millis).reduce(wall, Math::min);
         Map<String, Map<String, Long>> machines = new HashMap<>();
-        vote(machines, new Reading(ownMachine, "", wall, 0, 0));
+        if (!knowsOtherMachines && others.stream().anyMatch(other -> !other.machine.equals(ownMachine))) {
+            // Processes that read one clock have only agreed with themselves.
+            knowsOtherMachines = true;
+            agreed = false;
+        }
+        vote(machines, new Reading(ownMachine, "", wall, 0, 0, 0));
         others.forEach(other -> vote(machines, other));
         if (others.isEmpty() || machines.isEmpty()) {
             lowerMiddle = wall;
@@ -133,18 +167,34 @@ public final class Clock {
         }
         lowerMiddle = middleOfMachines(machines, 1);
         upperMiddle = middleOfMachines(machines, 0);
-        timeOfDay = Math.clamp(timeOfDay, lowerMiddle, upperMiddle);
-        agreed |= upperMiddle - lowerMiddle <= SLACK_MILLIS;
+        for (Reading other : others) {
+            // A node that has just started can't know which of two clocks jumped, but the other may.
+            if (!agreed && other.agreedMillis > 0 && !(knowsOtherMachines && other.machine.equals(ownMachine))) {
+                timeOfDay = other.agreedMillis + other.leastAge;
+                agreed = true;
+            }
+        }
+        spread = upperMiddle - lowerMiddle;
+        timeOfDay = timeOfDay - lowerMiddle < spread / 2 ? lowerMiddle : upperMiddle;
+        agreed |= spread <= SLACK_MILLIS;
         accompaniedUntil = now + MEMORY_MILLIS;
     }
 
     private void vote(Map<String, Map<String, Long>> machines, Reading reading) {
-        long least = reading.millis + reading.leastAge;
-        boolean agrees = wall >= least - SLACK_MILLIS && wall <= reading.millis + reading.mostAge + SLACK_MILLIS;
         if (believed(reading.millis) > 0) {
             machines.computeIfAbsent(reading.machine, _ -> new HashMap<>())
-                    .merge(reading.process, agrees ? wall : least, Math::max);
+                    .merge(reading.process, presentOf(reading), Math::max);
         }
+    }
+
+    /** What that clock shows now. Its age leaves a range, which is wide after a pause. */
+    private long presentOf(Reading reading) {
+        long least = reading.millis + reading.leastAge;
+        boolean paused = pausedSince(now - reading.mostAge) > 0;
+        if (paused && agreed && timeOfDay() != wall && reading.fits(timeOfDay)) {
+            return Math.max(least, Math.min(timeOfDay, reading.millis + reading.mostAge));
+        }
+        return reading.fits(wall) ? wall : least;
     }
 
     private static long middleOfMachines(Map<String, Map<String, Long>> machines, int down) {

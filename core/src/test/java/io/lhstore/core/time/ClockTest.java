@@ -15,9 +15,10 @@ class ClockTest {
     @Test
     void aMachineHasOneVoteHoweverManyProcessesAndLoopsItRuns() {
         clock.tick(0, RIGHT);
-        Reading loop = new Reading("b", "b:1", FAST, 0, 0);
+        Reading loop = new Reading("b", "b:1", FAST, 0, 0, 0);
         clock.compare(
-                "a", List.of(loop, loop, new Reading("b", "b:2", FAST, 0, 0), new Reading("c", "c:1", RIGHT, 0, 0)));
+                "a",
+                List.of(loop, loop, new Reading("b", "b:2", FAST, 0, 0, 0), new Reading("c", "c:1", RIGHT, 0, 0, 0)));
 
         assertThat(List.of(clock.timeOfDay(), clock.latest())).containsOnly(RIGHT);
     }
@@ -27,7 +28,10 @@ class ClockTest {
         clock.tick(0, RIGHT);
         clock.tick(20_000, RIGHT + 20_000);
         clock.compare(
-                "a", List.of(new Reading("b", "b:1", RIGHT, 100, 20_000), new Reading("c", "c:1", RIGHT, 100, 20_000)));
+                "a",
+                List.of(
+                        new Reading("b", "b:1", RIGHT, 100, 20_000, 0),
+                        new Reading("c", "c:1", RIGHT, 100, 20_000, 0)));
 
         assertThat(List.of(clock.timeOfDay(), clock.latest())).containsOnly(RIGHT + 20_000);
     }
