@@ -1,1 +1,18 @@
 # What the fixes of 0.6.0 cost
+
+Each bug's file gives its own cost, mostly by reasoning. This is what was timed.
+
+**Method.** 0.5.0 (c30eb61f) and ddaa43cb ran in turn, three times each, on an otherwise idle virtual machine with 32 AMD EPYC cores. Each run made a cluster with `cluster up --nodes 3 --memory 4GiB`,
+imported two million keys with values of 100 bytes, and then ran `bench crawl --pages 20000 --rate 8000 --seconds 20`.
+
+| | 0.5.0 | ddaa43cb |
+|---|---|---|
+| `import`, seconds | 12.5, 5.5, 5.4 | 15.2, 13.7, 13.4 |
+| `crawl`, p50 in ms | 6.3, 4.5, 4.7 | 4.9, 4.8, 4.3 |
+| `crawl`, p99 in ms | 19.1, 11.9, 13.8 | 12.3, 13.4, 11.5 |
+
+The host was busy during the first pair. All crawls held their rate, and no answer was wrong.
+
+By the medians, an import takes 2.5 times as long. That is the price of [deleting its own commit protocol](bugs/import-undoes-later-commit.md). At this rate the crawl shows no difference. Its highest rate was not searched for.
+
+**Not timed:** queues and indexes, backward listings, `backup --since`, `import --finish`, a standby's lag, and recoveries that repeat many deletions.
