@@ -82,6 +82,22 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         assertThat(values(REWOUND)).containsOnly(ABSENT);
     }
 
+    @Test
+    void refilledKeysThatHaveExpiredStayOutOfTheNextRefill() {
+        startAndBackUp();
+        seconds(100);
+        loseWithoutSurvivor();
+        refill(backup, entries);
+        backUp();
+        assertThat(entries).hasSameSizeAs(KEYS);
+        stop(expireOnce(90_000));
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+        loseWithoutSurvivor();
+
+        refill(backup, entries);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
+    }
+
     private void runUntil(long start, int seconds) {
         world.run(start + seconds * 1000L * World.MILLI - world.now());
     }

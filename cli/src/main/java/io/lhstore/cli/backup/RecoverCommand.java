@@ -57,7 +57,7 @@ public final class RecoverCommand implements Callable<Integer> {
     @Option(
             names = "--allow-deleted-keys",
             description =
-                    "Use the backup even if it may bring back keys that were deleted, have expired, or were undone by a restore.")
+                    "Use the backup even if it may bring back keys that were deleted, have expired, or were undone by a restore or rewind.")
     boolean allowDeletedKeys;
 
     @Option(
