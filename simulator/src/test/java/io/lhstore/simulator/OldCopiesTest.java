@@ -17,6 +17,7 @@ import io.lhstore.simulator.world.Wires;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An old copy of a disk is caught by any node that has heard something later from it, and no other disk is. */
@@ -47,12 +48,7 @@ class OldCopiesTest extends Script {
         put(KEY, "value");
         Host old = cluster.host(1);
         Disk copy = old.disk().copy();
-        for (Host host : cluster.hosts()) {
-            host.crash();
-            host.install(FeatureLevel.SUPPORTED);
-            host.start();
-            seconds(10);
-        }
+        cluster.hosts().forEach(this::upgrade);
         cluster.hosts().forEach(Host::crash);
         cluster.hosts().forEach(Host::start);
         seconds(5);
@@ -64,6 +60,39 @@ class OldCopiesTest extends Script {
         seconds(5);
 
         assertThat(counter("old_copies_caught")).isOne();
+    }
+
+    /** Its log is longer than the true disk's last start found it, and it has no history that names that start. */
+    @ParameterizedTest(name = "copied while running: {0}, a checkpoint every {1} bytes")
+    @CsvSource({"true, 1048576", "false, 1048576", "false, 1"})
+    void aCopyFromTheTimeOfTheUpgradeIsCaughtAndCatchesUp(boolean running, int checkpointBytes) {
+        settings = settings.with(Setting.CHECKPOINT_BYTES, checkpointBytes);
+        featureLevel = 5;
+        start(3, 1);
+        put(KEY, "old");
+        Host old = cluster.host(1);
+        Disk before = old.disk().copy();
+        holders().forEach(this::upgrade);
+        Disk copy = running ? old.disk().copy() : before;
+        upgrade(cluster.host(3));
+        put(KEY, "acknowledged");
+        seconds(5);
+
+        old.crash();
+        old.replaceDisk(copy);
+        if (!running) {
+            Runnable reconnect = isolate(old.port());
+            old.start();
+            seconds(5);
+            old.crash();
+            reconnect.run();
+        }
+        old.start();
+        seconds(5);
+
+        assertThat(counter("old_copies_caught")).isOne();
+        awaitRest();
+        assertThat(get(KEY)).isEqualTo("acknowledged");
     }
 
     @Test
@@ -236,6 +265,13 @@ class OldCopiesTest extends Script {
         cluster.host(3).crash();
         put(KEY, "acknowledged");
         return copies;
+    }
+
+    private void upgrade(Host host) {
+        host.crash();
+        host.install(FeatureLevel.SUPPORTED);
+        host.start();
+        seconds(10);
     }
 
     private List<Host> holders() {

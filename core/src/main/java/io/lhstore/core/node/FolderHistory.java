@@ -79,7 +79,7 @@ final class FolderHistory {
     }
 
     void restore(Folders saved) {
-        if (saved.getStartsCount() > 0) {
+        if (saved.getStartsCount() > 0 || saved.getId() != 0) {
             beginAnew(saved.getId(), saved.getCaughtBy());
             starts.addAll(saved.getStartsList());
         }

@@ -40,7 +40,12 @@ final class OldCopies {
     private final FolderHistory history = new FolderHistory();
     private final Witness witness = new Witness();
 
+    /** Whether this start or an earlier one has logged the history. No batch of a folder is told of before that. */
+    private boolean everLogged;
+
+    /** 0 if no history was logged: however long such a log is, it has no batch that anybody has heard of. */
     private long replayedBatches;
+
     private boolean startedEmpty;
     private long start;
     private long volunteerUntil;
@@ -59,16 +64,18 @@ final class OldCopies {
     }
 
     void restore(Folders saved) {
+        everLogged |= saved.getStartsCount() > 0;
         history.restore(saved);
         saved.getHeardList().forEach(witness::restore);
     }
 
     Folders save() {
-        return history.save().addAllHeard(witness.all()).build();
+        Folders.Builder own = everLogged ? history.save() : history.save().clearStarts();
+        return own.addAllHeard(witness.all()).build();
     }
 
     void noteReplayed() {
-        replayedBatches = context.log.durableSequence();
+        replayedBatches = everLogged ? context.log.durableSequence() : 0;
         startedEmpty = context.self() == 0;
     }
 
@@ -88,7 +95,7 @@ final class OldCopies {
 
     /** Call just before a batch is synced. */
     void addToBatch() {
-        if (start == 0 || context.layout.featureLevel() < FEATURE_LEVEL) {
+        if (start == 0 || (!everLogged && context.layout.featureLevel() < FEATURE_LEVEL)) {
             return;
         }
         if (!logged) {
@@ -187,6 +194,7 @@ final class OldCopies {
 
     private void logHistory() {
         logged = true;
+        everLogged = true;
         log(history.save());
         context.log.afterSync(() -> durable = true);
     }
