@@ -10,6 +10,8 @@ The [restart rule](restarts.md) survives one old disk without knowing which it i
 - The folder keeps the batch at which each of its last 32 starts found the log. If the first start after the one that was heard found less, the folder is an old copy.
   Its node then marks all replicas as emptied, keeps their data, takes a new id, and warns. An emptied replica completes no quorum, and can't be trusted.
 - `node trust --lost C` makes every node that gets the order remember a batch of C that no folder has.
+- So does, for a node's other folders, a start that found its folder empty and has since been proven in all its groups.
+- A start that finds no logged history counts as having found no batch, since none is told of before the history is synced.
 - A frame with a lower batch than its start has named before draws the same question. It is not dropped, since it is nearly always just late.
 
 Such evidence accuses, and never acquits: a copy may be from after the last that anybody heard. No quorum changed. To the model of the rule, a caught disk is an emptied one that has been sent old entries, which it covers.
@@ -29,7 +31,8 @@ Such evidence accuses, and never acquits: a copy may be from after the last that
   That includes a whole cluster that is put back from images of different moments.
 - About 20 bytes in each frame between nodes, and as many in the log for each peer and second. The first frame to a node that was not met in a start's first 10 s is dropped. Speed was not measured.
 - A copy that has served alone may have a table of its own, which is not undone. If it does not catch up, its folder must be emptied.
-- Nothing is remembered before feature level 6. A copy from before it is caught by what was heard since.
+- Nothing is remembered before feature level 6. A copy from before it is caught by what was heard since, unless 0.6.0 began that folder before level 6 and the copy lacks its id, which only a checkpoint keeps then.
+- A former disk passes if its replacement restarted before it was filled, if the witness did not hear that start afterwards, or if it was replaced before level 6.
 
 ## What no rule can do
 

@@ -96,6 +96,46 @@ class OldCopiesTest extends Script {
     }
 
     @Test
+    void formerDisksAreCaughtOnceTheirReplacementsWereFilled() {
+        start(3, 1);
+        put(KEY, "old");
+        List<Disk> former = holders().stream().map(Host::disk).toList();
+        for (Host host : holders()) {
+            host.crash();
+            host.replaceDisk(Disk.empty());
+            host.start();
+            seconds(10);
+            awaitRest();
+        }
+        seconds(4);
+        cluster.host(3).crash();
+        put(KEY, "acknowledged");
+        List<Disk> current = replaceDisks(former);
+        cluster.hosts().forEach(Host::start);
+
+        assertNoAnswer();
+        replaceDisks(current);
+        cluster.hosts().forEach(Host::start);
+        assertThat(get(KEY)).isEqualTo("acknowledged");
+    }
+
+    @Test
+    void trueDisksReturnAfterEmptyOnesThatWereNotFilled() {
+        commitAfterCopies();
+        List<Disk> current = replaceDisks(List.of(Disk.empty(), Disk.empty()));
+        cluster.hosts().forEach(Host::start);
+        seconds(10);
+        cluster.hosts().forEach(this::trust);
+        assertNoAnswer();
+
+        replaceDisks(current);
+        cluster.hosts().forEach(Host::start);
+
+        assertThat(get(KEY)).isEqualTo("acknowledged");
+        assertThat(counter("old_copies_caught")).isZero();
+    }
+
+    @Test
     void runningUnheardAndRestartingDoesNotMakeThemLookCurrent() {
         List<Disk> current = replaceDisks(commitAfterCopies());
         for (int start = 0; start < 3; start++) {

@@ -63,6 +63,9 @@ final class FolderHistory {
         if (heard.getFolder() != id) {
             return false;
         }
+        if (heard.getBatch() == Witness.GIVEN_UP) {
+            return true;
+        }
         boolean isOwn = false;
         for (Footprint next : starts) {
             isOwn |= next.getStart() == heard.getStart();

@@ -1,8 +1,10 @@
 package io.lhstore.core.node;
 
+import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.FolderWord;
 import io.lhstore.protocol.wire.Folders;
@@ -11,6 +13,7 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogRecord;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,7 @@ final class OldCopies {
     private long replayedBatches;
 
     private boolean startedEmpty;
+    private boolean replacesOthers;
     private long start;
     private long volunteerUntil;
     private long noteAt;
@@ -103,8 +107,22 @@ final class OldCopies {
         }
         if (context.now() >= noteAt) {
             noteAt = context.now() + NOTE_MILLIS;
+            replacesOthers = replacesOthers || (startedEmpty && isProvenEverywhere());
             logNews();
         }
+    }
+
+    /** Until then a former folder may hold the only copy of something, and must be able to return. */
+    private boolean isProvenEverywhere() {
+        int[] groups = IntStream.range(Groups.ORACLE, context.layout.buckets())
+                .filter(group -> context.layout.replicas(group).contains(context.self()))
+                .toArray();
+        return groups.length > 0 && IntStream.of(groups).allMatch(this::isProven);
+    }
+
+    private boolean isProven(int group) {
+        Replica replica = replicas.find(group);
+        return replica != null && replica.raft().isProven();
     }
 
     /** An operator says that this node is lost for good. */
@@ -206,6 +224,7 @@ final class OldCopies {
     private FolderWord.Builder word() {
         return FolderWord.newBuilder()
                 .setId(shownId)
+                .setReplaces(replacesOthers)
                 .setCaught(isCaught())
                 .setFound(replayedBatches)
                 .setBatch(durable ? context.log.durableSequence() : 0);

@@ -3,6 +3,8 @@ package io.lhstore.core.node;
 import io.lhstore.protocol.wire.FolderWord;
 import io.lhstore.protocol.wire.Footprint;
 import io.lhstore.protocol.wire.Frame;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -16,13 +18,16 @@ import org.jspecify.annotations.Nullable;
 @NullMarked
 final class Witness {
     /** No folder has this batch. */
-    private static final long GIVEN_UP = Long.MAX_VALUE;
+    static final long GIVEN_UP = Long.MAX_VALUE;
 
     private final Long2ObjectMap<Footprint> heard = new Long2ObjectLinkedOpenHashMap<>();
     private final Long2ObjectMap<Footprint> news = new Long2ObjectLinkedOpenHashMap<>();
 
     /** By node: what it has yet to say that it holds. */
     private final Int2ObjectMap<Footprint> doubts = new Int2ObjectOpenHashMap<>();
+
+    /** By node: the last start whose folder has replaced the others. */
+    private final Int2LongMap replacers = new Int2LongOpenHashMap();
 
     /** Returns what the sender should be asked about, if anything. */
     @Nullable
@@ -40,6 +45,9 @@ final class Witness {
         }
         if (doubts.remove(node) == null && last == null && word.getBatch() > 0) {
             forgetCaught(node, frame.getStart());
+        }
+        if (word.getReplaces() && replacers.put(node, frame.getStart()) != frame.getStart()) {
+            change(other -> other.getNode() == node && other.getFolder() != word.getId(), GIVEN_UP);
         }
         if (last != null && sameStart && word.getBatch() <= last.getBatch()) {
             // Only the sender can tell a late frame from a machine that was rolled back with its memory.
