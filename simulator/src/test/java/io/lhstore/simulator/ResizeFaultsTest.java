@@ -50,6 +50,11 @@ class ResizeFaultsTest extends Script {
         eventually("it has shrunk", () -> cluster.layout.replicas(0).size() == wanted);
         cluster.hosts().forEach(host -> host.disk().rows().scrub());
         assertThat(get("a/")).isEqualTo("kept");
+
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+        cluster.hosts().forEach(host -> host.disk().rows().scrub());
+        assertThat(get("a/")).as("after a crash").isEqualTo("kept");
     }
 
     @Test

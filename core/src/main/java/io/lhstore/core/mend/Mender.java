@@ -65,6 +65,9 @@ public final class Mender implements Mending {
     private @Nullable Fetch fetch;
     private boolean isWriting;
     private long nextAt;
+    private long writes;
+    private long flushedWrites;
+    private boolean isFlushing;
 
     public Mender(Context context, Replicas replicas, Reserve reserve) {
         this.reserve = reserve;
@@ -143,7 +146,25 @@ public final class Mender implements Mending {
 
     @Override
     public boolean vouchesFor(Range range) {
-        return !awaitsMend(Span.of(range)) && check.isRecent(range);
+        return !awaitsMend(Span.of(range)) && check.isRecent(range) && areMendsDurable();
+    }
+
+    /** A mend is in no log, so a crash takes it back until the rows have been flushed. If need be, this begins that. */
+    private boolean areMendsDurable() {
+        if (flushedWrites < writes && !isFlushing) {
+            isFlushing = true;
+            long covered = writes;
+            context.rows.afterWritten(() -> context.rows.inBulk(
+                    rows -> {
+                        rows.flush();
+                        return covered;
+                    },
+                    (Long flushed) -> {
+                        flushedWrites = flushed;
+                        isFlushing = false;
+                    }));
+        }
+        return flushedWrites == writes && !isWriting;
     }
 
     @Override
@@ -314,6 +335,7 @@ public final class Mender implements Mending {
 
     private void awaitWrite() {
         isWriting = true;
+        writes++;
         context.rows.afterWritten(() -> {
             isWriting = false;
             proceed();
