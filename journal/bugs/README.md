@@ -573,6 +573,7 @@ The file gives only a likely cause.
 - [The changes since a while ago lacked a commit](changes-since-a-while-ago-is-short.md)
 - [`restore --check` passed a backup with a damaged point](check-passes-damaged-points.md)
 - [A claim missed an item that was due now](claim-misses-item-due-now.md)
+- [A claim that had waited returned a lease that was over](claim-returns-ended-lease.md)
 - [A jump of the clocks ended a feed](clock-jump-ends-feed.md)
 - [A failed run showed a limited certificate another team's row](conflict-of-a-run-names-hidden-row.md)
 - [A key with many markers is never mended](contended-key-is-never-mended.md)
@@ -607,15 +608,18 @@ The file gives only a likely cause.
 - [A dropped feed's follower skipped a replay](old-follower-skips-replay.md)
 - [A lost old version takes a sound newer one with it](old-hole-takes-newer-value.md)
 - [A late `feed ack` skipped a replay](old-readers-ack-skips-replay.md)
+- [A copy of a disk from the time of the upgrade was never caught](one-copy-from-upgrade.md)
 - [One old disk and one empty disk lost a commit](one-old-and-one-empty-disk-lose-commits.md)
 - [On slow disks, the oracle's return to its preferred leader stopped all transactions](oracle-hands-back-on-slow-disks.md)
 - [One team's backlog kept another's worker from its notifications](other-teams-backlog-starves-observer.md)
 - [Readers of several parts tore each other's lines](part-readers-tear-shared-file.md)
 - [A partial backup gave an observer its dropped namesake's notifications](partial-backup-takes-namesake.md)
+- [After a pause the time of day went back, and leases ended early](pause-shortens-leases.md)
 - [A late `backup --continuous` undid a later order, and dropped points](paused-node-drops-restore-points.md)
 - [`revoke` succeeded, and a paused node still served the certificate](paused-node-serves-revoked-certificate.md)
 - [A pipe's reader of all keys did not tie its feed](piped-feed-is-never-tied.md)
 - [A planned switch after restarts lost commits](planned-switch-after-failover-loses-commits.md)
+- [`times.at(times.now())` was refused as in the future](present-is-in-the-future.md)
 - [A promotion dropped the rest of a running backfill](promotion-drops-backfill.md)
 - [After a promotion, the old source could not list what the standby never got](promotion-forgets-lost-changes.md)
 - [A purged queue hid new items](purged-queue-hides-items.md)
@@ -623,9 +627,11 @@ The file gives only a likely cause.
 - [A reader could not open an index whose number of rows had expired](reader-cannot-open-swept-index.md)
 - [A certificate that could only read emptied another team's feed](reader-empties-other-teams-feed.md)
 - [A certificate that could only read ended a standby](reader-stops-standby.md)
+- [`recover`'s list of writes in doubt has two gaps (open)](recover-lists-no-deletion.md)
 - [A source that was once recovered refused the snapshot that `promote` printed](recovered-source-refuses-way-back.md)
 - [An abandoned standby left its feed at the source](recovered-standby-leaves-its-feed.md)
 - [A recovered standby served no key of its snapshot](recovered-standby-serves-nothing.md)
+- [A recovery deleted live keys that 0.5.0 had refilled](recovery-deletes-keys-of-old-refill.md)
 - [A recovery dropped an acknowledged import, and listed nothing](recovery-drops-imported-page.md)
 - [A recovery gave up a bucket whose survivor had missed the promotion](recovery-drops-promoted-keys.md)
 - [A recovery left half a transaction, and its report did not say so](recovery-leaves-half-transaction.md)
@@ -645,6 +651,7 @@ The file gives only a likely cause.
 - [Shared reads of a hot key counted for no client](relayed-reads-count-for-nobody.md)
 - [A worker with a renewed certificate never used its agent again](renewed-worker-never-uses-agent-again.md)
 - [The manual's way to finish a restore could take another point](repeated-restore-takes-newest-point.md)
+- [The former disks of refilled nodes lost commits](replaced-disks-return-uncaught.md)
 - [Replicas that have lost different things can't mend each other (partly open)](replicas-lose-different-versions.md)
 - [A rewind that was run again undid itself](rerun-rewind-brings-bad-values-back.md)
 - [`node rescue` printed values that the node had refused as lost](rescue-forgets-holes.md)
@@ -661,10 +668,16 @@ The file gives only a likely cause.
 - [`revoke` took a standby of 0.5.0 to have heard](revoke-trusts-old-standby.md)
 - [A revoked certificate worked at a standby and in a restored cluster](revoked-certificate-works-at-standby.md)
 - [A rewind to a time undid a commit from before it](rewind-by-time-undoes-earlier-commit.md)
+- [A rewind that brought back no key made a refill forget deletions](rewind-cancels-deletions-in-refill.md)
+- [A rewind that brought back no key made a recovery forget a rule](rewind-cancels-expiry-in-recovery.md)
 - [The daily check read the kernel's cache, and not the disk](scrub-reads-page-cache.md)
 - [A second prefix widened a scan](second-prefix-widens-scan.md)
 - [Fewer replicas keep only the damaged copy](shrink-drops-the-sound-copies.md)
+- [A crash after a shrink took back a mend, and lost the value](shrink-then-crash-forgets-mend.md)
 - [`backup --since` followed a damaged backup](since-trusts-earlier-files.md)
+- [A node that started with a slow clock misdated restore points](slow-boot-misdates-restore-points.md)
+- [A node that started with a slow clock rewrote past times](slow-boot-rewrites-past-times.md)
+- [A start with a slow clock hides old copies (open)](slow-clock-hides-old-copies.md)
 - [One slow clock silenced the standby's alert](slow-clock-silences-standby-alert.md)
 - [A mend over a slow link never ends](slow-link-never-mends.md)
 - [One bit in `rows/CURRENT` emptied a node](spoiled-current-empties-node.md)
