@@ -4,7 +4,10 @@ import subprocess
 import sys
 
 import pytest
-from conftest import LocalCluster
+from conftest import ROOT, LocalCluster
+
+#: From 3.14 on, asyncio keeps the running task for each thread. `.ci/run` installs that version.
+PYTHONS = [sys.executable, *map(str, ROOT.glob("build/python-3.*/bin/python"))]
 
 PATCH = "from gevent import monkey; monkey.patch_all()\n"
 IMPORT = "import lhstore\n"
@@ -46,10 +49,11 @@ with lhstore.connect(addresses, timeout=120) as first, lhstore.connect(addresses
 """
 
 
+@pytest.mark.parametrize("python", PYTHONS)
 @pytest.mark.parametrize("start", [PATCH + IMPORT, IMPORT + PATCH], ids=["patched first", "imported first"])
 def test_greenlets_stores_loops_and_children_do_not_disturb_each_other(
-    cluster: LocalCluster, row: str, start: str
+    cluster: LocalCluster, row: str, start: str, python: str
 ) -> None:
-    command = [sys.executable, "-W", "ignore", "-c", start + PROGRAM, cluster.addresses, row]
+    command = [python, "-W", "ignore", "-c", start + PROGRAM, cluster.addresses, row]
     done = subprocess.run(command, capture_output=True, text=True, timeout=240, check=False)
     assert (done.returncode, done.stderr, done.stdout) == (0, "", "12\n13\n")

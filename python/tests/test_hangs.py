@@ -313,3 +313,18 @@ def test_snapshots_are_renewed_after_an_unexpected_exception(monkeypatch):
             await until(lambda: store._cluster.call is call and node.reported)
 
     asyncio.run(main())
+
+
+def test_with_eager_tasks_a_call_ends_whose_connection_fails_at_once(monkeypatch):
+    async def no_route(*_):
+        raise OSError("no route to the node")
+
+    async def main():
+        # Python 3.11 has no such tasks.
+        asyncio.get_running_loop().set_task_factory(getattr(asyncio, "eager_task_factory", None))
+        with pytest.raises(lhstore.UnavailableError, match="no route"):
+            async with asyncio.timeout(PATIENCE), lhstore.aio.connect(FakeNode().address, timeout=1):
+                pass
+
+    monkeypatch.setattr(Connection, "_connect", no_route)
+    asyncio.run(main())

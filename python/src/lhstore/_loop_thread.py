@@ -44,9 +44,7 @@ class LoopThread:
         self._thread.start()
 
     def _serve(self) -> None:
-        self._others = asyncio._get_running_loop()
-        self._other_hooks = sys.get_asyncgen_hooks()
-        asyncio._set_running_loop(None)
+        self._step_in(None)
         try:
             self._loop.run_forever()
         finally:
@@ -66,12 +64,21 @@ class LoopThread:
                 # A greenlet survives a fork, and this one would read from its parent's sockets.
                 self._never: queue.SimpleQueue[object] = queue.SimpleQueue()
                 self._never.get()
-            self._others = asyncio._get_running_loop()
-            self._other_hooks = sys.get_asyncgen_hooks()
-            asyncio._set_running_loop(self._loop)
+            self._step_in(self._loop)
+
+    def _step_in(self, running: asyncio.AbstractEventLoop | None) -> None:
+        """From Python 3.14 on the running task is the thread's too, and no other can run until it has left."""
+        self._others = asyncio._get_running_loop()
+        self._other_hooks = sys.get_asyncgen_hooks()
+        self._other_task = asyncio.current_task(self._others) if self._others else None
+        if self._others and self._other_task:
+            asyncio._leave_task(self._others, self._other_task)
+        asyncio._set_running_loop(running)
 
     def _step_aside(self) -> None:
         asyncio._set_running_loop(self._others)
+        if self._others and self._other_task:
+            asyncio._enter_task(self._others, self._other_task)
         sys.set_asyncgen_hooks(*self._other_hooks)
 
     @property

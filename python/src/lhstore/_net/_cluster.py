@@ -335,8 +335,8 @@ class Cluster:
                 self._loop.call_soon_threadsafe(lambda: self.closed or action())
 
     def spawn(self, work: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-        """It is cancelled when the store closes."""
-        task = asyncio.create_task(work)
+        """It is cancelled when the store closes. It begins only after its caller's step, whatever the loop's factory."""
+        task = asyncio.Task(work)
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task

@@ -113,7 +113,8 @@ class Connection(asyncio.Protocol):
         # In ticks, so that an event loop that its program has blocked does not blame the node.
         self._silence = 0
         self._idleness = 0
-        self._opening = self._loop.create_task(self._open(tls))
+        # Not by the loop's factory. An eager one could close the connection before it has been asked anything.
+        self._opening = asyncio.Task(self._open(tls))
 
     async def _open(self, tls: ssl.SSLContext | None) -> None:
         try:
