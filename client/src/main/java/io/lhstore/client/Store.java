@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,8 +96,10 @@ public final class Store implements AutoCloseable {
 
     public <T extends @Nullable Object> CompletableFuture<T> transactAsync(
             Isolation isolation, Function<? super Transaction, ? extends T> function) {
-        Executor threads = Objects.requireNonNullElse(executor, Threads.BLOCKING);
-        return async.start(() -> AsyncCalls.supply(() -> transact(isolation, function), threads));
+        Supplier<T> call = () -> transact(isolation, function);
+        return async.start(() -> executor == null
+                ? Threads.supply(call, lanes.first().timeoutMillis())
+                : AsyncCalls.supply(call, executor));
     }
 
     /** A transaction on the newest snapshot, for a caller that commits it and handles conflicts itself. */
@@ -272,8 +275,9 @@ public final class Store implements AutoCloseable {
         }
 
         /**
-         * Runs {@link Store#transactAsync} and observers' functions. Without one, the former has virtual threads, or a
-         * shared pool before Java 21, and each run of an observer has a platform thread.
+         * Runs {@link Store#transactAsync} and observers' functions. Without one, the former has virtual threads, or
+         * before Java 21 up to 4,096 shared ones, and each run of an observer has a platform thread. The time that a call
+         * spends in this executor's queue does not count against its timeout.
          */
         public Builder executor(Executor executor) {
             this.executor = executor;

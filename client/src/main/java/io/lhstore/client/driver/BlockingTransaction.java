@@ -22,6 +22,7 @@ import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.reads.Reads;
+import io.lhstore.client.process.StackRoom;
 import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.RowSpan;
@@ -53,6 +54,9 @@ public final class BlockingTransaction implements Transaction {
     /** Present if it is serializable. */
     private final @Nullable Reads reads;
 
+    /** Made beforehand, since the first use of a lambda takes more stack than a caller that unwinds may have. */
+    private final Consumer<Engine> closing;
+
     private volatile long start;
     private volatile long committed;
     private volatile boolean ended;
@@ -62,6 +66,7 @@ public final class BlockingTransaction implements Transaction {
     private BlockingTransaction(Session session, Txn txn, Isolation isolation) {
         this.session = session;
         this.txn = txn;
+        closing = engine -> txn.close();
         reads = isolation == Isolation.SERIALIZABLE ? writes.dependOnReads() : null;
     }
 
@@ -108,6 +113,7 @@ public final class BlockingTransaction implements Transaction {
 
     static <T extends @Nullable Object> T transact(
             Session session, Txn first, Isolation isolation, Function<? super Transaction, ? extends T> function) {
+        StackRoom.require();
         Txn next = first;
         while (true) {
             Txn txn = next;
@@ -392,6 +398,7 @@ public final class BlockingTransaction implements Transaction {
 
     private void seal() {
         checkOpen();
+        StackRoom.require();
         ended = true;
         try {
             writes.encode(ValueCodec::pack);
@@ -413,6 +420,7 @@ public final class BlockingTransaction implements Transaction {
     public void rollback() {
         failure = null;
         if (!ended) {
+            StackRoom.require();
             ended = true;
             release();
         }
@@ -421,7 +429,7 @@ public final class BlockingTransaction implements Transaction {
     /** It throws nothing, which would hide how the commit ended. */
     private void release() {
         try {
-            session.post(engine -> txn.close());
+            session.post(closing);
         } catch (Error failure) {
             session.lose(failure);
         }

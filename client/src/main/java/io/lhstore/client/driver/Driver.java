@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.process.StackRoom;
 import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -25,6 +26,7 @@ public abstract sealed class Driver permits Lane, Session {
 
     /** For a call that has one deadline, the store's. It ends by then, even if the engine has dropped it. */
     public final <T> T awaitInTime(Function<Engine, CompletableFuture<T>> call) {
+        StackRoom.require();
         return session().begin(call, timeoutMillis()).result();
     }
 
@@ -40,6 +42,7 @@ public abstract sealed class Driver permits Lane, Session {
     }
 
     final <T> CompletableFuture<T> submit(Function<Engine, CompletableFuture<T>> call, long limitMillis) {
+        StackRoom.require();
         Session session = session();
         session.checkOpen();
         Errand.Promised<T> errand = new Errand.Promised<>(session, call, limitMillis);

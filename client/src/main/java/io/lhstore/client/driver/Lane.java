@@ -7,6 +7,7 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.link.Linked;
+import io.lhstore.client.process.StackRoom;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.util.List;
@@ -85,6 +86,7 @@ final class Lane extends Driver {
     }
 
     Statistics statistics() {
+        StackRoom.require();
         Errand.Awaited<Statistics> asked = session()
                 .beginAnyway(
                         engine -> CompletableFuture.completedFuture(

@@ -55,7 +55,7 @@ public final class AsyncCalls {
         return result;
     }
 
-    private static void fail(CompletableFuture<?> result, Throwable failure) {
+    static void fail(CompletableFuture<?> result, Throwable failure) {
         while (!result.isDone()) {
             try {
                 result.completeExceptionally(

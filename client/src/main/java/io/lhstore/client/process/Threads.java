@@ -8,7 +8,6 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.SynchronousQueue;
@@ -16,6 +15,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,21 +23,10 @@ import org.jspecify.annotations.Nullable;
  * first used, and stay idle only while a store is open: a thread keeps the class loader that it came from.
  */
 public final class Threads {
-    private static final int POOL_THREADS = 256;
+    private static final int MOST_PLATFORM_THREADS = 4096;
     private static final int IDLE_MILLIS = 60_000;
     private static final int LAST_IDLE_MILLIS = 10;
     private static final int SHORTAGE_MILLIS = 20;
-
-    private static final ThreadPoolExecutor POOL = new ThreadPoolExecutor(
-            POOL_THREADS,
-            POOL_THREADS,
-            IDLE_MILLIS,
-            TimeUnit.MILLISECONDS,
-            new LinkedBlockingQueue<>(),
-            new DefaultThreadFactory("lhstore-async", true));
-
-    /** For functions that block. */
-    public static final Executor BLOCKING = Runtime.version().feature() >= 21 ? virtualThreads() : POOL;
 
     /** For observers' runs. The system preempts these, so one that computes for ever stops no other. */
     public static final ThreadPoolExecutor RUNS = new ThreadPoolExecutor(
@@ -52,15 +41,28 @@ public final class Threads {
     private static final ScheduledThreadPoolExecutor TIMER =
             new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("lhstore-timer", true));
 
+    /** For functions that block. */
+    private static final Executor BLOCKING =
+            Runtime.version().feature() >= 21 ? virtualThreads() : new PlatformThreads(MOST_PLATFORM_THREADS, RUNS);
+
+    /** Fails the calls that {@link #BLOCKING} had no thread for. Their callers' stages may block, so the timer runs none. */
+    static final Executor FAILURES = new PlatformThreads(16, RUNS);
+
     private static int stores;
 
     static {
-        POOL.allowCoreThreadTimeOut(true);
         TIMER.allowCoreThreadTimeOut(true);
         TIMER.setRemoveOnCancelPolicy(true);
     }
 
     private Threads() {}
+
+    /** Makes a blocking call on another thread, for which it waits no longer than that. */
+    public static <T extends @Nullable Object> CompletableFuture<T> supply(Supplier<T> call, long timeoutMillis) {
+        return BLOCKING instanceof PlatformThreads few
+                ? few.supply(call, timeoutMillis)
+                : AsyncCalls.supply(call, BLOCKING);
+    }
 
     /** Runs the listener where it holds up no network thread, and drops what comes while so many of its calls are unfinished. */
     public static <T> Consumer<T> aside(Consumer<? super T> listener, int mostAtOnce) {
@@ -81,7 +83,7 @@ public final class Threads {
     /** A store has opened, or with -1 closed. */
     public static synchronized void countStores(int change) {
         stores += change;
-        for (ThreadPoolExecutor threads : List.of(POOL, RUNS, TIMER)) {
+        for (ThreadPoolExecutor threads : List.of(RUNS, TIMER)) {
             threads.setKeepAliveTime(stores > 0 ? IDLE_MILLIS : LAST_IDLE_MILLIS, TimeUnit.MILLISECONDS);
         }
     }

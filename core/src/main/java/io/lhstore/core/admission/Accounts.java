@@ -56,7 +56,9 @@ final class Accounts {
 
     void forgetIdle(long now) {
         byName.values()
-                .removeIf(account ->
-                        now - account.usedAt > FORGET_MILLIS && account.held.isEmpty() && all.remove(account));
+                .removeIf(account -> now - account.usedAt > FORGET_MILLIS
+                        && account.held.isEmpty()
+                        && (account.ration == null || !account.ration.isAwaited())
+                        && all.remove(account));
     }
 }

@@ -83,6 +83,17 @@ final class Ration {
         }
     }
 
+    /** At its end, after which nobody would answer those in the line. */
+    void grantAll() {
+        for (Wish wish = line.poll(); wish != null; wish = line.poll()) {
+            wish.granted.accept(wish.count);
+        }
+    }
+
+    boolean isAwaited() {
+        return !line.isEmpty();
+    }
+
     private int bundle() {
         return Math.clamp((int) perTick, 1, BUNDLE);
     }

@@ -214,7 +214,9 @@ public final class Shares {
             }
             rationed |= account.mark;
             if (!yields(account) && !account.ration.isNeeded(now)) {
+                Ration ended = account.ration;
                 account.ration = null;
+                ended.grantAll();
             }
         }
     }

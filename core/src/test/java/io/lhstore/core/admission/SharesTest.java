@@ -100,6 +100,19 @@ class SharesTest {
     }
 
     @Test
+    void thoseWhoWaitWhenARationEndsAreAnswered() {
+        Request wish = Request.newBuilder().setClient(JOB).build();
+        int[] unanswered = {0};
+        for (int tick = 0; tick < 3000; tick++) {
+            unanswered[0]++;
+            shares.ask(wish, 1, 0, 1000, _ -> unanswered[0]--);
+            turns(1, 0, tick < 2000 ? 10 : 0);
+        }
+        assertThat(shares.rations(JOB)).isFalse();
+        assertThat(unanswered[0]).isZero();
+    }
+
+    @Test
     void workThatNeedsNoPermitLeavesItsNameTheLeastShare() {
         turns(20, 30, 2000);
         Request wish = Request.newBuilder().setClient(CRAWL).build();

@@ -158,7 +158,7 @@ public final class AnswerGuard {
         // Rows whose hashes collide are in the order of their lengths, and then of their names.
         int length = Keys.rowLength(key);
         return Stream.concat(rights.read().stream(), rights.write().stream())
-                .filter(prefix -> Keys.ORDER.compare(prefix, row) > 0)
+                .filter(prefix -> prefix.size() <= length && Keys.ORDER.compare(prefix, row) > 0)
                 .min(Keys.ORDER)
                 .map(key.substring(0, Keys.HEADER_BYTES)::concat)
                 .orElseGet(() -> ByteString.copyFrom(ByteBuffer.allocate(Keys.HEADER_BYTES)

@@ -331,6 +331,14 @@ class RightsTest {
     }
 
     @Test
+    void aPageThatEndsInAHiddenRowWhoseNameBeginsAPrefixGoesOnPastThatRow() {
+        ByteString end = Keys.encode("page".getBytes(ISO_8859_1), "from:".getBytes(ISO_8859_1));
+        ByteString resume =
+                answers.shown(Response.newBuilder().setResume(end).build()).getResume();
+        assertThat(Keys.ORDER.compare(resume, end)).isPositive();
+    }
+
+    @Test
     void aNameCanAddNothingToASubjectOrAPath() {
         for (String name : List.of("", "a,OU=write:", "../a", "a\nb", "a".repeat(65))) {
             assertThatIllegalArgumentException().isThrownBy(() -> new Rights(name, List.of(), List.of()));

@@ -22,6 +22,7 @@ import io.lhstore.server.LocalCluster;
 import io.lhstore.transport.Address;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
@@ -169,6 +170,33 @@ class LostEngineTest {
             cluster.resume(1);
         }
         return failure.join();
+    }
+
+    @Test
+    void aCallersStackOverflowHarmsNobodyElse() throws InterruptedException {
+        Key key = Key.of("deep");
+        try (Transaction bystander = BlockingTransaction.begin(driver)) {
+            for (Runnable call : List.<Runnable>of(
+                    () -> put(key),
+                    () -> bystander.get(key),
+                    () -> driver.submit(Engine::timestamp).join())) {
+                call.run();
+                Thread deep = new Thread(null, () -> withEverMoreStack(call), "deep", 256 << 10);
+                deep.start();
+                deep.join();
+                assertThat(bystander.get(key)).isEmpty();
+            }
+        }
+    }
+
+    /** Makes the call at the stack's very end, and then one frame higher each time, until it fits. */
+    @SuppressWarnings("InfiniteRecursion")
+    private static void withEverMoreStack(Runnable call) {
+        try {
+            withEverMoreStack(call);
+        } catch (StackOverflowError e) {
+            call.run();
+        }
     }
 
     @Test
