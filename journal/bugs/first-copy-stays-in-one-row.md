@@ -1,9 +1,17 @@
-# A standby's first copy stayed in one row's notifications (open)
+# A standby's first copy stayed in one row's notifications
 
 **Found by** the simulator: seed 1000000000043 at c6d21247, one of 100 seeds with two sites. It was not tried on real processes, nor on 0.5.0.
 
-**How it showed.** After 200 s the first copy was not whole. In the last 44 s one bucket fetched 216 pages of the source's notifications, which all resumed at the same position. The three answers that were read had no notification.
+**How it showed.** After 200 s the first copy was not whole. For the last two minutes, one bucket fetched empty pages of the source's notifications at the same position.
 
-**Cause.** Not known. The trace cuts keys short, so it does not show whether the pages moved on. A guess is that `Listing` ends a page on rows that were written after the snapshot, and that a busy row gains those faster than small pages pass them.
+**Cause.** A print of each page's whole key showed that the pages did move on. The row gained about 25 columns a second at its end, each with rows for its notifications, and the first copy's hold kept them all.
+A read passes a bounded number of rows, seven in the simulator, and each cost a round trip of 200 ms between the sites. So the listing chased the row's end.
 
-**What failed.** `Listing` was made to read on for 100 ms while it had found nothing. The seed then passed, but any change may give it another course. With that rule switched on only from 160 s, it still failed. So it was not kept.
+**Fix.** `Listing` reads on for up to 250 ms while it finds nothing in the rows.
+
+**Test.** `ShelfFaultsTest.aListingEndsThoughItsRowGainsNotificationsBetweenAnyTwoPages`.
+
+**What misled.** Nearly the same rule had been tried and dropped, since the seed still failed with it switched on from 160 s. It does so with this one too, switched on at 165.6 s.
+But the listing then leaves the row within 40 ms, and the first copy is whole at 166.4 s. The seed fails since the next round, with the changes of 160 s, does not fit in the 39 s that are left.
+
+**Cost.** A page of notifications may take 250 ms longer. Pages of keys can chase a row in the same way. They did not here, since a key has several rows of notifications.

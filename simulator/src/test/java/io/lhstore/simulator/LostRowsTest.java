@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import org.junit.jupiter.api.Test;
 
 /** What is open about damage that no current replica is free of. */
 class LostRowsTest extends SweepScript {
@@ -89,14 +90,23 @@ class LostRowsTest extends SweepScript {
         cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(range))));
     }
 
-    @KnownIssue(BEYOND)
+    @Test
     void aDeletionGoesOnBeyondALostStretch() {
         start(3, 1);
         store("old", keys("site", 30));
         assertItGoesBeyond(key -> Span.of(Span.of(key).positions()), task(Action.DELETE));
     }
 
-    @KnownIssue(BEYOND)
+    @Test
+    void anExpiryRuleGoesOnBeyondALostStretch() {
+        start(3, 1);
+        store("old", keys("site", 30));
+        assertItGoesBeyond(
+                key -> Span.of(Span.of(key).positions()),
+                task(Action.EXPIRE).setName("rule").setAfterMillis(5000));
+    }
+
+    @Test
     void aRewindGoesOnBeyondALostValue() {
         start(3, 1);
         long before = timestamp();
@@ -117,7 +127,10 @@ class LostRowsTest extends SweepScript {
         List<String> beyond = values(keys.subList(1, keys.size()));
 
         giveUp(lost.positions());
-        reach(job, now -> now.getState() != State.RUNNING);
+        boolean isRule = task.getAction() == Action.EXPIRE;
+        ClusterJob end = reach(job, now -> isRule || now.getState() != State.RUNNING);
+        assertThat(end.getState()).isEqualTo(isRule ? State.RUNNING : State.FAILED);
+        assertThat(end.getFailure().contains("no replica has a sound copy")).isEqualTo(!isRule);
         assertThat(values(keys)).containsOnly(ABSENT);
         assertThat(beyond).as(BEYOND).containsOnly(ABSENT);
     }

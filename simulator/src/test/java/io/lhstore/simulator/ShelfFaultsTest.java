@@ -10,6 +10,8 @@ import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.engine.observe.Feed;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.KeyKind;
@@ -94,6 +96,38 @@ class ShelfFaultsTest extends Script {
         seconds(3);
         assertThat(handled).containsExactlyInAnyOrderElementsOf(all);
         assertThat(Backlogs.isEmpty(survey())).isTrue();
+    }
+
+    @Test
+    void aListingEndsThoughItsRowGainsNotificationsBetweenAnyTwoPages() {
+        start(3, 1);
+        define("c");
+        long snapshot = hold();
+        ByteString from = Keys.startOf(0);
+        for (int page = 1; !from.isEmpty(); page++) {
+            assertThat(page).isLessThan(5);
+            IntStream.range(100 * page, 100 * page + 60).forEach(column -> put("queue/c" + column, ""));
+            seconds(1);
+            ByteString asked = from;
+            from = await(on(someone, () -> Backlogs.page(someone.engine, asked, snapshot)))
+                    .getResume();
+        }
+    }
+
+    @Test
+    void workersGetTheNotificationsBeyondALostStretch() {
+        start(3, 1);
+        define("c");
+        List<ByteString> all = writeRows("row", 60);
+        seconds(1);
+        Range lost = new Range(1, 2);
+        cluster.hosts().forEach(host -> host.disk().rows().rot(Span.of(lost), 1));
+
+        hire(_ -> false);
+        seconds(20);
+
+        cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(lost))));
+        assertThat(handled).containsExactlyInAnyOrderElementsOf(all);
     }
 
     @Test

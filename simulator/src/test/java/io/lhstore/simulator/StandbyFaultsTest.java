@@ -8,6 +8,9 @@ import io.lhstore.checker.History;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.standby.StandbyStatus;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
@@ -38,11 +41,16 @@ import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The script's cluster is the source. {@link Sites#promote} checks all that the standby has shown, and what it keeps. */
 class StandbyFaultsTest extends Script {
@@ -539,6 +547,139 @@ class StandbyFaultsTest extends Script {
             assertThat(askStandby(list).getBacklog().getNoticesList())
                     .contains(Notices.notice("watch", Recorded.encode(key)));
         }
+    }
+
+    @Test
+    void itCopiesNothingThatAPromotionWouldHaveNoRoomToTakeBack() {
+        put(LOW, Base64.getEncoder().encodeToString(noise(60_000)));
+        follow();
+        setRoomBeyondReserve(30_000);
+        long deleted = await(write(someone, null, LOW));
+        seconds(5);
+        assertThat(status().timestamp()).isLessThan(deleted);
+        setRoomBeyondReserve(1L << 40);
+        sites.awaitCaughtUp();
+        sites.promote();
+    }
+
+    @Test
+    void everyReplicaKeepsThatRoomUntilTheSnapshotIsWhole() {
+        put(LOW, Base64.getEncoder().encodeToString(noise(60_000)));
+        follow();
+        copyOnlyTheLowerHalfOf("new");
+        setRoomBeyondReserve(30_000);
+        assertThat(standby.hosts()).allMatch(host -> host.inspect().getDiskFull());
+
+        setRoomBeyondReserve(1L << 40);
+        sites.cut = _ -> false;
+        sites.awaitCaughtUp();
+        seconds(1);
+        setRoomBeyondReserve(30_000);
+        assertThat(standby.hosts()).noneMatch(host -> host.inspect().getDiskFull());
+    }
+
+    @Test
+    void aPromotionLeavesTheLastOfADiskAlone() {
+        sites.start();
+        sites.awaitCaughtUp();
+        long half = copyOnlyTheLowerHalfOf("new");
+        sites.cut = _ -> true;
+        standby.hosts().forEach(host -> host.hang(List.of(Lane.BULK)));
+        sites.beginPromotion();
+        eventually("it is promoted", () -> status().state().equals("promoted"));
+        standby.hosts().forEach(host -> host.disk().log().setFreeBytes(0));
+        seconds(3);
+        standby.hosts().forEach(host -> host.hang(List.of()));
+        seconds(5);
+        assertThat(standby.hosts())
+                .allMatch(host -> host.disk()
+                                .rows()
+                                .read(Recorded.encode(LOW), Long.MAX_VALUE)
+                                .commit()
+                        < half);
+
+        setRoomBeyondReserve(1L << 40);
+        eventually("it has settled", () -> sites.job().getState() == ClusterJob.State.DONE);
+        assertThat(await(read(reader, LOW))).isEqualTo("old");
+    }
+
+    private static byte[] noise(int bytes) {
+        byte[] noise = new byte[bytes];
+        new SplittableRandom(1).nextBytes(noise);
+        return noise;
+    }
+
+    private void setRoomBeyondReserve(long bytes) {
+        standby.hosts()
+                .forEach(host -> host.disk().log().setFreeBytes(settings.get(Setting.DISK_RESERVE_BYTES) + bytes));
+        seconds(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "old value, false",
+        "old value, true",
+        "new value, false",
+        "new value, true",
+        "stretch, false",
+        "stretch, true"
+    })
+    void aPromotionPassesALostKeyWhichFailsUntilItIsWritten(String lost, boolean isAskedForFirst) {
+        sites.start();
+        sites.awaitCaughtUp();
+        long half = copyOnlyTheLowerHalfOf("new");
+        sites.cut = _ -> true;
+        ByteString key = Recorded.encode(LOW);
+        Span span = lost.equals("stretch") ? Span.of(Span.of(key).positions()) : Span.of(key);
+        long before = lost.equals("old value") ? status().timestamp() : half;
+        for (Host host : standby.hosts()) {
+            Rows rows = host.disk().rows();
+            RowChange.Version gone = rows.read(key, before);
+            List<RowChange> left = new ArrayList<>(host.disk().rows().everything(span.positions()));
+            left.set(left.indexOf(gone), new RowChange.Hole(span, gone.commit()));
+            rows.write(0, List.of(new RowChange.Mend(span, left)));
+        }
+        seconds(3);
+        standby.hosts().forEach(host -> host.hang(isAskedForFirst ? List.of(Lane.BULK) : List.of()));
+        sites.beginPromotion();
+        eventually("it is promoted", () -> status().state().equals("promoted"));
+        seconds(1);
+        var early = read(reader, LOW);
+        seconds(1);
+        standby.hosts().forEach(host -> host.hang(List.of()));
+
+        assertThatThrownBy(() -> await(early)).hasMessageContaining("no replica has a sound copy");
+        eventually("it has settled", () -> sites.job().getState() == ClusterJob.State.DONE);
+        standby.hosts().forEach(Host::crash);
+        standby.hosts().forEach(Host::start);
+        seconds(30);
+        assertThatThrownBy(() -> await(read(reader, LOW))).hasMessageContaining("no replica has a sound copy");
+        await(write(reader, "cured", LOW));
+        assertThat(List.of(await(read(reader, LOW)), await(read(reader, HIGH)))).containsExactly("cured", "old");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aStuckOneLetsItsSourceCleanUpAndCatchesUpLater(boolean hasHold) {
+        follow();
+        long first = copyOnlyTheLowerHalfOf("new");
+        if (hasHold) {
+            sites.cut = _ -> true;
+            eventually("the source cleans it up", () -> cluster.layout.safePoint() > first);
+            sites.cut = StandbyFaultsTest::isUpperHalf;
+            eventually("it holds the next", () -> !cluster.layout.holds().isEmpty());
+        }
+        long stuck = sites.job().getRestore().getStandby().getNewest();
+        seconds(70);
+        long commit = await(write(someone, "newer", LOW, HIGH));
+        seconds(30);
+
+        assertThat(cluster.layout.safePoint()).isGreaterThan(commit);
+        assertThat(sites.job().getRestore().getStandby().getNewest()).isEqualTo(stuck);
+        assertThat(status().trouble()).contains("not copying");
+        sites.cut = _ -> false;
+        sites.awaitCaughtUp();
+        sites.promote();
     }
 
     private void recoverStandby() {

@@ -58,6 +58,24 @@ public final class BucketAdmission {
         return judgeLoad() == null;
     }
 
+    public boolean lacksRoomForLoad() {
+        return context.disk.isFull() || !tenure.hasRoom();
+    }
+
+    /** Whether this node can keep so much more room for a job. */
+    public boolean canPromise(long bytes) {
+        return node.reserve.canPromise(bytes);
+    }
+
+    /** For a page whose room has been kept. It leaves what clean-up and the control group need. */
+    public boolean admitsOwed() {
+        long atFloor = tenure.voters().stream()
+                .filter(voter -> voter != context.self() && context.peers.isAtFloor(voter, context.now()))
+                .count();
+        return node.reserve.hasRoomForNextPart()
+                && 2 * atFloor < tenure.voters().size();
+    }
+
     /** Of a check that would decide a transaction which has no lock here. If true, the call has been answered. */
     public boolean refusesMarker(Call call) {
         return needsFullNode() && refuses(call, markers.take(call.request()));
@@ -129,9 +147,7 @@ public final class BucketAdmission {
         } else if (isBehind(backlogLimit / 4)) {
             return lagging();
         }
-        return context.disk.isFull() || !tenure.hasRoom()
-                ? new Refusal(Reason.DISK_SPACE, "a disk is full: free space or add nodes")
-                : null;
+        return lacksRoomForLoad() ? new Refusal(Reason.DISK_SPACE, "a disk is full: free space or add nodes") : null;
     }
 
     private boolean isBehind(long limit) {

@@ -28,6 +28,7 @@ public final class Reserve implements SnapshotRoom {
     private long freeBytes = -1;
     private long lockBytes;
     private long unloggedBytes;
+    private long promisedBytes;
 
     /** The writes that were on their way to the disk at the last measurement. */
     private long unwrittenBytes;
@@ -80,6 +81,16 @@ public final class Reserve implements SnapshotRoom {
         review();
     }
 
+    /** Room that a job needs in order to end. The disk is full for all other work once only that is left. */
+    public void observePromised(long bytes) {
+        promisedBytes = bytes;
+        review();
+    }
+
+    boolean canPromise(long bytes) {
+        return bytes <= freeBytes - promisedBytes - reserveBytes;
+    }
+
     /** Rows that go to the disk past the log, as a mend's do, take room like any others. */
     public void noteUnlogged(long bytes) {
         unloggedBytes += bytes;
@@ -100,7 +111,7 @@ public final class Reserve implements SnapshotRoom {
      */
     private void review() {
         long lacked = context.now() < lackedUntil ? lackedBytes : 0;
-        disk.observeFreeSpace(freeBytes - Math.max(0, aheadBytes() + lacked - reserveBytes / 2));
+        disk.observeFreeSpace(freeBytes - promisedBytes - Math.max(0, aheadBytes() + lacked - reserveBytes / 2));
     }
 
     /** What a copy may take that lets a replica give up its rows, beside those that have taken so much. */
@@ -127,7 +138,7 @@ public final class Reserve implements SnapshotRoom {
 
     @Override
     public boolean canSpare(long bytes) {
-        return freeBytes - aheadBytes() - reserveBytes >= 2 * bytes;
+        return freeBytes - promisedBytes - aheadBytes() - reserveBytes >= 2 * bytes;
     }
 
     /** Whether deletions have taken their share on that node, and more must wait until that is won back. */

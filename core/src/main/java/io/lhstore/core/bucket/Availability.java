@@ -98,6 +98,14 @@ public final class Availability {
         step = (isOver ? step.toBuilder().clearCopy() : step.toBuilder().setCopy(progress)).build();
     }
 
+    /** Before a split. */
+    void halve() {
+        CopyProgress copy = step.getCopy();
+        if (copy.getOwed() != 0) {
+            noteCopy(copy.toBuilder().setOwed(copy.getOwed() / 2).build());
+        }
+    }
+
     /** The timestamp of this step's loads, or 0. */
     long loadedAt() {
         return loadedAt;

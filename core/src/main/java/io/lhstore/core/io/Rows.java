@@ -97,6 +97,11 @@ public interface Rows {
                     since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, rest, end, backwards);
         }
 
+        public Query endingAt(ByteString key) {
+            return new Query(
+                    since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, wanted, key, backwards);
+        }
+
         /** Whether a key belongs in the page, given its newest version below {@link #before}. */
         public boolean takes(long commit, boolean isDeletion) {
             return (since == 0 ? !isDeletion : commit >= since) && (until == 0 || commit < until);
@@ -157,6 +162,16 @@ public interface Rows {
     /** The newest version with a commit timestamp below {@code before}, deletions included. */
     @Nullable
     Version read(ByteString key, long before);
+
+    /** The size of the key's newest value, if that committed before the timestamp, or else 0. At a hole, it may be either. */
+    default int newestBytes(ByteString key, long before) {
+        try {
+            Version newest = read(key, Long.MAX_VALUE);
+            return newest == null || newest.commit() >= before ? 0 : (int) (newest.bytes() - key.size());
+        } catch (HoleException _) {
+            return 0;
+        }
+    }
 
     /** This thread is about to {@link #read} the keys. Together they wait for the disk about as long as one would. */
     default void prepareReads(List<ByteString> keys) {}

@@ -40,7 +40,7 @@ final class Fetch implements SharedRows.Watcher {
     /** The other replicas have said that they have no sound copy either, except for these. */
     record Failed(Span span, long through, List<Integer> unheard) implements Outcome {}
 
-    /** The bucket has been split, cleared or replaced. */
+    /** The bucket has been split, cleared or replaced, or has given the keys up. */
     record Overtaken() implements Outcome {}
 
     private record Damaged(int node, long through) {}
@@ -98,6 +98,8 @@ final class Fetch implements SharedRows.Watcher {
     public void changed(RowChange change) {
         if (change instanceof RowChange.Clear clear) {
             isCleared |= Span.of(clear.range()).overlaps(span);
+        } else if (change instanceof Hole hole) {
+            isCleared |= hole.span().overlaps(span);
         } else if (RowChunks.isIn(span, change)) {
             noted.add(() -> List.of(change));
             boolean isAmidParts = question != null && question.bytes() > 0;

@@ -8,6 +8,7 @@ import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.standby.TakeBack;
 import io.lhstore.core.time.Period;
 import io.lhstore.protocol.Range;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class Upkeep {
     private final CatchUpWatch catchUp;
     private final Period period;
     private long writtenThroughMillis;
+    private long promisedBytes;
     private int rounds;
     private boolean collecting;
     private boolean measuring;
@@ -55,6 +57,11 @@ final class Upkeep {
 
     void tick() {
         context.disk.review();
+        long owed = TakeBack.owed(replicas, context.layout.jobs());
+        if (owed != promisedBytes) {
+            promisedBytes = owed;
+            reserve.observePromised(owed);
+        }
         if (!period.isDue()) {
             return;
         }

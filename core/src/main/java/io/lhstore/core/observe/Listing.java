@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Listing {
     private static final int ROWS = 10_000;
 
+    /** So long it reads on while it finds nothing. A busy row may gain more rows in a round trip than one read passes. */
+    private static final long SEARCH_MILLIS = 250;
+
     private final Call call;
     private final Bucket bucket;
     private final Shelf shelf;
@@ -38,6 +41,8 @@ final class Listing {
     /** With an empty shelf, only rows that were deleted after the snapshot can be in it, and an index finds those. */
     private final boolean onlyHistory;
 
+    private long searchesUntil;
+
     Listing(Call call, Bucket bucket, Tenure tenure, BucketBacklog.Builder answer) {
         this.call = call;
         this.bucket = bucket;
@@ -48,6 +53,7 @@ final class Listing {
         snapshot = call.request().getTimestamp();
         first = call.request().getKey();
         onlyHistory = shelf.isEmpty();
+        searchesUntil = tenure.context().now() + SEARCH_MILLIS;
     }
 
     void start() {
@@ -93,6 +99,7 @@ final class Listing {
             long dropped = row.isHistory() ? 0 : shelf.history().droppedAt(row);
             if (row.since() < snapshot && (dropped == 0 || dropped >= snapshot)) {
                 notices.add(row.notice());
+                searchesUntil = Long.MIN_VALUE;
             }
         }
         ByteString resume = page.resume();
@@ -102,7 +109,7 @@ final class Listing {
             call.reply(Response.Code.TOO_OLD, "timestamp " + snapshot + " is too old");
         } else if (resume == null) {
             reply(null);
-        } else if (Keys.ORDER.compare(boundary(resume), first) > 0) {
+        } else if (tenure.context().now() >= searchesUntil && Keys.ORDER.compare(boundary(resume), first) > 0) {
             reply(boundary(resume));
 
         } else {

@@ -5,8 +5,10 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.Notification;
 import io.lhstore.core.bucket.Pending;
 import io.lhstore.core.bucket.Shelf;
+import io.lhstore.core.io.LostSpans;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
@@ -39,6 +41,9 @@ final class Shelver {
     private static final int BYTES_PER_ROW = 256;
 
     private static final int SURVEY_ROWS = 10_000;
+
+    /** A hole may have been mended by then, or have turned out to be lost. */
+    private static final long HOLE_REST_MICROS = 100_000;
 
     /** A team's lap may read the whole shelf and find nothing. It rests for this, and for as long as it took. */
     private static final long TEAM_REST_MILLIS = 500;
@@ -319,20 +324,30 @@ final class Shelver {
 
     private void read(ByteString from, long limit, long bytes, Predicate<ByteString> wanted, Consumer<Rows.Page> then) {
         Range range = bucket.range();
+        Rows.Query query = new Rows.Query(
+                0,
+                0,
+                Long.MAX_VALUE,
+                from.isEmpty() ? Keys.startOf(range.first()) : from,
+                ByteString.EMPTY,
+                range.last(),
+                Math.clamp(limit, 1, SURVEY_ROWS),
+                Math.clamp(bytes, 1, Integer.MAX_VALUE),
+                false,
+                key -> KeyKind.of(key) == KeyKind.SHELVED
+                        && wanted.test(key)
+                        && !Shelved.of(key).isHistory());
+        LostSpans lost = new LostSpans(tenure.context().rows.mending().lostIn(Span.of(range)));
         tenure.context()
                 .rows
                 .inBulk(
-                        (Rows rows) -> rows.scan(
-                                from.isEmpty() ? Keys.startOf(range.first()) : from,
-                                ByteString.EMPTY,
-                                range.last(),
-                                Long.MAX_VALUE,
-                                Math.clamp(limit, 1, SURVEY_ROWS),
-                                Math.clamp(bytes, 1, Integer.MAX_VALUE),
-                                key -> KeyKind.of(key) == KeyKind.SHELVED
-                                        && wanted.test(key)
-                                        && !Shelved.of(key).isHistory()),
-                        tenure.whileLasting(then));
+                        (Rows rows) -> lost.readAround(query, rows::changes, _ -> {}),
+                        tenure.whileLasting(then),
+                        _ -> tenure.context().disk.after(HOLE_REST_MICROS, () -> {
+                            if (!tenure.isOver()) {
+                                read(from, limit, bytes, wanted, then);
+                            }
+                        }));
     }
 
     private static NoticeList.Builder keys(List<RowChange.Version> versions) {

@@ -1,7 +1,9 @@
 package io.lhstore.core.standby;
 
+import io.lhstore.core.admission.BucketAdmission;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -20,7 +22,6 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.StandbyPlan;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Copier {
     static final long REST_MILLIS = 250;
+
+    private static final String FULL =
+            "a disk is full, but for the room that a promotion would need: free space or add nodes";
     /** The changes of a longer time may well fill their pages. */
     private static final long LONG_ROUND = Timestamps.ofMillis(10_000);
 
@@ -37,18 +41,18 @@ public final class Copier {
     private final Context context;
     private final CopySlots slots;
     private final CopySlots.Taker taker;
-    private final BooleanSupplier hasRoom;
+    private final BucketAdmission admission;
     /** The last snapshot that the rows show all of. */
     private long written;
 
     private boolean busy;
     private long restUntil = Long.MIN_VALUE;
 
-    public Copier(Bucket bucket, Tenure tenure, CopySlots slots, BooleanSupplier hasRoom) {
+    public Copier(Bucket bucket, Tenure tenure, CopySlots slots, BucketAdmission admission) {
         this.bucket = bucket;
         this.tenure = tenure;
         this.slots = slots;
-        this.hasRoom = hasRoom;
+        this.admission = admission;
         taker = tenure::isOver;
         context = tenure.context();
     }
@@ -140,14 +144,19 @@ public final class Copier {
         if (written != at.getWhole()) {
             busy = true;
             afterWritten(tenure, this::noteWritten);
-        } else if (at.getStageValue() > Stage.COPIED_VALUE || next == 0 || isSetBack(plan) || !hasRoom.getAsBoolean()) {
+        } else if (at.getStageValue() > Stage.COPIED_VALUE || next == 0 || isSetBack(plan)) {
             return;
+        } else if (!admission.admitsLoad()) {
+            if (admission.lacksRoomForLoad()) {
+                slots.noteTrouble(FULL, context.now());
+            }
         } else if (next > at.getNext()) {
             fetch(
                     plan,
                     CopyProgress.newBuilder()
                             .setWhole(at.getWhole())
                             .setNext(next)
+                            .setOwed(TakeBack.owed(at, plan.getWhole().getTimestamp()))
                             .build());
         } else if (next == at.getNext() && at.getStage() != Stage.COPIED) {
             fetch(plan, at);
@@ -160,8 +169,39 @@ public final class Copier {
         slots.take(
                 taker,
                 at.getNext() - at.getWhole() > LONG_ROUND,
-                new SourcePages(tenure, plan, pass, page -> log(tenure, page.build(), this::noteWritten), this::rest)
-                        ::fetch);
+                new SourcePages(
+                        tenure,
+                        plan,
+                        pass,
+                        page -> reckon(page.build(), plan.getWhole().getTimestamp()),
+                        this::rest)::fetch);
+    }
+
+    private void reckon(CopyPage page, long whole) {
+        if (whole == 0 || page.getWritesCount() == 0 || !logsDetails(context)) {
+            log(tenure, page, this::noteWritten);
+            return;
+        }
+        context.rows.read(
+                null,
+                (Rows rows) -> TakeBack.added(page, rows, whole),
+                _ -> Long.BYTES,
+                tenure.whileLasting((Long bytes) -> {
+                    // A small page of deletions may stand for gigabytes.
+                    if (!admission.canPromise(bytes)) {
+                        rest(FULL);
+                        return;
+                    }
+                    CopyPage.Builder owing = page.toBuilder();
+                    owing.getProgressBuilder().setOwed(page.getProgress().getOwed() + bytes);
+                    log(tenure, owing.build(), this::noteWritten);
+                }),
+                tenure.whileLasting(_ -> rest("some of its rows are damaged")));
+    }
+
+    /** Whether a page may say what is owed, expired or lost. */
+    static boolean logsDetails(Context context) {
+        return context.layout.featureLevel() >= StandbySnapshots.FEATURE_LEVEL;
     }
 
     /** Runs the action once the rows have the page. */

@@ -29,7 +29,7 @@ record Pass(CopyProgress at, Range range, long commit) {
 
     /** A page after which the stage goes on from that key, or else gives way to the following one. */
     CopyPage.Builder page(@Nullable ByteString resume, Stage following) {
-        CopyProgress.Builder after = at.toBuilder();
+        CopyProgress.Builder after = at.toBuilder().clearExpired();
         if (resume != null && !resume.isEmpty() && owns(resume)) {
             after.setResume(resume);
         } else {

@@ -1,8 +1,11 @@
 package io.lhstore.core.standby;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.HoleException;
+import io.lhstore.core.io.LostSpans;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.CopyPage;
@@ -15,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one page of a promotion from a bucket's own rows, on a worker. Each key is to be left as of the snapshot that is
- * kept. One that has a version with the promotion's commit is done, so keys may come in any order, and again.
+ * kept. One that has a version with the promotion's commit is done, so keys may come in any order, and again. Where that
+ * snapshot is lost, a hole hides the later versions too, until the key is written.
  */
 final class PromotionPage {
     /** Calls for other keys of the bucket wait meanwhile. */
@@ -23,13 +27,15 @@ final class PromotionPage {
 
     private final Rows rows;
     private final Pass pass;
+    private final LostSpans lost;
     private final long kept;
     private final int bytes;
     private final Set<ByteString> seen = new HashSet<>();
     private final CopyPage.Builder page;
     private long size;
 
-    PromotionPage(Rows rows, Pass pass, int bytes) {
+    PromotionPage(Rows rows, Pass pass, LostSpans lost, int bytes) {
+        this.lost = lost;
         this.rows = rows;
         this.pass = pass;
         this.bytes = bytes;
@@ -38,22 +44,28 @@ final class PromotionPage {
     }
 
     CopyPage build() {
+        page.getProgressBuilder().setOwed(Math.max(0, pass.at().getOwed() - size));
         return page.build();
     }
 
-    /** The next keys of the stage. Other pages change nothing of that. */
-    Rows.Page findNext() {
+    /** The next keys of the stage, and the lost ones that come before those. */
+    record Found(Rows.Page keys, List<CopyPage.Lost> lost) {}
+
+    /** Other pages change nothing of that. */
+    Found findNext() {
         ByteString from = pass.from();
-        return from == null
+        Rows.Page keys = from == null
                 ? new Rows.Page(List.of(), null)
                 : find(from, ByteString.EMPTY, pass.at().getStage() == Stage.NOTIFYING);
+        return new Found(keys, page.getLostList());
     }
 
     /** The page that takes the stage on, by as many of those as it has room for. */
-    CopyPage advance(Rows.Page found) {
+    CopyPage advance(Found found) {
         Stage following = pass.at().getStage() == Stage.NOTIFYING ? Stage.SETTLED : Stage.NOTIFYING;
-        return page.setProgress(pass.page(addAll(found), following).getProgress())
-                .build();
+        page.addAllLost(found.lost)
+                .setProgress(pass.page(addAll(found.keys), following).getProgress());
+        return build();
     }
 
     /** Adds one key or, with a prefix, all from there on that have it. Returns the first for which it had no room. */
@@ -63,25 +75,38 @@ final class PromotionPage {
             return key;
         } else if (!prefix.isEmpty()) {
             return addAll(find(key, prefix, false));
-        } else if (!seen.add(key)) {
-            return null;
-        }
-        long newest = commitBefore(key, pass.commit() + 1);
-        boolean isNotice = KeyKind.of(key) == KeyKind.NOTICE;
-        if (newest != pass.commit()
-                && (isNotice ? commitBefore(key, kept) == StandbyPlans.commitOf(kept) : newest >= kept)) {
-            CopyPage.Write.Builder write = page.addWritesBuilder().setKey(key);
-            Optional.ofNullable(rows.read(key, kept)).map(Version::value).ifPresent(write::setValue);
-            size += 2L * key.size() + write.getValue().size();
-            if (isNotice) {
-                page.addNotices(key);
+        } else if (seen.add(key)) {
+            try {
+                settle(key);
+            } catch (HoleException hole) {
+                hide(lost.metBy(hole).within(Span.of(key)));
             }
         }
         return null;
     }
 
+    private void hide(Span span) {
+        page.addLostBuilder().setFrom(span.from()).setTo(span.to());
+    }
+
+    private void settle(ByteString key) {
+        long newest = commitBefore(key, pass.commit() + 1);
+        boolean isNotice = KeyKind.of(key) == KeyKind.NOTICE;
+        if (newest != pass.commit()
+                && (isNotice ? commitBefore(key, kept) == StandbyPlans.commitOf(kept) : newest >= kept)) {
+            // If this throws, the page must have no write for the key, which would be a deletion.
+            Version old = rows.read(key, kept);
+            CopyPage.Write.Builder write = page.addWritesBuilder().setKey(key);
+            Optional.ofNullable(old).map(Version::value).ifPresent(write::setValue);
+            size += TakeBack.bytes(key.size(), write.getValue().size());
+            if (isNotice) {
+                page.addNotices(key);
+            }
+        }
+    }
+
     private Rows.Page find(ByteString from, ByteString prefix, boolean ofNotices) {
-        return rows.changes(new Rows.Query(
+        Rows.Query query = new Rows.Query(
                 ofNotices ? StandbyPlans.commitOf(kept) : kept,
                 0,
                 ofNotices ? kept : pass.commit(),
@@ -93,7 +118,8 @@ final class PromotionPage {
                 true,
                 key -> ofNotices
                         ? KeyKind.of(key) == KeyKind.NOTICE
-                        : !KeyKind.of(key).isInternal()));
+                        : !KeyKind.of(key).isInternal());
+        return lost.readAround(query, rows::changes, this::hide);
     }
 
     private @Nullable ByteString addAll(Rows.Page found) {

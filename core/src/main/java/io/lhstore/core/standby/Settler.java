@@ -1,8 +1,10 @@
 package io.lhstore.core.standby;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.admission.BucketAdmission;
 import io.lhstore.core.bucket.Bucket;
-import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.LostSpans;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Settler {
     private static final int CALLS_PER_PAGE = 256;
+    private static final String DAMAGED = "some of its rows are damaged";
+    private static final String FULL = "a disk is full: free space or add nodes";
 
     /** A call that waits for one key or, with a prefix, for all from there on that have it. */
     private static final class Wish {
@@ -51,6 +55,7 @@ public final class Settler {
     private final Context context;
     private final CopySlots slots;
     private final CopySlots.Taker taker;
+    private final BucketAdmission admission;
     private final int bytes;
     private final Queue<Wish> wishes = new ArrayDeque<>();
     private @Nullable Call passing;
@@ -62,10 +67,11 @@ public final class Settler {
     private boolean busy;
 
     private boolean wantsSlot;
-    private Rows.@Nullable Page found;
+    private PromotionPage.@Nullable Found found;
     private long restUntil = Long.MIN_VALUE;
 
-    public Settler(Bucket bucket, Tenure tenure, CopySlots slots) {
+    public Settler(Bucket bucket, Tenure tenure, CopySlots slots, BucketAdmission admission) {
+        this.admission = admission;
         this.bucket = bucket;
         this.tenure = tenure;
         this.slots = slots;
@@ -152,31 +158,49 @@ public final class Settler {
         return Pass.ofPromotion(at, bucket.range());
     }
 
+    private LostSpans lost() {
+        return new LostSpans(
+                Copier.logsDetails(context) ? context.rows.mending().lostIn(Span.of(bucket.range())) : List.of());
+    }
+
     private void findNext() {
         Pass pass = pass();
+        LostSpans lost = lost();
         context.rows.inBulk(
-                rows -> new PromotionPage(rows, pass, bytes).findNext(),
-                tenure.whileLasting((Rows.Page keys) -> {
+                rows -> new PromotionPage(rows, pass, lost, bytes).findNext(),
+                tenure.whileLasting((PromotionPage.Found keys) -> {
                     found = keys;
                     proceed();
                 }),
-                tenure.whileLasting(_ -> rest()));
+                tenure.whileLasting(_ -> rest(DAMAGED)));
     }
 
-    private void settle(Rows.Page keys, Pass pass) {
+    private void settle(PromotionPage.Found keys, Pass pass) {
         boolean givesUp = lacksKeptSnapshot();
+        LostSpans lost = lost();
         context.rows.read(
                 null,
                 rows -> givesUp
                         ? pass.page(null, Stage.SETTLED).build()
-                        : new PromotionPage(rows, pass, bytes).advance(keys),
+                        : new PromotionPage(rows, pass, lost, bytes).advance(keys),
                 CopyPage::getSerializedSize,
-                tenure.whileLasting((CopyPage page) -> Copier.log(tenure, page, this::endTurn)),
-                tenure.whileLasting(_ -> rest()));
+                tenure.whileLasting((CopyPage page) -> {
+                    if (fits(page)) {
+                        Copier.log(tenure, page, this::endTurn);
+                    } else {
+                        rest(FULL);
+                    }
+                }),
+                tenure.whileLasting(_ -> rest(DAMAGED)));
     }
 
-    private void rest() {
-        slots.noteTrouble("some of its rows are damaged", context.now());
+    /** Room has been kept for it, unless another program has taken that. */
+    private boolean fits(CopyPage page) {
+        return page.getWritesCount() == 0 || admission.admitsOwed();
+    }
+
+    private void rest(String trouble) {
+        slots.noteTrouble(trouble, context.now());
         restUntil = context.now() + Copier.REST_MILLIS;
         endTurn();
     }
@@ -199,28 +223,34 @@ public final class Settler {
             wish.from = isDue ? wish.from : null;
             batch.add(wish);
         }
+        LostSpans lost = lost();
         context.rows.read(
                 null,
                 rows -> {
-                    PromotionPage page = new PromotionPage(rows, pass, bytes);
+                    PromotionPage page = new PromotionPage(rows, pass, lost, bytes);
                     batch.forEach(wish -> wish.from = wish.from == null ? null : page.add(wish.from, wish.prefix));
                     return page.build();
                 },
                 CopyPage::getSerializedSize,
                 tenure.whileLasting((CopyPage page) -> {
-                    if (page.getWritesCount() == 0) {
+                    if (page.getWritesCount() + page.getLostCount() == 0) {
                         release(batch);
+                    } else if (!fits(page)) {
+                        refuse(batch, FULL);
                     } else {
                         Copier.log(tenure, page, () -> release(batch));
                     }
                 }),
-                tenure.whileLasting(_ -> {
-                    batch.forEach(wish -> wish.call.reply(Response.Code.RETRY, "the promotion has met damaged rows"));
-                    release(batch);
-                }));
+                tenure.whileLasting(_ -> refuse(batch, DAMAGED)));
+    }
+
+    private void refuse(List<Wish> batch, String trouble) {
+        batch.forEach(wish -> wish.call.reply(Response.Code.RETRY, "the promotion is held up, since " + trouble));
+        release(batch);
     }
 
     private void release(List<Wish> batch) {
+        at = bucket.availability().step().getCopy();
         for (Wish wish : batch) {
             if (wish.call.isAnswered() || tenure.isOver()) {
                 continue;

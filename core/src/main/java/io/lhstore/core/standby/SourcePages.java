@@ -93,7 +93,13 @@ record SourcePages(
     private void ask(Request.Builder request, Consumer<Response> answered) {
         request.setTimestamp(pass.at().getNext());
         tenure.context().source.ask(StandbyPlans.source(plan), request.build(), tenure.whileLasting(answer -> {
-            if (answer.getCode() != Response.Code.OK) {
+            if (answer.getCode() == Response.Code.TOO_OLD
+                    && !pass.at().getExpired()
+                    && Copier.logsDetails(tenure.context())) {
+                done.accept(CopyPage.newBuilder()
+                        .setProgress(pass.at().toBuilder().setExpired(true))
+                        .setCommit(pass.commit()));
+            } else if (answer.getCode() != Response.Code.OK) {
                 failed.accept("at the source, " + answer.getDetail());
             } else if (answer.getGeneration() != plan.getGeneration()) {
                 failed.accept("the source was recovered, or is another cluster");

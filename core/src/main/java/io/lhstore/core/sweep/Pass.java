@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.BulkQueue;
 import io.lhstore.core.admission.TimeShare;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.KeyText;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
@@ -13,7 +15,9 @@ import io.lhstore.core.time.Period;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.SweepStep;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepReport;
 import java.util.Map;
@@ -329,6 +333,15 @@ final class Pass {
         public void lapsed(long lease) {
             lapsedLease = lease;
             endStep();
+        }
+
+        /** A rule goes on, and meets them again in its next pass. */
+        @Override
+        public void skipped(KeyGap lost) {
+            Span span = Span.of(new Range(lost.getFirst(), lost.getLast()));
+            if (!SweepPlans.isRule(plan.getTask())) {
+                report.setFailure("no replica has a sound copy of some of " + KeyText.of(span));
+            }
         }
 
         @Override

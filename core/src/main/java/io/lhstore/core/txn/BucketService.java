@@ -81,8 +81,8 @@ public final class BucketService implements Service {
         scans = new Scans(tenure, cells, lease, marks, shared.admission.bulk, bucket);
         restoring = new Restoring(bucket, tenure, cells, lease, shared.oracle, gate);
         loads = new Loads(bucket, tenure, cells.proposals, restoring, jobs, admission);
-        copier = new Copier(bucket, tenure, shared.copySlots, admission::admitsLoad);
-        settler = new Settler(bucket, tenure, shared.copySlots);
+        copier = new Copier(bucket, tenure, shared.copySlots, admission);
+        settler = new Settler(bucket, tenure, shared.copySlots, admission);
         resolver = new Resolver(tenure, cells);
         prewrites = new Prewrites(
                 tenure, cells, lease, marks, new InternalLocks(context, cells, jobs), resolver, gate, admission);

@@ -5,6 +5,7 @@ import static io.lhstore.protocol.ScanFilters.scanOf;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.BulkQueue;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.LostSpans;
 import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
@@ -81,7 +82,8 @@ public final class Scans {
                         Set.of(),
                         ByteString.EMPTY,
                         Sweeping.NONE_HIDDEN,
-                        List.of()),
+                        List.of(),
+                        new LostSpans(List.of())),
                 guard.apply(answer(call, applied, context::safePoint, context)),
                 hole -> context.rows.refuse(call, hole));
     }
@@ -176,13 +178,16 @@ public final class Scans {
         Range lost = filter.getSkipUndecided() && filter.getJob() == 0 ? leaveOutLost(call.request(), undecided) : null;
         List<Hole> valueless =
                 filter.getJob() != 0 && call.request().getChanges().getKeysOnly() ? lostValues() : List.of();
+        LostSpans skipped =
+                new LostSpans(filter.getSkipLost() ? context.rows.mending().lostIn(Span.of(range)) : List.of());
         Function<Rows, Response.Builder> read = rows -> {
             if (lost != null && lost.contains(Keys.position(call.request().getKey()))) {
                 KeyGap.Builder gap = KeyGap.newBuilder().setFirst(lost.first()).setLast(lost.last());
                 return resumeAfter(lost, scan, Response.newBuilder().addGaps(gap));
             }
             Range readable = lost == null ? range : new Range(range.first(), lost.first() - 1);
-            Response.Builder page = page(rows, call.request(), readable, bytes, undecided, reached, hidden, valueless);
+            Response.Builder page =
+                    page(rows, call.request(), readable, bytes, undecided, reached, hidden, valueless, skipped);
             boolean last = page.getResume().isEmpty() || !range.contains(Keys.position(page.getResume()));
             return filter.getJob() != 0 && last ? page.setSwept(swept) : page;
         };
@@ -254,37 +259,43 @@ public final class Scans {
             Set<ByteString> undecided,
             ByteString reached,
             Predicate<Version> hidden,
-            List<Hole> valueless) {
+            List<Hole> valueless,
+            LostSpans skipped) {
         Request.Scan scan = scanOf(request);
         ScanFilter filter = scan.getFilter();
         long last = ScanFilters.last(filter, range.last());
         int limit = scan.getLimit() > 0 ? scan.getLimit() : DEFAULT_LIMIT;
         Request.Scan changes = request.getChanges();
         ByteString end = firstBeyond(undecided, bytes);
-        Rows.Page page = Sweeping.changes(
-                rows,
-                valueless,
-                new Rows.Query(
-                        changes.getSince(),
-                        changes.getFilter().getWrittenBefore(),
-                        request.getTimestamp(),
-                        request.getKey(),
-                        scan.getPrefix(),
-                        last,
-                        limit,
-                        bytes,
-                        changes.getKeysOnly(),
-                        key -> shows(scan, key)
-                                && !undecided.contains(key)
-                                && isBefore(key, end)
-                                && (reached.isEmpty() || isBefore(reached, key)),
-                        request.getScan().getEnd(),
-                        request.getScan().getBackwards()));
-        if (changes.getFilter().getUndo()) {
-            page = Undoing.of(page, rows, changes.getSince(), bytes, hidden);
-        }
-        ByteString resume = end != null && isBefore(end, page.resume()) ? end : page.resume();
+        Rows.Query query = new Rows.Query(
+                changes.getSince(),
+                changes.getFilter().getWrittenBefore(),
+                request.getTimestamp(),
+                request.getKey(),
+                scan.getPrefix(),
+                last,
+                limit,
+                bytes,
+                changes.getKeysOnly(),
+                key -> shows(scan, key)
+                        && !undecided.contains(key)
+                        && isBefore(key, end)
+                        && (reached.isEmpty() || isBefore(reached, key)),
+                request.getScan().getEnd(),
+                request.getScan().getBackwards());
         Response.Builder response = Response.newBuilder();
+        Rows.Page page = skipped.readAround(
+                query,
+                asked -> {
+                    Rows.Page found = Sweeping.changes(rows, valueless, asked);
+                    return changes.getFilter().getUndo()
+                            ? Undoing.of(found, rows, changes.getSince(), bytes, hidden)
+                            : found;
+                },
+                lost -> response.addGapsBuilder()
+                        .setFirst(lost.positions().first())
+                        .setLast(lost.positions().last()));
+        ByteString resume = end != null && isBefore(end, page.resume()) ? end : page.resume();
         for (Version version : page.versions()) {
             if (!changes.getFilter().getUndo() && hidden.test(version)) {
                 continue;

@@ -1,10 +1,11 @@
 package io.lhstore.protocol.request;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.SweepPlan;
 import org.jspecify.annotations.Nullable;
 
-/** One transaction of a sweep, as a node asks its {@link Coordinator} for it. It ends by one of the last four calls. */
+/** One transaction of a sweep, as a node asks its {@link Coordinator} for it. It ends by {@link #succeeded}, {@link #failed}, {@link #lapsed} or {@link #doomed}. */
 public interface SweepStep {
     /** As the node knows it now. Only its lease, or when it counts, changes during a step. */
     SweepPlan plan();
@@ -35,6 +36,9 @@ public interface SweepStep {
 
     /** Nothing was done, since that lease is over. */
     void lapsed(long lease);
+
+    /** The step has left out keys that it needs, and that no replica has. */
+    void skipped(KeyGap lost);
 
     /** The history that the sweep needs is gone. */
     void doomed(String reason);

@@ -157,6 +157,8 @@ final class SweepSteps {
                     .setUnhidden(task.getAgain() || deletesRefills);
             if (plan.getTallied()) {
                 scan.getFilterBuilder().setJob(step.job()).setPass(plan.getTimestamp());
+                // A deletion that is repeated hides its keys only until it ends.
+                scan.getFilterBuilder().setSkipLost(!task.getAgain());
             }
         }
 
@@ -178,6 +180,9 @@ final class SweepSteps {
                 throw Engine.failure(page);
             }
             resume = page.getResume();
+            if (!step.skipsUndecided()) {
+                page.getGapsList().forEach(step::skipped);
+            }
             boolean tallied = step.plan().getTallied() && !task.getDryRun();
             for (Response.Entry entry : page.getEntriesList()) {
                 if (!isRewind() && !SweepPlans.covers(step.plan(), entry.getCommit())) {

@@ -66,7 +66,7 @@ final class RestorePhases implements JobKind {
         if (fact.hasRestore() && fact.getRestore().getRound() == hearing.round && Groups.isBucket(fact.getGroup())) {
             Kind kind = fact.getRestore().getKind();
             hearing.kinds.add(kind);
-            standby.hear(fact.getRestore(), Range.of(fact.getGroup(), fact.getLevel()));
+            standby.hear(fact.getGroup(), fact.getRestore(), Range.of(fact.getGroup(), fact.getLevel()));
             if (kind != Kind.CLOSED && !fact.getRestore().hasCopy()) {
                 hearing.settled.add(Range.of(fact.getGroup(), fact.getLevel()));
             }

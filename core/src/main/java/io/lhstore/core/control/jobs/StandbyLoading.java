@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The loading phase of a standby's job: it hears how far the buckets are, and ends with a promotion. */
 final class StandbyLoading {
     private final Layout layout;
+    private final StandbyProgress progress = new StandbyProgress();
     private RangeSet copied = new RangeSet();
     private long copying;
     private boolean left;
@@ -24,8 +25,9 @@ final class StandbyLoading {
         this.layout = layout;
     }
 
-    void hear(RestoreStep step, Range range) {
+    void hear(int bucket, RestoreStep step, Range range) {
         CopyProgress copy = step.getCopy();
+        progress.hear(bucket, copy);
         if (copy.getWhole() > copying) {
             copying = copy.getWhole();
             copied = new RangeSet();
@@ -50,7 +52,7 @@ final class StandbyLoading {
             return null;
         }
         if (rounds == null) {
-            rounds = new StandbyRounds(layout, context, job);
+            rounds = new StandbyRounds(layout, context, job, progress);
         }
         if (plan.hasNext()
                 && !plan.getNext().hasPresumed()
@@ -68,7 +70,7 @@ final class StandbyLoading {
                 && durable != null
                 && durable.getRestore().getPhase() == job.getRestore().getPhase()) {
             left = true;
-            new StandbyRounds(layout, context, job).leave();
+            new StandbyRounds(layout, context, job, progress).leave();
         }
     }
 }

@@ -50,11 +50,13 @@ final class StandbyRounds {
     private final Queue<Runnable> answers = new ArrayDeque<>();
 
     private final ClusterJob.Builder job;
+    private final StandbyProgress progress;
     private boolean asking;
     private long askAt = Long.MIN_VALUE;
     private long observersVersion = -1;
     private long acknowledged;
     private boolean lostFirst;
+    private boolean isStuck;
     /** The Unix time of the source's last timestamp. */
     private long heardMillis;
     /** The source's last table, while the next snapshot may begin without waiting for another. */
@@ -63,7 +65,8 @@ final class StandbyRounds {
     /** As of the source's last table. */
     private List<SweepPlan> backfills = List.of();
 
-    StandbyRounds(Layout layout, Context context, ClusterJob.Builder job) {
+    StandbyRounds(Layout layout, Context context, ClusterJob.Builder job, StandbyProgress progress) {
+        this.progress = progress;
         this.layout = layout;
         this.context = context;
         this.job = job;
@@ -123,7 +126,7 @@ final class StandbyRounds {
             Request.Builder now = Request.newBuilder();
             now.getTimestampsBuilder()
                     .setCount(1)
-                    .setOldestOpen(plan().getNext().getTimestamp());
+                    .setOldestOpen(isStuck ? 0 : plan().getNext().getTimestamp());
             long askedMillis = context.clock.timeOfDay();
             ask(now, time -> {
                 // The source's clocks may be wrong, so they only say when it was between the question and the answer.
@@ -211,7 +214,10 @@ final class StandbyRounds {
         long next = plan.getNext().getTimestamp();
         boolean presumed = plan.getNext().hasPresumed();
         recent = source;
-        if (next < source.getSafePoint() || (presumed && plan.getNext().getPresumed() != observersVersion)) {
+        isStuck = !presumed && lists() && progress.isStuckAtAnswer();
+        if (isStuck) {
+            letGo(next, source);
+        } else if (next < source.getSafePoint() || (presumed && plan.getNext().getPresumed() != observersVersion)) {
             // The changes since an empty store have no deletions, so what was copied of a first snapshot must go.
             lostFirst = !plan.hasWhole();
             plan.clearNext().setTorn(true);
@@ -219,6 +225,17 @@ final class StandbyRounds {
             confirm(plan.getNextBuilder(), source);
         } else if (needsHold()) {
             tell(hold(next, HOLD_MILLIS));
+        }
+    }
+
+    /**
+     * The snapshot stays the next one, even once the source has cleaned it up: with new ones, the buckets that can copy
+     * would fill their disks. A stuck one shows by its progress that it can go on. A first copy's hold is left to run out.
+     */
+    private void letGo(long next, Table source) {
+        job.setTrouble("some buckets are not copying, and `lhstore status` shows why");
+        if (plan().hasWhole() && source.getHoldsList().stream().anyMatch(hold -> hold.getTimestamp() == next)) {
+            tell(hold(next, 0));
         }
     }
 

@@ -294,7 +294,8 @@ public final class SweepPasses implements JobKind {
         boolean rule = SweepPlans.isRule(plan.getTask());
         String failure = missingObserver(plan.getTask());
         if (!tally.failure().isEmpty() && plan.getTallied()) {
-            job.setFailure(tally.failure() + ". The other buckets were rewound");
+            boolean rewinds = plan.getTask().getAction() == Action.REWIND;
+            job.setFailure(tally.failure() + (rewinds ? ". The rest was rewound" : ". The rest is done"));
         } else if (!tally.failure().isEmpty()) {
             failure = tally.failure();
         }

@@ -1,0 +1,41 @@
+package io.lhstore.core.io;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** The keys of which no replica has a sound copy, for work that must go on without them. Any thread may use it. */
+public record LostSpans(List<Span> spans) {
+
+    /** Throws the exception again if what it has met may yet be mended. */
+    public Span metBy(HoleException hole) {
+        return spans.stream()
+                .filter(span -> span.contains(hole.key()))
+                .findFirst()
+                .orElseThrow(() -> hole);
+    }
+
+    /** A page that ends before the first lost span which it needs. If it begins in one, it is empty and leads past that. */
+    public Rows.Page readAround(Rows.Query query, Function<Rows.Query, Rows.Page> read, Consumer<Span> skipped) {
+        for (Rows.Query asked = query; ; ) {
+            try {
+                Rows.Page page = read.apply(asked);
+                boolean isCut = page.resume() == null && !asked.end().equals(query.end());
+                return isCut ? new Rows.Page(page.versions(), asked.end()) : page;
+            } catch (HoleException hole) {
+                ByteString beyond = metBy(hole).to();
+                if (Keys.ORDER.compare(hole.key(), query.from()) > 0
+                        && !hole.key().equals(asked.end())) {
+                    asked = query.endingAt(hole.key());
+                    continue;
+                }
+                skipped.accept(new Span(hole.key(), beyond));
+                boolean goesOn = beyond.startsWith(query.prefix())
+                        && Long.compareUnsigned(Keys.position(beyond), query.lastPosition()) <= 0;
+                return new Rows.Page(List.of(), goesOn ? beyond : null);
+            }
+        }
+    }
+}
