@@ -35,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -71,6 +72,8 @@ public final class Main {
 
     public static void main(String[] args) {
         Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> abort(failure));
+        // Programs read the output too.
+        Locale.setDefault(Locale.ROOT);
         // The JVM turns every undecodable byte into this one character, which would make different keys the same.
         if (Arrays.stream(args).anyMatch(argument -> argument.contains("\uFFFD")) && !areAsGiven(args)) {
             String advice = "an argument is not UTF-8: give such bytes to txn as \"\\xNN\", or to put --file";

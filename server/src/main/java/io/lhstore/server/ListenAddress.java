@@ -39,15 +39,22 @@ final class ListenAddress {
                 || NetUtil.isValidIpV6Address(host);
     }
 
-    /** A machine may boot before its name server, or before its own name is entered there. */
-    static InetSocketAddress lookUp(Address listen) {
+    /**
+     * A machine may boot before its name server, or before its own name is entered there.
+     *
+     * @param isNew whether the node has never run, so that the name may be mistyped. Any other waits as long as it takes.
+     */
+    static InetSocketAddress lookUp(Address listen, boolean isNew) {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         InetSocketAddress socket = listen.resolve();
         if (socket.isUnresolved()) {
-            LOG.warn("the name {} is unknown: trying again for {} s", listen.host(), PATIENCE.toSeconds());
+            LOG.warn(
+                    "the name {} is unknown: trying again {}",
+                    listen.host(),
+                    isNew ? "for " + PATIENCE.toSeconds() + " s" : "until it is known");
         }
         while (socket.isUnresolved()) {
-            if (System.nanoTime() - deadline > 0) {
+            if (isNew && System.nanoTime() - deadline > 0) {
                 throw new CannotStartYetException("cannot listen on " + listen + ": unknown host", null);
             }
             LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(1));

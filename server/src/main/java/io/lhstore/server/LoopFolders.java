@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.storage.DataFolder;
@@ -26,6 +27,16 @@ record LoopFolders(Path root) {
                 .map(loop -> loop + 1)
                 .max()
                 .orElse(0);
+    }
+
+    /** That of the loop whose contents are damaged. The damage is thrown if it is in none. */
+    Path with(DamagedException damage) throws IOException {
+        for (int loop = 0; loop < Loops.MOST; loop++) {
+            if (DataFolder.has(of(loop), damage)) {
+                return of(loop);
+            }
+        }
+        throw damage;
     }
 
     /** The first loop's must be opened first, since it holds the whole against other processes. */

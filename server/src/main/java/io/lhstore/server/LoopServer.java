@@ -69,6 +69,10 @@ final class LoopServer implements AutoCloseable {
                         network, workers, folder.log(), folder.rows(), new SpillFiles(path.resolve("spill")), random));
     }
 
+    void guardTables() {
+        folder.guardTables();
+    }
+
     /** Completes once the node runs. A failure stops the loop instead. */
     CompletableFuture<Void> boot() {
         CompletableFuture<Void> booted = new CompletableFuture<>();

@@ -116,6 +116,7 @@ public final class NodeCommand implements Callable<Integer> {
 
     /** What the launcher runs, so that it needs no other module. */
     public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
         System.exit(new CommandLine(new NodeCommand()).execute(arguments));
     }
 
@@ -164,8 +165,9 @@ public final class NodeCommand implements Callable<Integer> {
             throw new IllegalArgumentException("a node needs --data DIR");
         }
         MemoryBudget budget = memory == null ? MemoryBudget.shareOfMachine(1) : usable(new MemoryBudget(memory));
-        NetworkConfig network = network(budget);
-        int count = loops(new LoopFolders(data), budget);
+        LoopFolders folders = new LoopFolders(data);
+        NetworkConfig network = network(budget, folders.count() == 0);
+        int count = loops(folders, budget);
         Member self = Member.newBuilder()
                 .setLoops(count == 1 ? 0 : count)
                 .setAddress(network.advertise().toString())
@@ -209,9 +211,9 @@ public final class NodeCommand implements Callable<Integer> {
         return usable;
     }
 
-    private NetworkConfig network(MemoryBudget budget) {
+    private NetworkConfig network(MemoryBudget budget, boolean isNew) {
         Address local = Address.parse(listen);
-        InetSocketAddress socket = ListenAddress.lookUp(local);
+        InetSocketAddress socket = ListenAddress.lookUp(local, isNew);
         if (tlsFolder == null && !insecure && !socket.getAddress().isLoopbackAddress()) {
             throw new IllegalArgumentException("refusing to listen on " + local
                     + " without TLS: give --tls DIR (see `lhstore certs`), or --insecure on a network that you trust");

@@ -14,16 +14,22 @@ import io.lhstore.server.os.ProcessEnd;
 import io.lhstore.server.os.ServiceManager;
 import io.lhstore.server.os.SpareCores;
 import io.lhstore.storage.DataFolder;
+import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.ReopenException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -40,26 +46,28 @@ final class NodeServer {
     /** What a JVM reports after SIGTERM. */
     private static final int TERMINATED = 143;
 
+    private static final Duration REOPENING_PAUSE = Duration.ofSeconds(1);
+
     private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
 
-    /** What stopped the node, and the folder of the loop that met it. */
-    private record Failure(Throwable cause, Path folder) {}
+    /** What stopped the node, and the thread that met it. */
+    private record Failure(Throwable cause, NodeLoop thread) {}
 
     private final NodeConfig config;
     private final Metrics metrics = new Metrics();
     private final NettyNetwork network;
-    private final List<LoopServer> loops;
+    private final List<NodeLoop> threads;
+    private final List<LoopServer> loops = new ArrayList<>();
     private final Monitor monitor;
     private final CompletableFuture<Failure> failure = new CompletableFuture<>();
+    private final Thread leaving = new Thread(this::handOver, "lhstore-leave");
 
-    private NodeServer(NodeConfig config, List<DataFolder> folders) {
+    private NodeServer(NodeConfig config, SortedMap<Integer, DataFolder> folders) {
         this.config = config;
-        List<NodeLoop> threads =
-                NodeLoop.forLoops(folders.size(), Runtime.getRuntime().availableProcessors());
+        threads = NodeLoop.forLoops(config.loops(), Runtime.getRuntime().availableProcessors());
         network = new NettyNetwork(threads, config.network(), metrics::requestTook);
-        loops = IntStream.range(0, folders.size())
-                .mapToObj(i -> new LoopServer(config, i, folders.get(i), threads.get(i), network.of(i), metrics))
-                .toList();
+        folders.forEach(
+                (i, folder) -> loops.add(new LoopServer(config, i, folder, threads.get(i), network.of(i), metrics)));
         monitor = new Monitor(
                 metrics,
                 this::read,
@@ -78,42 +86,59 @@ final class NodeServer {
             HeapPages.touchOnceInUse();
             EarlyClasses.loadInBackground();
         }
-        while (true) {
-            List<DataFolder> folders = new ArrayList<>();
+        for (boolean hasServed = false; ; ) {
             try {
-                open(config, folders);
+                NodeServer server = open(config);
+                hasServed = true;
+                server.serve(fits);
             } catch (DamagedException damage) {
-                folders.forEach(DataFolder::close);
-                mend(config.folders().of(folders.size()), damage);
-                continue;
+                mend(config.folders().with(damage), damage);
+            } catch (ReopenException | CannotStartYetException e) {
+                if (!(e instanceof ReopenException || (hasServed && Disk.isLackOfRoom(e)))) {
+                    throw e;
+                }
+                LOG.warn("starting again: {}", e.getMessage());
+                LockSupport.parkNanos(REOPENING_PAUSE.toNanos());
             }
-            if (fits) {
-                new MemoryMark(config.data()).write(config.memory());
-            }
-            folders.forEach(DataFolder::guardTables);
-            SpareCores.leaveToCompactions();
-            new NodeServer(config, folders).serve();
         }
     }
 
     /** Builds every loop's node from its folder, and leaves it at that. */
     static void replay(NodeConfig config) {
-        List<DataFolder> folders = new ArrayList<>();
-        open(config, folders);
         // All must fit at once.
-        var _ = new NodeServer(config, folders)
-                .loops.stream().map(LoopServer::replay).toList();
+        var _ = open(config).loops.stream().map(LoopServer::replay).toList();
     }
 
-    private static void open(NodeConfig config, List<DataFolder> opened) {
-        long memory = config.memory().storageBytes();
-        for (int loop = 0; loop < config.loops(); loop++) {
-            opened.add(config.folders()
-                    .open(loop, config.loops(), memory, config.settings().get(Setting.DISK_RESERVE_BYTES)));
-            if (loop == 0) {
-                config.folders().growTo(config.loops());
+    private static NodeServer open(NodeConfig config) {
+        LoopFolders folders = config.folders();
+        if (folders.count() > 0 && folders.count() < config.loops()) {
+            // A folder never loses a loop, and only a replay shows whether it is another node's.
+            NodeServer trial = open(config, loop -> DataFolder.hasContents(folders.of(loop)), () -> {});
+            try {
+                trial.loops.forEach(LoopServer::replay);
+            } finally {
+                trial.close();
             }
         }
+        return open(config, _ -> true, () -> folders.growTo(config.loops()));
+    }
+
+    private static NodeServer open(NodeConfig config, IntPredicate wanted, Runnable onceHeld) {
+        SortedMap<Integer, DataFolder> opened = new TreeMap<>();
+        long memory = config.memory().storageBytes();
+        long reserve = config.settings().get(Setting.DISK_RESERVE_BYTES);
+        try {
+            for (int loop : IntStream.range(0, config.loops()).filter(wanted).toArray()) {
+                opened.put(loop, config.folders().open(loop, config.loops(), memory, reserve));
+                if (loop == 0) {
+                    onceHeld.run();
+                }
+            }
+        } catch (RuntimeException e) {
+            opened.values().forEach(DataFolder::close);
+            throw e;
+        }
+        return new NodeServer(config, opened);
     }
 
     private static void mend(Path folder, DamagedException damage) throws IOException {
@@ -127,42 +152,61 @@ final class NodeServer {
         }
     }
 
-    /** Returns only after damage. Any other failure ends the process, without waiting for a disk that may hang. */
-    @SuppressWarnings("FutureReturnValueIgnored") // Every failure reaches `failure`.
-    private void serve() throws IOException {
-        loops.forEach(each -> watch(each.loop, each.path));
-        watch(network.loop(), config.data());
-        // The port opens only after the replay, so that clients turn to other nodes meanwhile.
-        all(LoopServer::boot)
-                .thenRun(() -> network.loop().later(() -> network.loop().guard(this::listen)));
+    /** Throws what has stopped it. Unless the node can boot again, that does not wait for a disk that may hang. */
+    private void serve(boolean fitsMemory) throws IOException {
+        loops.forEach(LoopServer::guardTables);
+        SpareCores.leaveToCompactions();
+        threads().forEach(this::watch);
+        CompletableFuture.anyOf(all(LoopServer::boot), failure).join();
+        if (!failure.isDone()) {
+            // The replay has shown that the folder is this node's.
+            if (fitsMemory) {
+                new MemoryMark(config.data()).write(config.memory());
+            }
+            // The port opens only after the replay, so that clients turn to other nodes meanwhile.
+            network.loop().later(() -> network.loop().guard(this::listen));
+        }
         Failure stop = failure.join();
         threads().forEach(thread -> thread.stopped().complete(null));
-        switch (stop.cause) {
-            case DamagedException damage -> {
-                threads()
-                        .forEach(thread -> thread.shutdownGracefully(0, 0, TimeUnit.SECONDS)
-                                .syncUninterruptibly());
-                monitor.close();
-                loops.forEach(LoopServer::close);
-                mend(stop.folder, damage);
-            }
-            case MisconfiguredException refusal
-            when !stop.folder.equals(config.data()) ->
-                throw new MisconfiguredException(refusal.getMessage() + " (says the loop in " + stop.folder + ")");
-            case RuntimeException other -> throw other;
-            default -> throw new CompletionException(stop.cause);
+        if (stop.cause instanceof DamagedException || stop.cause instanceof ReopenException) {
+            close();
         }
+        throw switch (stop.cause) {
+            case MisconfiguredException refusal -> withItsLoop(refusal, stop.thread);
+            case RuntimeException other -> other;
+            default -> new CompletionException(stop.cause);
+        };
+    }
+
+    private MisconfiguredException withItsLoop(MisconfiguredException refusal, NodeLoop thread) {
+        List<Path> folders = loops.stream()
+                .filter(each -> each.loop.equals(thread))
+                .map(each -> each.path)
+                .toList();
+        return folders.size() == 1 && !folders.contains(config.data())
+                ? new MisconfiguredException(refusal.getMessage() + " (says the loop in " + folders.getFirst() + ")")
+                : refusal;
+    }
+
+    private void close() {
+        threads().forEach(thread -> thread.stopped().complete(null));
+        threads()
+                .forEach(thread ->
+                        thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly());
+        // It would keep this boot's nodes on the heap.
+        Runtime.getRuntime().removeShutdownHook(leaving);
+        monitor.close();
+        loops.forEach(LoopServer::close);
     }
 
     /** That of the sockets comes first, since it hands work to the others. */
     private Stream<NodeLoop> threads() {
-        return Stream.concat(Stream.of(network.loop()), loops.stream().map(each -> each.loop))
-                .distinct();
+        return Stream.concat(Stream.of(network.loop()), threads.stream()).distinct();
     }
 
-    private void watch(NodeLoop thread, Path folder) {
+    private void watch(NodeLoop thread) {
         var _ = thread.stopped().exceptionally(cause -> {
-            failure.complete(new Failure(cause, folder));
+            failure.complete(new Failure(cause, thread));
             return null;
         });
     }
@@ -172,7 +216,7 @@ final class NodeServer {
     }
 
     private void listen() {
-        Runtime.getRuntime().addShutdownHook(new Thread(this::handOver, "lhstore-leave"));
+        Runtime.getRuntime().addShutdownHook(leaving);
         network.listen(monitor::serve)
                 .addListener(result -> network.loop().guard(() -> {
                     if (!result.isSuccess()) {

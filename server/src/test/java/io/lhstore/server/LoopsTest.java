@@ -123,6 +123,40 @@ class LoopsTest {
         assertThatIllegalStateException().isThrownBy(() -> cluster.start(1)).withMessageContaining("--loops 2");
     }
 
+    @Test
+    void damageCostsOnlyItsOwnLoopAmongThoseOfAThread() throws IOException {
+        LocalCluster cluster = LocalCluster.at(folder)
+                .up(small(2).nodes(1)
+                        .replicas(1)
+                        .buckets(2)
+                        .jvmOptions(
+                                node -> List.of("-XX:TieredStopAtLevel=1", "-Xmx256m", "-XX:ActiveProcessorCount=2")));
+        cluster.stop(1);
+        // Only the replay meets this.
+        Files.delete(cluster.data(1).resolve("current/LOG_END"));
+        cluster.start(1);
+
+        assertThat(cluster.data(1).resolve("damaged")).exists();
+        assertThat(cluster.data(1).resolve("loop-1/damaged")).doesNotExist();
+    }
+
+    @Test
+    void anotherNodesFolderGetsNoLoops() throws Exception {
+        LocalCluster cluster =
+                LocalCluster.at(folder).up(small(1).nodes(1).replicas(1).buckets(2));
+        cluster.stop(1);
+        String memory = Files.readString(cluster.data(1).resolve("memory"));
+
+        try (LoneNode other = new LoneNode(cluster.data(1).getParent(), "127.0.0.1", "-Xmx300m")) {
+            other.builder.command().replaceAll(word -> word.replace("--memory=512MiB", "--memory=1536MiB"));
+            other.builder.command().add("--loops=2");
+            assertThat(other.start().inputReader().lines()).anyMatch(line -> line.contains("Nothing was changed"));
+        }
+
+        assertThat(new LoopFolders(cluster.data(1)).count()).isOne();
+        assertThat(cluster.data(1).resolve("memory")).hasContent(memory);
+    }
+
     @KnownIssue("the least memory of all loops' rows")
     void aFoldersLoopsFitTheMemoryThatItIsStartedWith() throws IOException {
         Path data = folder.resolve("data");

@@ -93,6 +93,20 @@ class NamesTest {
         }
     }
 
+    @Test
+    void aNodeThatHasRunWaitsForItsNameWithoutADeadline() throws IOException {
+        Files.writeString(hosts(), "");
+        Files.createFile(Files.createDirectory(folder.resolve("data")).resolve("lhstore.lock"));
+        try (LoneNode node = named(0)) {
+            node.builder.redirectOutput(log().toFile());
+            node.start();
+            await().atMost(PATIENCE)
+                    .untilAsserted(() -> assertThat(log()).content().contains("until it is known"));
+            Files.writeString(hosts(), "127.0.0.1 db1.test\n");
+            awaitListening();
+        }
+    }
+
     private LoneNode named(int cacheSeconds) {
         return new LoneNode(
                 folder, "db1.test", "-Djdk.net.hosts.file=" + hosts(), "-Dsun.net.inetaddr.ttl=" + cacheSeconds);

@@ -3,6 +3,7 @@ package io.lhstore.storage;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -46,7 +47,7 @@ public record DamagedData(Path path) {
     }
 
     private static boolean says(Path file, long generation) throws IOException {
-        return Files.readString(file, ISO_8859_1).equals(text(generation));
+        return new String(BadSectors.readAll(file), ISO_8859_1).equals(text(generation));
     }
 
     private static String text(long generation) {

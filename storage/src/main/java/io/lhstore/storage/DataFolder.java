@@ -37,7 +37,7 @@ public final class DataFolder implements AutoCloseable {
     private static final String CURRENT = "current";
     private static final String CREATING = "creating";
     static final String LOG = "log";
-    private static final String LOG_END = "LOG_END";
+    static final String LOG_END = "LOG_END";
 
     /** Older folders do not say where their log ends. */
     private static final int FIRST_FORMAT_WITH_LOG_END = 4;
@@ -64,14 +64,12 @@ public final class DataFolder implements AutoCloseable {
         Disk.sync(lock.folder);
         FormatFile format = FormatFile.read(current);
         if (!Disk.exists(current.resolve(LOG))) {
-            throw new DamagedException(current + " has lost its log", null);
+            throw new DamagedException(current.toString(), "has lost its log");
         }
         if (format.version() < FIRST_FORMAT_WITH_LOG_END) {
             LogEnd.create(current.resolve(LOG_END), format.salt());
         }
-        if (format.version() < FormatFile.VERSION) {
-            new FormatFile(FormatFile.VERSION, format.salt()).write(current);
-        }
+        new FormatFile(FormatFile.VERSION, format.salt()).write(current);
         log = new SegmentedLog(current.resolve(LOG), current.resolve(LOG_END), format.salt(), disk);
         ParityFile parity = new ParityFile(current);
         parity.repair(CHECKED_AT_START_BYTES);
@@ -109,7 +107,18 @@ public final class DataFolder implements AutoCloseable {
 
     /** Whether a node has run on the folder. */
     public static boolean wasUsed(Path folder) {
-        return Files.exists(folder.resolve(CURRENT)) || Files.exists(folder.resolve(LOCK));
+        return hasContents(folder) || Files.exists(folder.resolve(LOCK));
+    }
+
+    /** If not, it opens as {@linkplain #wasEmpty empty}. */
+    public static boolean hasContents(Path folder) {
+        return Files.exists(folder.resolve(CURRENT));
+    }
+
+    /** Whether the damage is to that folder's contents. */
+    public static boolean has(Path folder, DamagedException damage) throws IOException {
+        return hasContents(folder)
+                && Path.of(damage.place()).startsWith(folder.toRealPath().resolve(CURRENT));
     }
 
     /** Repairs what {@link ParityFile its parity} can in a closed folder. Returns whether it changed anything. */

@@ -157,7 +157,7 @@ final class RocksRows implements Rows, AutoCloseable {
 
     static RocksRows open(Path folder, long memoryBytes, Disk disk) throws IOException {
         if (!Disk.exists(folder.resolve(VALUES))) {
-            throw new DamagedException(folder.resolve(VALUES) + " is missing", null);
+            throw new DamagedException(folder.resolve(VALUES).toString(), "is missing");
         }
         return open(openDatabase(folder.resolve(INDEX), memoryBytes, disk), folder, disk);
     }

@@ -21,6 +21,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
+import io.lhstore.storage.os.ReopenException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -192,8 +193,7 @@ class DamagedRowsTest {
         }
         long size = Files.size(table);
         int step = Integer.getInteger("step", 211);
-        // A flip in the format's version passes for a newer format.
-        for (long fromEnd = 1; fromEnd < 3000; fromEnd += fromEnd == 8 ? 5 : fromEnd < 8 ? 7 : step) {
+        for (long fromEnd = 1; fromEnd < 3000; fromEnd += fromEnd < 8 ? 7 : fromEnd < 13 ? 1 : step) {
             if (running) {
                 restart();
             }
@@ -319,7 +319,7 @@ class DamagedRowsTest {
         for (long at = 0; at < Files.size(table) / 2; at += 50_000) {
             FaultyDisk.flipBit(table, at, 0);
         }
-        assertThatThrownBy(this::refusedKeys).hasMessageContaining("start the node again");
+        assertThatThrownBy(this::refusedKeys).isInstanceOf(ReopenException.class);
         restart();
         assertThat(rows.holes().list()).isNotEmpty();
         mend();

@@ -133,16 +133,28 @@ class DataFolderTest {
         folder.reopen(path);
         assertThatThrownBy(() -> DataFolder.open(path, MEMORY_BYTES, 0)).hasMessageContaining("in use");
         assertThatThrownBy(() -> DataFolder.setAside(path)).hasMessageContaining("in use");
-        Process other = new ProcessBuilder(
+        Process other = openElsewhere("-Xmx256m");
+        assertThat(other.inputReader().lines()).anyMatch(line -> line.contains("in use"));
+        assertThat(other.waitFor()).isNotZero();
+    }
+
+    @Test
+    void opensWhereDigitsAreNotAscii() throws Exception {
+        Process other = openElsewhere("-Duser.language=fa");
+        assertThat(other.inputReader().lines()).noneMatch(line -> line.contains("Exception"));
+        assertThat(other.waitFor()).isZero();
+    }
+
+    private Process openElsewhere(String option) throws IOException {
+        return new ProcessBuilder(
                         ProcessHandle.current().info().command().orElseThrow(),
+                        option,
                         "-cp",
                         System.getProperty("java.class.path"),
                         Opener.class.getName(),
                         path.toString())
                 .redirectErrorStream(true)
                 .start();
-        assertThat(other.inputReader().lines()).anyMatch(line -> line.contains("in use"));
-        assertThat(other.waitFor()).isNotZero();
     }
 
     static final class Opener {
@@ -184,6 +196,24 @@ class DataFolderTest {
         Files.writeString(format.resolveSibling("FORMAT.new"), "left by a crash");
         checkContents();
         assertThat(format).hasContent(current).content().startsWith("lhstore data format 6\n");
+    }
+
+    @Test
+    void noBitOfTheFormatFileMatters() throws IOException {
+        fill();
+        Path file = files("FORMAT").getFirst();
+        FormatFile written = FormatFile.read(file.getParent());
+        for (int bit = 0; bit < Byte.SIZE * written.text().length(); bit++) {
+            Files.writeString(file, written.text());
+            FaultyDisk.flipBit(file, bit / Byte.SIZE, bit % Byte.SIZE);
+            assertThat(FormatFile.read(file.getParent())).isEqualTo(written);
+        }
+        checkContents();
+        assertThat(file).hasContent(written.text());
+
+        folder.close();
+        Files.writeString(file, new FormatFile(FormatFile.VERSION + 1, written.salt()).text());
+        assertRefused("run a newer lhstore");
     }
 
     private void assertRefused(String cause) {

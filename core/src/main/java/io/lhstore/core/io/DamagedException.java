@@ -6,7 +6,19 @@ import org.jspecify.annotations.Nullable;
 public final class DamagedException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    public DamagedException(String message, @Nullable Throwable cause) {
+    private final String place;
+
+    /** @param place the file or folder at fault. Only that says whose it is, since nodes may share a thread. */
+    public DamagedException(String place, String message, @Nullable Throwable cause) {
         super(message, cause);
+        this.place = place;
+    }
+
+    public DamagedException(String place, String problem) {
+        this(place, place + " " + problem, null);
+    }
+
+    public String place() {
+        return place;
     }
 }

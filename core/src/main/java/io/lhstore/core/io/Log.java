@@ -25,6 +25,11 @@ public interface Log {
      */
     void startAfresh();
 
+    /** Where it is kept, for a {@link DamagedException}. */
+    default String place() {
+        return "";
+    }
+
     /** The room that a batch of this size takes in the files. Any thread may ask. */
     default long bytesFor(long batchBytes) {
         return batchBytes;

@@ -129,7 +129,7 @@ final class Checkpoints {
             context.rows.writeReplayed(Math.max(rowsSequence, replayedSequence), false);
         });
         if (replayedSequence < rowsSequence) {
-            throw new DamagedException("the log is older than the rows", null);
+            throw new DamagedException(environment.log().place(), "the log is older than the rows", null);
         }
         context.rows.writeReplayed(replayedSequence, true);
         context.log.endReplay(replayedSequence, replayedBytes, replayedFileBytes);

@@ -106,12 +106,14 @@ public final class MemoryLog implements Log {
         }
         if (sequence < dropped || sequence > last()) {
             throw new DamagedException(
-                    "the log holds batches " + (dropped + 1) + " to " + last() + ", not those after " + sequence, null);
+                    place(),
+                    "the log holds batches " + (dropped + 1) + " to " + last() + ", not those after " + sequence,
+                    null);
         }
         for (Stored stored : batches) {
             if (stored.batch.getSequence() > sequence) {
                 if (!stored.readable) {
-                    throw new DamagedException("batch " + stored.batch.getSequence() + " is unreadable", null);
+                    throw new DamagedException(place(), "batch " + stored.batch.getSequence() + " is unreadable", null);
                 }
                 reader.accept(stored.batch);
             }

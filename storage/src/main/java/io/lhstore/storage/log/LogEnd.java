@@ -2,6 +2,7 @@ package io.lhstore.storage.log;
 
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.wire.LogBatch;
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.RidingFile;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,12 +48,20 @@ public final class LogEnd implements AutoCloseable {
         Disk.sync(file.resolveSibling("."));
     }
 
+    /** The log's salt, if the first mark is sound. */
+    public static OptionalLong saltOf(Path file) throws IOException {
+        ByteBuffer mark = ByteBuffer.wrap(Disk.exists(file) ? BadSectors.readAll(file) : new byte[0]);
+        return mark.limit() >= LogFrame.HEADER_BYTES && LogFrame.parseIntact(mark, mark.getLong(0)) != null
+                ? OptionalLong.of(mark.getLong(0))
+                : OptionalLong.empty();
+    }
+
     LogEnd(Path file, Path segments, long salt, Disk disk) throws IOException {
         this.file = file;
         this.salt = salt;
         this.disk = disk;
         if (!Disk.exists(file) || Files.size(file) < SLOTS * LogFrame.BLOCK) {
-            throw new DamagedException(file + " is missing or cut short", null);
+            throw new DamagedException(file.toString(), "is missing or cut short");
         }
         // The last process may have died between a write and its sync.
         Disk.sync(file);
@@ -67,7 +77,7 @@ public final class LogEnd implements AutoCloseable {
             }
         }
         if (marked < 0) {
-            throw new DamagedException(file + " is unreadable", null);
+            throw new DamagedException(file.toString(), "is unreadable");
         }
         channel = disk.openForBlocks(file);
         copies = new RidingFile(file, segments, disk);

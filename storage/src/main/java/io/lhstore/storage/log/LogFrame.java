@@ -1,7 +1,6 @@
 package io.lhstore.storage.log;
 
 import com.google.protobuf.CodedOutputStream;
-import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.storage.parity.Parity;
 import java.io.IOException;
@@ -80,7 +79,7 @@ public record LogFrame(long sequence, int length, int checksum, boolean hasParit
         return frame;
     }
 
-    private static @Nullable LogFrame parseIntact(ByteBuffer header, long salt) {
+    static @Nullable LogFrame parseIntact(ByteBuffer header, long salt) {
         if (header.getLong(0) != salt
                 || header.getInt(CHECKED_BYTES) != Parity.checksum(header.slice(0, CHECKED_BYTES))) {
             return null;
@@ -99,11 +98,7 @@ public record LogFrame(long sequence, int length, int checksum, boolean hasParit
         }
         ByteBuffer payload = body.slice(0, length);
         try {
-            LogBatch batch = payload.isDirect() ? LongBatches.parse(payload) : LogBatch.parseFrom(payload);
-            if (batch.getSequence() != sequence) {
-                throw new DamagedException("Log batch " + sequence + " calls itself " + batch.getSequence(), null);
-            }
-            return batch;
+            return payload.isDirect() ? LongBatches.parse(payload) : LogBatch.parseFrom(payload);
         } catch (IOException e) {
             throw new UncheckedIOException(
                     "Log batch " + sequence + " is intact, but this lhstore cannot decode it. The data was kept.", e);

@@ -1,7 +1,8 @@
 package io.lhstore.storage.log;
 
+import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.wire.LogBatch;
-import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.BadSectors;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
@@ -15,10 +16,12 @@ final class SegmentReader implements AutoCloseable {
     /** A longer one is read off the heap. */
     private static final int LONG_BATCH_BYTES = 16 << 20;
 
+    private final Path file;
     private final FileChannel channel;
     private final long salt;
 
     SegmentReader(Path file, long salt) throws IOException {
+        this.file = file;
         this.channel = FileChannel.open(file);
         this.salt = salt;
     }
@@ -30,13 +33,23 @@ final class SegmentReader implements AutoCloseable {
 
     @Nullable
     LogBatch batchAt(long offset, LogFrame frame) throws IOException {
+        LogBatch batch = decode(offset, frame);
+        if (batch != null && batch.getSequence() != frame.sequence()) {
+            throw new DamagedException(
+                    file.toString(), "has a batch " + frame.sequence() + " that calls itself " + batch.getSequence());
+        }
+        return batch;
+    }
+
+    private @Nullable LogBatch decode(long offset, LogFrame frame) throws IOException {
         long at = offset + LogFrame.HEADER_BYTES;
         if (frame.length() <= LONG_BATCH_BYTES) {
             return frame.decode(read(at, frame.bodyBytes()));
         }
         try (Arena arena = Arena.ofConfined()) {
             long length = Math.clamp(channel.size() - at, 0, frame.bodyBytes());
-            return frame.decode(Disk.read(channel, at, arena.allocate(length).asByteBuffer()));
+            return frame.decode(
+                    BadSectors.read(file, channel, at, arena.allocate(length).asByteBuffer()));
         }
     }
 
@@ -71,7 +84,8 @@ final class SegmentReader implements AutoCloseable {
 
     /** Shorter than asked at the end of the file. */
     private ByteBuffer read(long offset, int length) throws IOException {
-        return Disk.read(channel, offset, ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length)));
+        return BadSectors.read(
+                file, channel, offset, ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length)));
     }
 
     @Override

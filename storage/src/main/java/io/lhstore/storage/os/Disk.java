@@ -14,6 +14,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -32,8 +33,11 @@ public class Disk {
     private static final long FULL_BELOW_BYTES = 1 << 20;
     private static final int PIECE_BYTES = 1 << 20;
 
+    /** The text of EDQUOT. */
+    public static final String OVER_QUOTA = Libc.describe(122);
+
     /** ENOSPC, which a lack of inodes gives too, and EDQUOT. Neither need show in the free bytes. */
-    private static final List<String> LACKS_OF_ROOM = List.of(Libc.describe(28), Libc.describe(122));
+    private static final List<String> LACKS_OF_ROOM = List.of(Libc.describe(28), OVER_QUOTA);
 
     private final Path folder;
     private final FileStore store;
@@ -60,14 +64,18 @@ public class Disk {
 
     /** For writes of whole, aligned blocks, which bypass the page cache where the file system allows it. */
     public FileChannel openForBlocks(Path file) throws IOException {
+        return openForBlocks(file, store, WRITE);
+    }
+
+    static FileChannel openForBlocks(Path file, FileStore store, OpenOption use) throws IOException {
         if (LogFrame.BLOCK % store.getBlockSize() == 0) {
             try {
-                return FileChannel.open(file, WRITE, ExtendedOpenOption.DIRECT);
+                return FileChannel.open(file, use, ExtendedOpenOption.DIRECT);
             } catch (IOException | UnsupportedOperationException e) {
-                LOG.debug("No direct writes to {}", file, e);
+                LOG.debug("No direct access to {}", file, e);
             }
         }
-        return FileChannel.open(file, WRITE);
+        return FileChannel.open(file, use);
     }
 
     public void syncData(FileChannel file) throws IOException {

@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -54,7 +55,7 @@ public final class ParityFile {
     /** Begins with what was saved in the folder, if that is sound. */
     public ParityFile(Path folder) throws IOException {
         this.folder = folder;
-        byte[] saved = Disk.exists(folder.resolve(NAME)) ? Files.readAllBytes(folder.resolve(NAME)) : new byte[0];
+        byte[] saved = Disk.exists(folder.resolve(NAME)) ? BadSectors.readAll(folder.resolve(NAME)) : new byte[0];
         int length = saved.length - Integer.BYTES;
         ByteBuffer bytes = ByteBuffer.wrap(saved);
         if (length < 0 || bytes.getInt(length) != Parity.checksum(bytes.slice(0, length))) {
@@ -94,13 +95,14 @@ public final class ParityFile {
     private static boolean repair(Path file, Entry entry) throws IOException {
         try (FileChannel channel = FileChannel.open(file, READ, WRITE);
                 Arena arena = Arena.ofConfined()) {
-            ByteBuffer bytes =
-                    Disk.read(channel, 0, arena.allocate(entry.length).asByteBuffer());
+            ByteBuffer bytes = BadSectors.read(
+                    file, channel, 0, arena.allocate(entry.length).asByteBuffer());
             OptionalInt piece = Parity.checksum(bytes) == entry.checksum
                     ? OptionalInt.empty()
                     : Parity.repair(bytes, entry.parity, entry.checksum);
             if (piece.isPresent()) {
                 int at = piece.getAsInt();
+                BadSectors.clear(file);
                 Disk.write(channel, at, bytes.slice(at, Math.min(Parity.BYTES, entry.length - at)));
                 channel.force(false);
                 LOG.warn("{} was damaged after byte {}, and its parity has repaired it", file, at);

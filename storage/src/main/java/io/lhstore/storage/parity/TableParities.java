@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -88,6 +89,11 @@ public final class TableParities {
             Files.move(unfinished, parityOf(table), ATOMIC_MOVE);
         } catch (NoSuchFileException compacted) {
             LOG.debug("{} is gone already", table);
+        } catch (IOException e) {
+            if (!BadSectors.mayExplain(e.getMessage())) {
+                throw e;
+            }
+            LOG.warn("{} gets no parity: {}", table, e.getMessage());
         } finally {
             Files.deleteIfExists(unfinished);
         }
@@ -112,7 +118,7 @@ public final class TableParities {
     private static boolean repairs(Path table, Path parity) throws IOException {
         boolean hasChanged = false;
         try (FileChannel file = FileChannel.open(table, READ, WRITE)) {
-            ByteBuffer guards = ByteBuffer.wrap(Files.readAllBytes(parity));
+            ByteBuffer guards = ByteBuffer.wrap(BadSectors.readAll(parity));
             byte[] bytes = new byte[Stripe.BYTES];
             for (int number = 0; number < guards.limit() / Stripe.GUARD_BYTES; number++) {
                 long at = (long) number * Stripe.BYTES;

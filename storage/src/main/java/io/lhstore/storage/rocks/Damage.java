@@ -1,5 +1,7 @@
 package io.lhstore.storage.rocks;
 
+import io.lhstore.storage.os.BadSectors;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,12 +27,23 @@ public final class Damage {
 
     private Damage() {}
 
-    /** The table in that folder which a message of RocksDB calls damaged or missing, if any. */
+    /** The table in that folder which a message of RocksDB calls damaged, unreadable or missing, if any. */
     public static @Nullable Path tableIn(@Nullable String message, Path folder) {
         Matcher table = TABLE.matcher(String.valueOf(message));
-        return LOST_OR_ALTERED.matcher(String.valueOf(message)).find() && table.find()
+        return (LOST_OR_ALTERED.matcher(String.valueOf(message)).find() || isFailedRead(message)) && table.find()
                 ? folder.resolve(table.group())
                 : null;
+    }
+
+    /** It proves nothing by itself: the device may only have been away. */
+    public static boolean isFailedRead(@Nullable String message) {
+        return String.valueOf(message).contains("While pread") && BadSectors.mayExplain(message);
+    }
+
+    /** Whether the message is of a read that has met bad sectors in a table. They are zeros from now on. */
+    static boolean clearsBadSectors(@Nullable String message, Path folder) throws IOException {
+        Path table = tableIn(message, folder);
+        return isFailedRead(message) && table != null && BadSectors.clear(table);
     }
 
     public static boolean isOfUnnamedTable(@Nullable String message) {

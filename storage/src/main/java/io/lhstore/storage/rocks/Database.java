@@ -6,6 +6,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.storage.lookup.TableLookups;
 import io.lhstore.storage.lookup.Unflushed;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.ReopenException;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.os.UnusableFolderException;
 import java.io.IOException;
@@ -59,6 +60,7 @@ public final class Database {
 
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
     private static final long REVIEW_MILLIS = 200;
+    private static final int PAUSES_AFTER_FAILED_FLUSH = 5;
 
     /** Another thread may have salvaged the table first, or a read may have failed by chance. */
     private static final int FRUITLESS_SALVAGES = 3;
@@ -91,7 +93,7 @@ public final class Database {
             Executors.newSingleThreadScheduledExecutor(ThreadPriority.ORDINARY.threads("rows-index"));
     private final CompactionRoom room;
     private final Level0Merges merges;
-    private final DamagedCompactions damagedCompactions;
+    private final FailedJobs failedJobs;
     private final Arena listening = Arena.ofAuto();
     private volatile @Nullable Salvager salvager;
 
@@ -113,18 +115,19 @@ public final class Database {
             Manifest.mendName(folder);
         }
         if (!create && !Disk.exists(folder.resolve("CURRENT"))) {
-            throw new DamagedException(folder.resolve("CURRENT") + " is missing", null);
+            throw new DamagedException(folder.resolve("CURRENT").toString(), "is missing");
         }
         if (!create) {
             Manifest.check(folder);
+            TableVersions.mend(folder);
         }
         try {
             tuning = new Tuning(memoryBytes, disk.totalBytes(), create ? 0 : Disk.bytesIn(folder));
         } catch (RocksDBException e) {
             throw new IOException(explain(e), e);
         }
-        damagedCompactions = new DamagedCompactions();
-        damagedCompactions.listenTo(tuning.database.setListeners(List.of(listeners)), listening);
+        failedJobs = new FailedJobs();
+        failedJobs.listenTo(tuning.database.setListeners(List.of(listeners)), listening);
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {
             rocks = RocksDB.open(
@@ -134,7 +137,7 @@ public final class Database {
                     families);
         } catch (RocksDBException e) {
             tuning.close();
-            if (!create && Damage.isProvenBy(e)) {
+            if (!create && isDamage(e)) {
                 throw damaged(e);
             }
             throw Damage.isLastingDoubt(e)
@@ -199,7 +202,7 @@ public final class Database {
         for (int fruitless = 0; ; ) {
             try {
                 return read.call();
-            } catch (RocksDBException | DamagedException e) {
+            } catch (RocksDBException | DamagedException | ReopenException e) {
                 String report = String.valueOf(e.getMessage());
                 if (!Damage.namesDamagedTable(report)) {
                     throw e;
@@ -232,11 +235,8 @@ public final class Database {
     }
 
     /** A start can drop the table, so this is no reason to give up the folder. */
-    private UncheckedIOException notSalvaged(Exception cause) {
-        return new UncheckedIOException(
-                "Cannot read a table in " + folder + " (" + cause.getMessage()
-                        + "). The data was kept: start the node again, and it does without that table.",
-                new IOException(cause));
+    private ReopenException notSalvaged(Exception cause) {
+        return new ReopenException("A table in " + folder + " is damaged: " + cause.getMessage(), cause);
     }
 
     public void run(Action action) {
@@ -298,18 +298,37 @@ public final class Database {
     private void rescueCompactions() {
         try {
             if (salvager != null) {
-                damagedCompactions.take().forEach(this::salvage);
+                failedJobs.take().forEach(this::salvage);
             }
         } catch (RuntimeException e) {
             unsalvaged = e;
         }
         try {
+            repeatFailedFlush();
             room.compactRefusedInPieces();
             room.holdSpareRoom();
             merges.review(jobSizes.mergedLevel0Bytes());
         } catch (RocksDBException | IOException | UncheckedIOException e) {
             // As when RocksDB has taken the same tables. A failure that matters also fails writes.
             LOG.debug("A step of compaction is put off", e);
+        }
+    }
+
+    private void repeatFailedFlush() throws RocksDBException, IOException {
+        if (!failedJobs.takeFailedFlush()) {
+            return;
+        }
+        try {
+            // RocksDB rests for a second after a failure, and the disk counts as full meanwhile.
+            for (int pause = 0; pause < PAUSES_AFTER_FAILED_FLUSH; pause++) {
+                disk.awaitSpace();
+            }
+        } finally {
+            // Also before a closing, which waits for whoever waits for the flush.
+            try (FlushOptions options =
+                    new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
+                rocks.flush(options, List.of(versions, notes, state));
+            }
         }
     }
 
@@ -461,7 +480,7 @@ public final class Database {
     }
 
     /**
-     * RocksDB drops the subcode when it can't save its options, which is harmless to repeat. A table that meets a quota
+     * RocksDB drops the subcode when it can't save its options, which is harmless to repeat. A manifest that meets a quota
      * stops RocksDB until it is opened again, so waiting would not end.
      */
     static boolean isDiskFull(RocksDBException e) {
@@ -472,7 +491,21 @@ public final class Database {
     }
 
     public RuntimeException failure(RocksDBException e) {
-        return Damage.isProvenBy(e) ? damaged(e) : new UncheckedIOException(explain(e), new IOException(e));
+        try {
+            if (isDamage(e)) {
+                return damaged(e);
+            }
+        } catch (IOException diskFails) {
+            return new UncheckedIOException(diskFails.getMessage(), diskFails);
+        }
+        // Another thread may have cleared the sector at which a read has failed.
+        return Disk.isLackOfRoom(e) || Damage.isFailedRead(e.getMessage())
+                ? new ReopenException(explain(e), e)
+                : new UncheckedIOException(explain(e), new IOException(e));
+    }
+
+    private boolean isDamage(RocksDBException e) throws IOException {
+        return Damage.isProvenBy(e) || Damage.clearsBadSectors(e.getMessage(), folder);
     }
 
     private String explain(RocksDBException e) {
@@ -484,6 +517,6 @@ public final class Database {
     }
 
     private DamagedException damaged(RocksDBException e) {
-        return new DamagedException("The rows in " + folder + " are damaged: " + e.getMessage(), e);
+        return new DamagedException(folder.toString(), "The rows in " + folder + " are damaged: " + e.getMessage(), e);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.protobuf.CodedOutputStream;
 import io.lhstore.core.io.DamagedException;
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -76,7 +77,7 @@ final class Manifest {
     }
 
     static String name(Path folder) throws IOException {
-        return Files.readString(folder.resolve("CURRENT"), ISO_8859_1).strip();
+        return new String(BadSectors.readAll(folder.resolve("CURRENT")), ISO_8859_1).strip();
     }
 
     /** CURRENT only names the manifest, so it can be written anew if there is just one. */
@@ -90,7 +91,7 @@ final class Manifest {
         }
         Path current = folder.resolve("CURRENT");
         String content = manifests.getFirst() + "\n";
-        if (!Disk.exists(current) || !Files.readString(current, ISO_8859_1).equals(content)) {
+        if (!Disk.exists(current) || !new String(BadSectors.readAll(current), ISO_8859_1).equals(content)) {
             Files.writeString(current, content, ISO_8859_1);
         }
     }
@@ -102,10 +103,18 @@ final class Manifest {
             return;
         }
         ByteBuffer block = ByteBuffer.allocate(BLOCK_BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        try (FileChannel file = FileChannel.open(folder.resolve(name))) {
+        Path path = folder.resolve(name);
+        try (FileChannel file = FileChannel.open(path)) {
             for (long offset = 0; offset < file.size(); offset += BLOCK_BYTES) {
-                if (!isSound(Disk.read(file, offset, block.clear()))) {
-                    throw new DamagedException(folder.resolve(name) + " has a record whose checksum fails", null);
+                try {
+                    Disk.read(file, offset, block.clear());
+                } catch (IOException e) {
+                    // RocksDB would take zeros for padding, and go on without the records that were there.
+                    long page = BadSectors.explain(e, path, offset, BLOCK_BYTES).getFirst();
+                    throw new DamagedException(path.toString(), "is unreadable after byte " + page);
+                }
+                if (!isSound(block)) {
+                    throw new DamagedException(path.toString(), "has a record whose checksum fails");
                 }
             }
         }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Properties;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -106,8 +107,8 @@ public final class Tuning implements AutoCloseable {
         // A filter that has to be read from the disk costs as much as the block that it might spare.
         boolean skipsLastFilters = storedBytes > STORED_PER_FILTER_BYTE * cacheBytes * 2 / 3;
         // A table with a blanked block has fewer entries than it says, so compactions must not count them.
-        database = accepted(DBOptions.getDBOptionsFromProps(
-                parse("""
+        database = accepted(DBOptions.getDBOptionsFromProps(parse(
+                String.format(Locale.ROOT, """
                 atomic_flush=true
                 avoid_flush_during_shutdown=true
                 allow_concurrent_memtable_write=false
@@ -126,19 +127,20 @@ public final class Tuning implements AutoCloseable {
                 stats_persist_period_sec=0
                 max_manifest_space_amp_pct=%d
                 max_manifest_file_size=%d
-                """.formatted(FLUSHES, COMPACTIONS, MANIFEST_GROWTH_PERCENT, MIN_MANIFEST_BYTES))));
+                """, FLUSHES, COMPACTIONS, MANIFEST_GROWTH_PERCENT, MIN_MANIFEST_BYTES))));
         startThreads(1);
         files = new SstFileManager(Env.getDefault(), null, DELETED_BYTES_PER_SECOND, 2, DELETED_BYTES_PER_STEP);
         database.setSstFileManager(files);
         // Format 1 has tables in all of 16 levels. RocksDB merges them down, a few tables at a time.
-        versions = family(stageBytes / 2, """
+        versions =
+                family(stageBytes / 2, String.format(Locale.ROOT, """
                 comparator=leveldb.BytewiseComparator.u64ts
                 max_bytes_for_level_multiplier=8
                 num_levels=%d
                 prefix_extractor=rocksdb.FixedPrefix.%d
                 max_sequential_skip_in_iterations=64
                 optimize_filters_for_hits=%b
-                """.formatted(LEVELS, View.FILTERED_BYTES, skipsLastFilters));
+                """, LEVELS, View.FILTERED_BYTES, skipsLastFilters));
         small = family(stageBytes / 4, "");
     }
 
@@ -181,7 +183,8 @@ public final class Tuning implements AutoCloseable {
      * insertions one hint, so each searches from the one before. Without it, a key's second version searches from the top.
      */
     private ColumnFamilyOptions family(long memtable, String own) throws RocksDBException {
-        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(parse("""
+        return accepted(ColumnFamilyOptions.getColumnFamilyOptionsFromProps(
+                        parse(String.format(Locale.ROOT, """
                         write_buffer_size=%d
                         disable_auto_compactions=true
                         max_write_buffer_number=2
@@ -190,7 +193,7 @@ public final class Tuning implements AutoCloseable {
                         compression=kLZ4Compression
                         memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.0
                         memtable_max_range_deletions=200
-                        """.formatted(memtable) + own)))
+                        """, memtable) + own)))
                 .setTableFormatConfig(new BlockBasedTableConfig()
                         .setFormatVersion(TABLE_FORMAT)
                         .setChecksumType(ChecksumType.kXXH3)

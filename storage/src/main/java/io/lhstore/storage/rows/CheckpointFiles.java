@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.State;
@@ -172,10 +173,10 @@ public final class CheckpointFiles {
         ByteBuffer bytes = arena.allocate(name.getInt()).asByteBuffer();
         try {
             if (!Disk.exists(path)) {
-                throw new DamagedException(path + " is missing", null);
+                throw new DamagedException(path.toString(), "is missing");
             }
             try (FileChannel file = FileChannel.open(path)) {
-                Disk.read(file, 0, bytes);
+                BadSectors.read(path, file, 0, bytes);
             }
         } catch (IOException e) {
             throw failure(e);
@@ -183,7 +184,7 @@ public final class CheckpointFiles {
         CRC32C checksum = new CRC32C();
         checksum.update(bytes.duplicate());
         if (bytes.limit() < bytes.capacity() || (int) checksum.getValue() != name.getInt()) {
-            throw new DamagedException(path + " is cut short or fails its checksum", null);
+            throw new DamagedException(path.toString(), "is cut short or fails its checksum");
         }
         return bytes;
     }

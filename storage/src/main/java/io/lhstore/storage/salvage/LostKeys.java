@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.Span;
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,9 +41,9 @@ public final class LostKeys {
         if (!Disk.exists(file)) {
             return List.of();
         }
-        ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
+        ByteBuffer in = ByteBuffer.wrap(BadSectors.readAll(file));
         if (in.remaining() < Integer.BYTES || in.getInt() != checksum(in.slice())) {
-            throw new DamagedException(file + " fails its checksum", null);
+            throw new DamagedException(file.toString(), "fails its checksum");
         }
         return HoleLedger.decode(in).stream().map(Hole::span).toList();
     }

@@ -5,6 +5,7 @@ import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.parity.TableParities;
 import io.lhstore.storage.rocks.ClosedTables;
@@ -55,6 +56,10 @@ public final class TableSalvage {
 
     /** For a RocksDB that has refused to open. Returns whether it is worth another try. */
     public static boolean beforeOpening(Path folder, Disk disk, DamagedException refusal) throws IOException {
+        if (Damage.isFailedRead(refusal.getMessage())) {
+            // The next try meets the zeros that have replaced the bad sectors.
+            return true;
+        }
         Path named = Damage.tableIn(refusal.getMessage(), folder);
         if (named == null && !Damage.isOfUnnamedTable(refusal.getMessage())) {
             return false;
@@ -68,6 +73,7 @@ public final class TableSalvage {
             if (table == null || table.hasState()) {
                 return false;
             }
+            BadSectors.clear(table.path());
             TableSalvage salvage =
                     new TableSalvage(folder, disk, new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0)));
             if (!salvage.parities.repair(table.path()) && !salvage.blankBadBlocks(table, refusal.getMessage())) {
@@ -109,11 +115,14 @@ public final class TableSalvage {
         try (TableKeys keys = new TableKeys(table)) {
             keys.verify();
         } catch (RocksDBException e) {
-            salvage(database, table.path(), e.getMessage());
+            if (salvage(database, table.path(), e.getMessage()) && Damage.isFailedRead(e.getMessage())) {
+                check(database, table);
+            }
         }
     }
 
-    /** * For a table of the open RocksDB, which may have been salvaged or compacted since it was found damaged.
+    /**
+     * For a table of the open RocksDB, which may have been salvaged or compacted since it was found damaged.
      *
      * @param report RocksDB's message, if there is one
      * @return whether anything has changed
@@ -126,15 +135,18 @@ public final class TableSalvage {
                 .orElse(null);
         if (table == null) {
             return false;
-        } else if (table.hasState()) {
-            throw new DamagedException(path + " is damaged: " + report, null);
         }
         try {
+            if (!BadSectors.clear(path) && Damage.isFailedRead(report)) {
+                return false;
+            } else if (table.hasState()) {
+                throw new DamagedException(path.toString(), "is damaged: " + report);
+            }
             if (parities.repair(path)) {
                 return true;
             }
             database.lookups.leaveToRocksDb(path);
-            return blankBadBlocks(table, report) || database.rewrite(table);
+            return blankBadBlocks(table, report) || Damage.isFailedRead(report) || database.rewrite(table);
         } catch (RocksDBException e) {
             throw database.failure(e);
         } catch (IOException e) {

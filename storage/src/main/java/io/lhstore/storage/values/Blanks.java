@@ -2,6 +2,7 @@ package io.lhstore.storage.values;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -44,7 +45,7 @@ public final class Blanks {
         long bytes = 0;
         for (int i = 0; i < places.size(); i += 2) {
             int offset = places.getInt(i);
-            bytes += Disk.write(file.channel, offset, ValueFile.erased(file.address(offset), places.getInt(i + 1)));
+            bytes += file.write(offset, ValueFile.erased(file.address(offset), places.getInt(i + 1)));
         }
         return bytes;
     }
@@ -62,7 +63,7 @@ public final class Blanks {
 
     /** Null unless a whole list was saved. Before that, nothing has been written over. */
     static @Nullable Blanks load(Path path) throws IOException {
-        ByteBuffer in = ByteBuffer.wrap(Disk.exists(path) ? Files.readAllBytes(path) : new byte[0]);
+        ByteBuffer in = ByteBuffer.wrap(Disk.exists(path) ? BadSectors.readAll(path) : new byte[0]);
         if (in.remaining() < 2 * Integer.BYTES || in.getInt() != checksum(in.array())) {
             return null;
         }

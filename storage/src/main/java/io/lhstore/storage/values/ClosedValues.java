@@ -1,6 +1,7 @@
 package io.lhstore.storage.values;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ public final class ClosedValues {
         try (FileChannel file = FileChannel.open(path)) {
             ByteBuffer record = ByteBuffer.allocate(ValueFile.HEADER_BYTES + key.size() + valueBytes);
             int offset = (int) address;
-            return ValueLog.valueIn(Disk.read(file, offset, record), address, key);
+            return ValueLog.valueIn(BadSectors.read(path, file, offset, record), address, key);
         }
     }
 }

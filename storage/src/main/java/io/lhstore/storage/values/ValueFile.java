@@ -3,8 +3,8 @@ package io.lhstore.storage.values;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.CachedPages;
-import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -33,6 +33,7 @@ public final class ValueFile {
     public final Range range;
 
     final FileChannel channel;
+    private final Path path;
 
     /** For {@link CachedPages}. */
     final int descriptor;
@@ -53,6 +54,7 @@ public final class ValueFile {
         this.range = range;
         this.id = id;
         this.channel = channel;
+        this.path = path;
         descriptor = CachedPages.open(path);
     }
 
@@ -118,6 +120,11 @@ public final class ValueFile {
 
     /** Fills the buffer, or as much of it as the file has, and flips it. */
     public ByteBuffer read(int offset, ByteBuffer into) throws IOException {
-        return Disk.read(channel, offset, into);
+        return BadSectors.read(path, channel, offset, into);
+    }
+
+    /** Writes the buffer from its start, and returns its length. */
+    int write(int offset, ByteBuffer bytes) throws IOException {
+        return BadSectors.write(path, channel, offset, bytes);
     }
 }

@@ -399,7 +399,7 @@ public final class ValueLog implements AutoCloseable {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.
     private void write(ValueFile file, int offset, ByteBuffer bytes) {
-        bytesWritten += whenThereIsRoom(bytes.limit(), () -> Disk.write(file.channel, offset, bytes.rewind()));
+        bytesWritten += whenThereIsRoom(bytes.limit(), () -> file.write(offset, bytes.rewind()));
     }
 
     private <T> T whenThereIsRoom(long bytes, Disk.Write<T> write) {
