@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Tally;
@@ -34,6 +35,7 @@ final class ContinuousWork implements Carrier.Work {
     private final Store store;
     private final Crew crew;
     private final ThreadFactory threads;
+    private final Map<String, Long> marksSeen;
     private volatile List<Chore> chores = List.of();
     private volatile @Nullable PointTaker taker;
 
@@ -44,7 +46,8 @@ final class ContinuousWork implements Carrier.Work {
     private long shownVersion;
     private PointsProgress shown = PointsProgress.getDefaultInstance();
 
-    ContinuousWork(Store store, Crew crew, ThreadFactory threads) {
+    ContinuousWork(Store store, Crew crew, ThreadFactory threads, Map<String, Long> marksSeen) {
+        this.marksSeen = marksSeen;
         this.store = store;
         this.crew = crew;
         this.threads = threads;
@@ -56,7 +59,7 @@ final class ContinuousWork implements Carrier.Work {
         tally.use(plan.getUrl());
         PointArchive archive = new PointArchive(Archive.at(plan.getUrl()));
         PointTaker points = new PointTaker(store, archive, crew, job, tally);
-        Pruner pruner = new Pruner(archive, System::nanoTime);
+        Pruner pruner = new Pruner(archive, System::nanoTime, marksSeen);
         Chore pruning = new Chore("dropping old points", _ -> show(pruner.prune(plan.getKeepMillis(), nowMillis)));
         taker = points;
         chores = List.of(
@@ -108,7 +111,7 @@ final class ContinuousWork implements Carrier.Work {
                         ThreadLocalRandom.current().nextLong(),
                         () -> Errand.newBuilder().setMerge(errand.get())))
                 .toList();
-        return new Dispatcher(crew, Errand.newBuilder().setUrl(url).build(), tally, parts)
+        return new Dispatcher(crew, Errand.newBuilder().setUrl(url).setOthersMayTake(true).build(), tally, parts)
                 .gently(1).run(_ -> {}).stream().map(Dispatcher.Result::state).toList();
     }
 

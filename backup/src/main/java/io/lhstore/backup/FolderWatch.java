@@ -23,7 +23,8 @@ import java.util.function.Consumer;
 
 /**
  * Gives up on work in a folder whose mount hangs. The work's own calls can't have a deadline, since a large file may
- * take minutes to sync. So while the work stands still, a call that is always quick is made beside it.
+ * take minutes to sync. So while the work stands still, a call that is always quick is made beside it. An S3 bucket is
+ * watched only for work that is tried again anyway, since other work must outwait a failure of S3 itself.
  */
 public final class FolderWatch {
     /** The folder may be sound for every other node. */
@@ -37,18 +38,21 @@ public final class FolderWatch {
 
     private static final int LOOKS = 15;
 
+    /** Each request to S3 costs money, and a continuous backup stands still between its points. */
+    private static final int LOOKS_PER_REQUEST = 5;
+
     private final ThreadFactory threads;
     private final Duration patience;
-    private final Consumer<Path> probe;
+    private final Consumer<String> probe;
 
     /** When each probe began that has not ended. */
-    private final Map<Path, Long> probes = new ConcurrentHashMap<>();
+    private final Map<String, Long> probes = new ConcurrentHashMap<>();
 
     FolderWatch(ThreadFactory threads) {
         this(threads, Duration.ofSeconds(30), FolderWatch::touch);
     }
 
-    public FolderWatch(ThreadFactory threads, Duration patience, Consumer<Path> probe) {
+    public FolderWatch(ThreadFactory threads, Duration patience, Consumer<String> probe) {
         this.threads = threads;
         this.patience = patience;
         this.probe = probe;
@@ -59,12 +63,16 @@ public final class FolderWatch {
      * the mount answers, and then finds its tally abandoned.
      */
     public <T> T run(String url, Tally tally, Callable<T> work) throws IOException {
+        return run(url, false, tally, work);
+    }
+
+    <T> T run(String url, boolean watchesS3, Tally tally, Callable<T> work) throws IOException {
         FutureTask<T> task = new FutureTask<>(work);
         tally.use(url);
-        requireAnswers(tally);
+        requireAnswers(tally, watchesS3);
         threads.newThread(task).start();
         try {
-            return await(task, tally);
+            return await(task, tally, watchesS3);
         } catch (InterruptedException e) {
             task.cancel(true);
             throw new InterruptedIOException();
@@ -73,65 +81,66 @@ public final class FolderWatch {
         }
     }
 
-    private <T> T await(FutureTask<T> task, Tally tally)
+    private <T> T await(FutureTask<T> task, Tally tally, boolean watchesS3)
             throws StuckException, InterruptedException, ExecutionException {
-        while (true) {
+        for (int still = 0; ; ) {
             var before = tally.state();
             try {
                 return task.get(patience.toNanos() / LOOKS, TimeUnit.NANOSECONDS);
             } catch (TimeoutException e) {
                 if (tally.state().equals(before)) {
-                    requireAnswers(tally);
-                    folders(tally).forEach(this::startProbe);
+                    requireAnswers(tally, watchesS3);
+                    places(tally, watchesS3 && ++still % LOOKS_PER_REQUEST == 0).forEach(this::startProbe);
                 }
             }
         }
     }
 
-    private void startProbe(Path folder) {
-        if (probes.putIfAbsent(folder, System.nanoTime()) == null) {
+    private void startProbe(String place) {
+        if (probes.putIfAbsent(place, System.nanoTime()) == null) {
             threads.newThread(() -> {
                         try {
-                            probe.accept(folder);
+                            probe.accept(place);
                         } finally {
-                            probes.remove(folder);
+                            probes.remove(place);
                         }
                     })
                     .start();
         }
     }
 
-    private static List<Path> folders(Tally tally) {
-        List<Path> folders = new ArrayList<>();
-        for (String url : tally.places()) {
-            if (url.startsWith("file:") && Archive.at(url) instanceof FolderArchive(Path folder)) {
-                folders.add(folder);
+    /** All places in an S3 bucket count as one, so that the next point's work is refused at once. */
+    private static List<String> places(Tally tally, boolean withS3) {
+        return tally.places().stream()
+                .filter(url -> url.startsWith("file:///") || (withS3 && url.startsWith("s3://")))
+                .map(url -> url.replaceFirst("^(s3://[^/]*)/.*", "$1"))
+                .toList();
+    }
+
+    private void requireAnswers(Tally tally, boolean ofS3) throws StuckException {
+        for (String place : places(tally, ofS3)) {
+            Long began = probes.get(place);
+            if (began != null && System.nanoTime() - began > patience.toNanos()) {
+                tally.abandon();
+                throw new StuckException("%s has not answered for %d s: check %s".formatted(
+                        place.replaceFirst("^file://", ""),
+                        patience.toSeconds(),
+                        place.startsWith("s3:") ? "the server, and the way to it" : "its mount"));
             }
-        }
-        return folders;
-    }
-
-    private void requireAnswers(Tally tally) throws StuckException {
-        for (Path folder : folders(tally)) {
-            requireAnswer(folder, tally);
-        }
-    }
-
-    private void requireAnswer(Path folder, Tally tally) throws StuckException {
-        Long began = probes.get(folder);
-        if (began != null && System.nanoTime() - began > patience.toNanos()) {
-            tally.abandon();
-            throw new StuckException(
-                    "%s has not answered for %d s: check its mount".formatted(folder, patience.toSeconds()));
         }
     }
 
     /** No cache answers for the free space of a network's file system. */
-    private static void touch(Path folder) {
+    private static void touch(String place) {
         try {
-            FileChannel.open(folder).close();
-            Files.getFileStore(folder).getUsableSpace();
-        } catch (IOException e) {
+            Archive archive = Archive.at(place);
+            if (archive instanceof FolderArchive(Path folder)) {
+                FileChannel.open(folder).close();
+                Files.getFileStore(folder).getUsableSpace();
+            } else {
+                var _ = archive.child("lhstore-probe").list();
+            }
+        } catch (IOException | IllegalArgumentException e) {
             // An error is an answer, and the work meets it too.
         }
     }

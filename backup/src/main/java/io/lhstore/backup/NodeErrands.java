@@ -41,6 +41,9 @@ public final class NodeErrands {
     private final Map<Long, Running> errands = new HashMap<>();
     private final Map<Try, Thread> carriers = new HashMap<>();
 
+    /** It outlasts the tries at a continuous backup, which a full place ends every few seconds. */
+    private final Map<String, Long> marksSeen = new ConcurrentHashMap<>();
+
     /** By their timeout in milliseconds. That of 0 has the default one, and stays open. */
     private final Map<Long, Store> stores = new ConcurrentHashMap<>();
 
@@ -90,7 +93,7 @@ public final class NodeErrands {
                                     job,
                                     new WatchedWork(
                                             job.hasContinuous()
-                                                    ? new ContinuousWork(store(), crew, threads)
+                                                    ? new ContinuousWork(store(), crew, threads, marksSeen)
                                                     : new RestoreWork(crew)),
                                     _ -> {})
                             .run();
@@ -159,13 +162,14 @@ public final class NodeErrands {
             try {
                 Crew crew = new Nodes(lease::awaitAsking);
                 ErrandState done = watch.run(
-                        errand.getUrl(),
+                        errand.getUrl(), errand.getOthersMayTake(),
                         tally,
                         () -> Errands.run(errand, store(errand.getTimeoutMillis()), crew, tally));
                 end = Response.newBuilder().setErrand(done).build();
             } catch (NoSuchFileException e) {
-                end = refusal(
-                        e.getMessage() + ": no such file or folder at " + address + ", and every node must see it");
+                String cause = e.getMessage() + ": no such file or folder at " + address + ", and every node must see it";
+                // A new backup must fail, since it may be its director that has made the folder on an empty mount point.
+                end = errand.getOthersMayTake() || errand.hasRead() ? trouble(cause, true) : refusal(cause);
             } catch (PlaceRefusedException | AccessDeniedException | FolderWatch.StuckException e) {
                 end = trouble(Errands.explain(e), true);
             } catch (IOException | RuntimeException | Error e) {
@@ -201,7 +205,7 @@ public final class NodeErrands {
 
         @Override
         public void run(ClusterJob job, Tally tally) throws IOException {
-            watch.run(job.getRestore().getUrl(), tally, () -> {
+            watch.run(job.getRestore().getUrl(), job.hasContinuous(), tally, () -> {
                 work.run(job, tally);
                 return job;
             });

@@ -35,6 +35,21 @@ class FolderWatchTest {
     }
 
     @Test
+    void aSilentS3EndsOnlyTheWorkThatIsTriedAgain() throws IOException {
+        CompletableFuture<String> s3 = new CompletableFuture<>();
+        FolderWatch watch = new FolderWatch(Thread::new, Duration.ofMillis(100), _ -> s3.join());
+        try {
+            assertThatThrownBy(() -> watch.run("s3://b/links/1", true, new Tally(), s3::get))
+                    .hasMessageContaining("s3://b has not answered");
+            assertThatThrownBy(() -> watch.run("s3://b/links/2", true, new Tally(), () -> "begun"))
+                    .isInstanceOf(FolderWatch.StuckException.class);
+            assertThat(watch.run("s3://b/monday", new Tally(), () -> "begun")).isEqualTo("begun");
+        } finally {
+            s3.complete("back");
+        }
+    }
+
+    @Test
     void workThatStandsStillGoesOnWhileTheFolderAnswers() throws IOException {
         CountDownLatch probes = new CountDownLatch(2);
         FolderWatch watch = new FolderWatch(Thread::new, Duration.ofSeconds(15), _ -> probes.countDown());

@@ -1,5 +1,12 @@
 package io.lhstore.cli;
 
+import io.lhstore.client.admin.UnfitNodeException;
+import io.lhstore.protocol.wire.PartLabel;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.client.RefusedException;
+import io.lhstore.protocol.Range;
+import io.lhstore.backup.format.PartFile;
+import io.lhstore.client.admin.Copying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -54,6 +61,7 @@ class ContinuousBackupTest {
                     .ok();
             awaitPoint(store);
 
+            assertANodeWithoutTheFolderOnlyStepsBack(store);
             BackupTest.fill(store, 2);
             store.observers().define("index");
             store.transact(tx -> {
@@ -134,6 +142,18 @@ class ContinuousBackupTest {
                         .containsExactly(new Observers.Notification("index", Key.of("pending")));
             }
         }
+    }
+
+    private void assertANodeWithoutTheFolderOnlyStepsBack(Store store) {
+        Copying copying = store.admin().copying();
+        String node = Copying.workers(copying.layout()).getFirst();
+        PartLabel label = PartFile.label(1, 1, 0, store.timestamp(), Range.ALL);
+        Errand.Builder part = Errand.newBuilder().setUrl("file://" + folder.resolve("unmounted"));
+        part.getSaveBuilder().setFile(PartFile.name(label, 1)).setLabel(label).setTimestamp(label.getTimestamp());
+
+        assertThatThrownBy(() -> copying.run(node, part.setId(1).build(), _ -> {})).isInstanceOf(RefusedException.class);
+        assertThatThrownBy(() -> copying.run(node, part.setId(2).setOthersMayTake(true).build(), _ -> {}))
+                .isInstanceOf(UnfitNodeException.class);
     }
 
     private static long awaitPoint(Store store) {

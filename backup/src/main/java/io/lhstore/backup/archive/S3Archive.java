@@ -280,18 +280,25 @@ final class S3Archive implements Archive {
             }
             sendPiece();
             try {
-                ask(s3 -> s3.completeMultipartUpload(
-                        end -> end.bucket(bucket).key(key).uploadId(id).multipartUpload(all -> all.parts(pieces))));
+                ask(s3 -> {
+                    String tag = s3.completeMultipartUpload(
+                        end -> end.bucket(bucket).key(key).uploadId(id).multipartUpload(all -> all.parts(pieces))).eTag();
+                    // S3 sends its 200 before it has done the work, and only the body tells the outcome.
+                    if (tag == null && !isThere(s3)) {
+                        throw new UncheckedIOException(new IOException("the end of an upload got an empty answer"));
+                    }
+                    return key;
+                });
             } catch (PlaceRefusedException e) {
                 // After a lost reply, the next attempt finds no such upload. Nobody else writes to this name.
-                if (!isThere()) {
+                if (!ask(this::isThere)) {
                     throw e;
                 }
             }
         }
 
-        private boolean isThere() throws IOException {
-            return ask(s3 -> s3.listObjectsV2(list -> list.bucket(bucket).prefix(key))).contents().stream()
+        private boolean isThere(S3Client s3) {
+            return s3.listObjectsV2(list -> list.bucket(bucket).prefix(key)).contents().stream()
                     .anyMatch(object -> object.key().equals(key) && object.size() == sent);
         }
 

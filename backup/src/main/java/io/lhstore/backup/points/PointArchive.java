@@ -152,12 +152,8 @@ public final class PointArchive {
             if (publish(after)) {
                 Set<String> names = index.list();
                 long newest = newestOf(names);
-                for (String name : names) {
-                    Matcher old = VERSION.matcher(name);
-                    if (old.lookingAt() && !isKept(Long.parseLong(old.group(1)), newest)) {
-                        index.delete(name);
-                    }
-                }
+                // One more stays, to be deleted when the place has no room for another file.
+                deleteSpare(names, newest - 1);
                 if (isKept(after.version(), newest)) {
                     return after;
                 }
@@ -171,7 +167,7 @@ public final class PointArchive {
         try {
             won = index.claim(name(catalog.version()), bytes);
         } catch (IOException | IllegalArgumentException e) {
-            if (!emptyBefore(catalog.version() - 1)) {
+            if (!makeRoom(catalog.version() - 1)) {
                 throw e;
             }
             won = index.claim(name(catalog.version()), bytes);
@@ -182,16 +178,31 @@ public final class PointArchive {
         return won;
     }
 
-    /** Makes room in a full place, for the catalog that drops its points. The names stay taken, for writers that are late. */
-    private boolean emptyBefore(long version) {
+    /** Returns whether there was any. */
+    private boolean deleteSpare(Set<String> names, long newest) throws IOException {
+        boolean any = false;
+        for (String name : names) {
+            Matcher old = VERSION.matcher(name);
+            if (old.lookingAt() && !isKept(Long.parseLong(old.group(1)), newest)) {
+                index.delete(name);
+                any = true;
+            }
+        }
+        return any;
+    }
+
+    /** In a full place, for the catalog that drops its points. The names that are kept stay taken, for writers that are late. */
+    private boolean makeRoom(long version) {
+        boolean deleted = false;
         try {
             Set<String> names = index.list();
-            for (long old = version - 1; names.contains(name(old)); old--) {
+            deleted = deleteSpare(names, version);
+            for (long old = version - 1; isKept(old, version) && names.contains(name(old)); old--) {
                 index.write(name(old), _ -> {});
             }
             return names.contains(name(version - 1));
         } catch (IOException | IllegalArgumentException e) {
-            return false;
+            return deleted;
         }
     }
 

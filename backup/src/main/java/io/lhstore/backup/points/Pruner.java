@@ -16,9 +16,10 @@ public final class Pruner {
     private final LongSupplier nanos;
 
     /** When each reader's mark was first seen. */
-    private final Map<String, Long> seen = new HashMap<>();
+    private final Map<String, Long> seen;
 
-    public Pruner(PointArchive archive, LongSupplier nanos) {
+    public Pruner(PointArchive archive, LongSupplier nanos, Map<String, Long> seen) {
+        this.seen = seen;
         this.archive = archive;
         this.nanos = nanos;
     }

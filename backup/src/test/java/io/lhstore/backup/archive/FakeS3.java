@@ -25,6 +25,7 @@ final class FakeS3 implements AutoCloseable {
     final AtomicInteger slowDowns = new AtomicInteger();
     final AtomicBoolean stallAPiece = new AtomicBoolean();
     final AtomicBoolean loseACompletion = new AtomicBoolean();
+    final AtomicBoolean skipACompletion = new AtomicBoolean();
     final AtomicBoolean breakADownload = new AtomicBoolean();
     final AtomicBoolean breakAListing = new AtomicBoolean();
     volatile String brokenListing = "<ListBucketResult><Contents>";
@@ -121,7 +122,10 @@ final class FakeS3 implements AutoCloseable {
     }
 
     private void complete(HttpExchange x, String name) throws IOException {
-        if (pieces.isEmpty()) {
+        if (skipACompletion.getAndSet(false)) {
+            send(x, 200, "");
+            return;
+        } else if (pieces.isEmpty()) {
             error(x, 404, "NoSuchUpload");
             return;
         }

@@ -52,6 +52,17 @@ class S3FaultsTest {
     }
 
     @Test
+    void anUploadWhoseEndGetsAnEmptyAnswerIsEndedAgain() throws IOException {
+        Archive archive = archive();
+        server.skipACompletion.set(true);
+
+        archive.write("file", out -> out.write(new byte[9 << 20]));
+
+        assertThat(server.skipACompletion).isFalse();
+        assertThat(archive.list()).containsExactly("file");
+    }
+
+    @Test
     void aFileOfKeysMayBeEmptyForAMoment() throws Exception {
         Archive archive = archive();
         Files.writeString(folder.resolve("keys"), "");

@@ -1,5 +1,6 @@
 package io.lhstore.backup.points;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -46,7 +47,7 @@ class LargeCatalogTest {
                 points.read(),
                 points.change(catalog -> catalog.begin(new Catalog.Draft(1, false))),
                 points.read(),
-                new Pruner(points, () -> 0).prune((POINTS - 10) * 1000L, Long.MAX_VALUE / 2));
+                new Pruner(points, () -> 0, new HashMap<>()).prune((POINTS - 10) * 1000L, Long.MAX_VALUE / 2));
         System.out.println(held.stream().map(catalog -> catalog.points().size()).toList());
     }
 

@@ -1,5 +1,6 @@
 package io.lhstore.backup.points;
 
+import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -187,14 +188,46 @@ class PointFaultsTest {
         }
         director.addPoint();
         millis += keep;
+        // Another writer has taken the room of the spare catalog.
+        files.remove(files.ceilingKey(URL + "/points/catalog."));
         int room = files.size();
         MemoryArchive full = new MemoryArchive(files, URL, _ -> {}, _ -> files.size() < room);
-        Pruner pruner = new Pruner(new PointArchive(full), () -> 0);
+        Pruner pruner = new Pruner(new PointArchive(full), () -> 0, new HashMap<>());
 
         assertThatThrownBy(() -> pruner.prune(keep, millis)).hasMessageContaining("No space");
         assertThat(files.size()).isLessThan(room);
         assertThat(pruner.prune(keep, millis).points()).hasSize(3);
         assertWhole(calm);
+    }
+
+    @Test
+    void aPlaceThatRefusesEvenAnEmptyFileTakesAShorterTimeAndDropsItsPoints() throws IOException {
+        keep = 100_000;
+        Director director = new Director(calm);
+        director.rounds(24);
+        int room = files.size();
+        PointArchive full = new PointArchive(new MemoryArchive(files, URL, _ -> assertWhole(calm), _ -> files.size() < room));
+
+        keep = 2000;
+        full.change(catalog -> catalog.keeping(keep));
+
+        assertThat(new Pruner(full, () -> 0, new HashMap<>()).prune(keep, millis).points()).hasSize(3);
+        assertTidy(director);
+    }
+
+    @Test
+    void aDeadReadersMarkRunsOutThoughEachTryIsShort() throws IOException {
+        Director director = new Director(calm);
+        director.rounds(1);
+        new Reading(calm, Reading.NEWEST, new Tally()).close();
+        Map<String, Long> seen = new HashMap<>();
+
+        for (Duration time : List.of(Duration.ZERO, Mark.LASTS, Mark.LASTS.plusSeconds(1))) {
+            assertThat(director.points.index().list()).anyMatch(name -> Mark.of(name).isPresent());
+            new Pruner(director.points, time::toNanos, seen).prune(keep, millis);
+        }
+
+        assertThat(director.points.index().list()).noneMatch(name -> Mark.of(name).isPresent());
     }
 
     @Test
@@ -205,7 +238,7 @@ class PointFaultsTest {
         long room = bytesUsed();
         PointArchive full = new PointArchive(
                 new MemoryArchive(files, URL, _ -> assertWhole(calm), more -> bytesUsed() + more <= room));
-        Pruner pruner = new Pruner(full, () -> 0);
+        Pruner pruner = new Pruner(full, () -> 0, new HashMap<>());
 
         keep = 2000;
         full.change(catalog -> catalog.keeping(keep));
@@ -278,7 +311,7 @@ class PointFaultsTest {
                 .containsExactlyInAnyOrderElementsOf(
                         catalog.links().stream().map(Catalog.Link::id).toList());
         assertThat(director.points.index().list())
-                .hasSizeLessThan(10)
+                .hasSizeLessThan(11)
                 .noneMatch(name -> Mark.of(name).isPresent());
         assertWhole(director.place);
     }
@@ -321,7 +354,7 @@ class PointFaultsTest {
         Director(MemoryArchive place) throws IOException {
             this.place = place;
             points = new PointArchive(place);
-            pruner = new Pruner(points, () -> TimeUnit.MILLISECONDS.toNanos(millis));
+            pruner = new Pruner(points, () -> TimeUnit.MILLISECONDS.toNanos(millis), new HashMap<>());
             points.claim(CLUSTER, keep);
         }
 
