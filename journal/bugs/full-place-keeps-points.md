@@ -12,4 +12,5 @@ A spare file was not built: it would have to grow with the catalog, as the old v
 **Test.** `PointFaultsTest.aPlaceWithNoByteFreeTakesAShorterTimeAndDropsItsPoints` failed without the fix. `aDirectorThatIsPausedWhileVersionsAreEmptiedUndoesNothing` fails if they are deleted.
 On a real tmpfs with no byte free, `--keep 2s` was taken, room came back, and points resumed.
 
-**Not covered.** A place that refuses even an empty file, such as one with no inode left.
+**A place that refuses even an empty file**, such as one with no inode left, can't have its versions emptied. So a ninth version stays, which no writer trusts, and is deleted first.
+Each new version makes another one spare. `aPlaceThatRefusesEvenAnEmptyFileTakesAShorterTimeAndDropsItsPoints` shows it in memory. It was not tried on a real file system.

@@ -1,6 +1,5 @@
 package io.lhstore.backup;
 
-import java.util.Map;
 import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Tally;
@@ -20,6 +19,7 @@ import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.PointsProgress;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -111,7 +111,11 @@ final class ContinuousWork implements Carrier.Work {
                         ThreadLocalRandom.current().nextLong(),
                         () -> Errand.newBuilder().setMerge(errand.get())))
                 .toList();
-        return new Dispatcher(crew, Errand.newBuilder().setUrl(url).setOthersMayTake(true).build(), tally, parts)
+        return new Dispatcher(
+                        crew,
+                        Errand.newBuilder().setUrl(url).setOthersMayTake(true).build(),
+                        tally,
+                        parts)
                 .gently(1).run(_ -> {}).stream().map(Dispatcher.Result::state).toList();
     }
 

@@ -155,7 +155,7 @@ final class Dispatcher {
                         .mergeFrom(parts.get(part).errand().get().build())
                         .setId(ThreadLocalRandom.current().nextLong())
                         .setSkipUnavailable(job.getSkipUnavailable())
-.setOthersMayTake(job.getOthersMayTake())
+                        .setOthersMayTake(job.getOthersMayTake())
                         // Two tries share the timeout. What may be skipped gets only one.
                         .setTimeoutMillis(
                                 Math.ceilDiv(job.getTimeoutMillis(), alone || job.getSkipUnavailable() ? 1 : 2))

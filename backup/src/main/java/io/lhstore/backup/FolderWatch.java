@@ -9,7 +9,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -122,10 +121,11 @@ public final class FolderWatch {
             Long began = probes.get(place);
             if (began != null && System.nanoTime() - began > patience.toNanos()) {
                 tally.abandon();
-                throw new StuckException("%s has not answered for %d s: check %s".formatted(
-                        place.replaceFirst("^file://", ""),
-                        patience.toSeconds(),
-                        place.startsWith("s3:") ? "the server, and the way to it" : "its mount"));
+                throw new StuckException("%s has not answered for %d s: check %s"
+                        .formatted(
+                                place.replaceFirst("^file://", ""),
+                                patience.toSeconds(),
+                                place.startsWith("s3:") ? "the server, and the way to it" : "its mount"));
             }
         }
     }

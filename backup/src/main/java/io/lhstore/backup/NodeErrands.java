@@ -162,13 +162,16 @@ public final class NodeErrands {
             try {
                 Crew crew = new Nodes(lease::awaitAsking);
                 ErrandState done = watch.run(
-                        errand.getUrl(), errand.getOthersMayTake(),
+                        errand.getUrl(),
+                        errand.getOthersMayTake(),
                         tally,
                         () -> Errands.run(errand, store(errand.getTimeoutMillis()), crew, tally));
                 end = Response.newBuilder().setErrand(done).build();
             } catch (NoSuchFileException e) {
-                String cause = e.getMessage() + ": no such file or folder at " + address + ", and every node must see it";
-                // A new backup must fail, since it may be its director that has made the folder on an empty mount point.
+                String cause =
+                        e.getMessage() + ": no such file or folder at " + address + ", and every node must see it";
+                // A new backup must fail, since it may be its director that has made the folder on an empty mount
+                // point.
                 end = errand.getOthersMayTake() || errand.hasRead() ? trouble(cause, true) : refusal(cause);
             } catch (PlaceRefusedException | AccessDeniedException | FolderWatch.StuckException e) {
                 end = trouble(Errands.explain(e), true);

@@ -108,8 +108,11 @@ final class PointTaker {
         }
         Archive folder = archive.folder(draft.id());
         folder.create();
-        Errand errand =
-                Errand.newBuilder().setId(draft.id()).setUrl(folder.url()).setOthersMayTake(last != null).build();
+        Errand errand = Errand.newBuilder()
+                .setId(draft.id())
+                .setUrl(folder.url())
+                .setOthersMayTake(last != null)
+                .build();
         BackupJob backup = new BackupJob(store, folder, crew, errand, tally);
         if (parent != null && last != null) {
             backup.follow(parent, parts(last, layout));

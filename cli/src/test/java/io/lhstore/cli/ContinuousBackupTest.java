@@ -1,27 +1,27 @@
 package io.lhstore.cli;
 
-import io.lhstore.client.admin.UnfitNodeException;
-import io.lhstore.protocol.wire.PartLabel;
-import io.lhstore.protocol.wire.Errand;
-import io.lhstore.client.RefusedException;
-import io.lhstore.protocol.Range;
-import io.lhstore.backup.format.PartFile;
-import io.lhstore.client.admin.Copying;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.PartFile;
 import io.lhstore.backup.points.PointArchive;
 import io.lhstore.backup.points.Reading;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Copying;
+import io.lhstore.client.admin.UnfitNodeException;
 import io.lhstore.client.backup.ContinuousBackup;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.ContinuousPlans;
+import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -151,8 +151,10 @@ class ContinuousBackupTest {
         Errand.Builder part = Errand.newBuilder().setUrl("file://" + folder.resolve("unmounted"));
         part.getSaveBuilder().setFile(PartFile.name(label, 1)).setLabel(label).setTimestamp(label.getTimestamp());
 
-        assertThatThrownBy(() -> copying.run(node, part.setId(1).build(), _ -> {})).isInstanceOf(RefusedException.class);
-        assertThatThrownBy(() -> copying.run(node, part.setId(2).setOthersMayTake(true).build(), _ -> {}))
+        assertThatThrownBy(() -> copying.run(node, part.setId(1).build(), _ -> {}))
+                .isInstanceOf(RefusedException.class);
+        assertThatThrownBy(() ->
+                        copying.run(node, part.setId(2).setOthersMayTake(true).build(), _ -> {}))
                 .isInstanceOf(UnfitNodeException.class);
     }
 

@@ -281,8 +281,9 @@ final class S3Archive implements Archive {
             sendPiece();
             try {
                 ask(s3 -> {
-                    String tag = s3.completeMultipartUpload(
-                        end -> end.bucket(bucket).key(key).uploadId(id).multipartUpload(all -> all.parts(pieces))).eTag();
+                    String tag = s3.completeMultipartUpload(end ->
+                                    end.bucket(bucket).key(key).uploadId(id).multipartUpload(all -> all.parts(pieces)))
+                            .eTag();
                     // S3 sends its 200 before it has done the work, and only the body tells the outcome.
                     if (tag == null && !isThere(s3)) {
                         throw new UncheckedIOException(new IOException("the end of an upload got an empty answer"));

@@ -1,6 +1,5 @@
 package io.lhstore.backup.points;
 
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +25,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -206,12 +206,16 @@ class PointFaultsTest {
         Director director = new Director(calm);
         director.rounds(24);
         int room = files.size();
-        PointArchive full = new PointArchive(new MemoryArchive(files, URL, _ -> assertWhole(calm), _ -> files.size() < room));
+        PointArchive full =
+                new PointArchive(new MemoryArchive(files, URL, _ -> assertWhole(calm), _ -> files.size() < room));
 
         keep = 2000;
         full.change(catalog -> catalog.keeping(keep));
 
-        assertThat(new Pruner(full, () -> 0, new HashMap<>()).prune(keep, millis).points()).hasSize(3);
+        assertThat(new Pruner(full, () -> 0, new HashMap<>())
+                        .prune(keep, millis)
+                        .points())
+                .hasSize(3);
         assertTidy(director);
     }
 
@@ -223,11 +227,13 @@ class PointFaultsTest {
         Map<String, Long> seen = new HashMap<>();
 
         for (Duration time : List.of(Duration.ZERO, Mark.LASTS, Mark.LASTS.plusSeconds(1))) {
-            assertThat(director.points.index().list()).anyMatch(name -> Mark.of(name).isPresent());
+            assertThat(director.points.index().list())
+                    .anyMatch(name -> Mark.of(name).isPresent());
             new Pruner(director.points, time::toNanos, seen).prune(keep, millis);
         }
 
-        assertThat(director.points.index().list()).noneMatch(name -> Mark.of(name).isPresent());
+        assertThat(director.points.index().list())
+                .noneMatch(name -> Mark.of(name).isPresent());
     }
 
     @Test
