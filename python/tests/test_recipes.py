@@ -1,6 +1,8 @@
 import asyncio
+import functools
 import math
 import os
+import threading
 import time
 from datetime import UTC, datetime, timedelta
 
@@ -8,6 +10,7 @@ import pytest
 from conftest import eventually
 
 import lhstore
+from lhstore._runs import Runs
 from lhstore.recipes import Combiner, Counter, DueQueue, Index
 
 
@@ -133,3 +136,17 @@ def test_a_queue_takes_another_stores_transaction(cluster, store, row):
         other.transact(lambda tx: queue.finish(tx, claims))
     assert [claim.item for claim in claims] == [b"item"]
     assert store.transact(queue.is_empty)
+
+
+def test_a_fold_that_passes_its_deadline_is_halved(store, row, monkeypatch):
+    monkeypatch.setattr("lhstore.aio._observers.Runs", functools.partial(Runs, deadline=3))
+    counts, keys = Combiner(store, row, 1), [(row, str(i)) for i in range(10)]
+    counts.define()
+    store.transact(lambda tx: counts.add(tx, dict.fromkeys(keys, 1)))
+    over = threading.Event()
+    try:
+        with counts.run(lambda _, changes: len(changes) <= 5 or over.wait()):
+            eventually(lambda: len(store.transact(lambda tx: tx.get_all(keys))) == len(keys))
+    finally:
+        over.set()
+        store.observers.drop(row)

@@ -112,17 +112,24 @@ class _Folds:
 
     @contextlib.asynccontextmanager
     async def guard(self, slot: Key) -> AsyncIterator[None]:
-        """What the listener writes is unknown beforehand, so a slot's folds halve after one that was too large."""
+        """What the listener needs is unknown beforehand, so a slot's folds halve after one too large or too slow."""
         async with self._turn(slot[0]) if self._is_queue(slot[0]) else contextlib.nullcontext():
             try:
                 yield
             except LimitError:
-                if len(self._sizes) >= _SIZES_KEPT:
-                    self._sizes.clear()
-                self._sizes[slot] = max(1, self._taken.get(slot, 0) // 2)
+                self._halve(slot)
+                raise
+            except asyncio.CancelledError:
+                if slot in self._taken:
+                    self._halve(slot)
                 raise
             finally:
                 self._taken.pop(slot, None)
+
+    def _halve(self, slot: Key) -> None:
+        if len(self._sizes) >= _SIZES_KEPT:
+            self._sizes.clear()
+        self._sizes[slot] = max(1, self._taken.get(slot, 0) // 2)
 
     @contextlib.asynccontextmanager
     async def _turn(self, queue: bytes) -> AsyncIterator[None]:

@@ -230,11 +230,14 @@ final class ObserverWorker implements Observers.Worker {
         UnavailableException abandon() {
             Transaction open = attempt;
             if (open != null) {
-                open.rollback();
                 if (KeyKind.of(notice) != KeyKind.PAGE) {
+                    if (function instanceof LateStarter own) {
+                        own.overdue(subject(notice));
+                    }
                     strays.add(subject(notice));
                     returned.thenRun(() -> strays.remove(subject(notice)));
                 }
+                open.rollback();
             }
             task.cancel(true);
             handOver.cancel(true);

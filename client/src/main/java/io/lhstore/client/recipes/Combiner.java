@@ -18,6 +18,7 @@ import io.lhstore.protocol.Timestamps;
 import java.io.ByteArrayOutputStream;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -140,33 +141,66 @@ public final class Combiner {
 
     /** Folds until the worker is closed, and tells the listener. If that throws, the fold is tried again later. */
     public Observers.Worker run(int concurrency, Listener listener) {
-        FoldTurns turns = new FoldTurns(FoldTurns.TURN_MILLIS);
-        Map<Key, Integer> sizes = new ConcurrentHashMap<>();
-        LateStarter function = (transaction, slot) -> {
-            // A backfill or a trigger may name any key.
-            if (name.equals(CombinerQueues.ownerOf(slot.row()))) {
-                turns.take(Key.of(slot.row()), () -> fold(transaction, slot, listener, sizes));
-            }
-        };
-        return store.observers().run(name, concurrency, function);
+        return run(concurrency, Observers.DEFAULT_RUN_DEADLINE, listener);
     }
 
-    /** What the listener writes is unknown beforehand, so a slot's folds halve after one that was too large. */
-    private void fold(Transaction transaction, Key slot, Listener listener, Map<Key, Integer> sizes) {
-        Map<Key, BigInteger> sums = new LinkedHashMap<>();
-        try {
-            boolean more = dequeue(transaction, slot, sizes.getOrDefault(slot, KEYS_PER_FOLD), sums);
-            apply(transaction, sums, listener);
-            transaction.commit();
-            if (!more) {
-                sizes.remove(slot);
+    Observers.Worker run(int concurrency, Duration deadline, Listener listener) {
+        return store.observers().run(name, concurrency, deadline, new Folds(listener));
+    }
+
+    /** One worker's. What the listener needs is unknown beforehand, so a slot's folds halve after one that was too large or slow. */
+    private final class Folds implements LateStarter {
+        private final FoldTurns turns = new FoldTurns(FoldTurns.TURN_MILLIS);
+        private final Map<Key, Integer> sizes = new ConcurrentHashMap<>();
+
+        /** The keys in each slot's present fold. */
+        private final Map<Key, Integer> taken = new ConcurrentHashMap<>();
+
+        private final Listener listener;
+
+        Folds(Listener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void accept(Transaction transaction, Key slot) {
+            // A backfill or a trigger may name any key.
+            if (name.equals(CombinerQueues.ownerOf(slot.row()))) {
+                turns.take(Key.of(slot.row()), () -> fold(transaction, slot));
             }
-        } catch (LimitExceededException e) {
+        }
+
+        private void fold(Transaction transaction, Key slot) {
+            Map<Key, BigInteger> sums = new LinkedHashMap<>();
+            try {
+                boolean more = dequeue(transaction, slot, sizes.getOrDefault(slot, KEYS_PER_FOLD), sums);
+                taken.put(slot, sums.size());
+                apply(transaction, sums, listener);
+                transaction.commit();
+                if (!more) {
+                    sizes.remove(slot);
+                }
+            } catch (LimitExceededException e) {
+                halve(slot, sums.size());
+                throw e;
+            } finally {
+                taken.remove(slot, sums.size());
+            }
+        }
+
+        @Override
+        public void overdue(Key slot) {
+            Integer keys = taken.remove(slot);
+            if (keys != null) {
+                halve(slot, keys);
+            }
+        }
+
+        private void halve(Key slot, int keys) {
             if (sizes.size() >= SIZES_KEPT) {
                 sizes.clear();
             }
-            sizes.put(slot, Math.max(1, sums.size() / 2));
-            throw e;
+            sizes.put(slot, Math.max(1, keys / 2));
         }
     }
 
