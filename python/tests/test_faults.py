@@ -272,7 +272,7 @@ def test_what_older_nodes_would_ignore_is_refused_until_the_upgrade_has_ended(th
             lambda: store.observers.backlog(observer),
             lambda: store.observers.define(observer, observer),
         ]
-        relay.level = store._cluster._level = 4
+        relay.level = store._cluster.level = 4
         for call in calls:
             with pytest.raises(lhstore.RefusedError, match="feature level 5: finish upgrading"):
                 await call()

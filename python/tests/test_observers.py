@@ -2,6 +2,7 @@ import asyncio
 import sys
 import threading
 import time
+from types import SimpleNamespace
 
 import pytest
 from conftest import eventually
@@ -182,3 +183,24 @@ def test_observers_are_not_idle_while_a_backfill_runs(store, monkeypatch):
     monkeypatch.setattr(Cluster, "ask", with_backfill)
     with pytest.raises(lhstore.UnavailableError):
         store.observers.await_idle(1)
+
+
+def test_a_run_that_is_slower_than_the_timeout_is_rerun_with_its_turn(store, observer, monkeypatch):
+    kept = []
+    skipped = 0
+
+    def slow(tx, row, column):
+        nonlocal skipped
+        turns = tx._attempt._turns
+        kept.append(bool(turns.held) and turns._kept_until > clock.monotonic() + 1000)
+        tx.put(observer, "busy", b"slow")
+        if len(kept) == 1:
+            store.transact(lambda other: other.put(observer, "busy", b"fast"))
+            skipped = 1000
+
+    clock = SimpleNamespace(monotonic=lambda: time.monotonic() + skipped)
+    monkeypatch.setattr("lhstore._turns.time", clock)
+    with store.observers.run(observer, slow):
+        store.transact(lambda tx: tx.trigger(observer, observer))
+        eventually(lambda: store.observers.backlog(observer) == 0)
+    assert kept == [False, True]

@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -124,3 +125,20 @@ def test_a_reader_that_keeps_losing_takes_the_turn_of_what_it_reads(store, row):
     store.transact(copy, serializable=True)
     assert held == [set(), set(), set(), {(row.encode(), b"")}]
     assert store.transact(lambda tx: tx.get(row + " copy")) == b"3"
+
+
+@pytest.mark.parametrize("listed", [False, True])
+def test_a_slow_reader_of_many_busy_rows_takes_the_turns_of_all(store, row, listed):
+    rows = [f"{row} {i}" for i in range(1024)]
+    held = []
+
+    def total(tx):
+        found = [list(tx.list(each)) for each in rows] if listed else tx.get_all([(each, "") for each in rows])
+        tx.put(row, "", b"%d" % len(found))
+        held.append(len(tx._attempt._turns.held))
+        if len(held) < 4:
+            time.sleep(0.4)
+            store.transact(lambda other: other.put(rows[len(held)], "", b""))
+
+    store.transact(total, serializable=True)
+    assert held[3:] == [len(rows) + 1]

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
@@ -302,9 +301,10 @@ class Attempt:
         if turns and response.coordinated.HasField("refused"):
             self.new_turn = turns.want(keys[response.coordinated.refused], self._start)
             self.new_turn |= turns.want_all_if_costly(values, self._start)
-        elif turns and response.coordinated.HasField("read_turn"):
+        elif turns and self._reads and response.coordinated.HasField("read_turn"):
             changed = response.coordinated.read_turn
-            self.new_turn = turns.want_for_read((changed.row, changed.column), self._start)
+            self.new_turn = turns.want_for_read((changed.row, changed.column), self._reads.turns(), self._start)
+            self.new_turn |= turns.want_all_if_costly(values, self._start)
         raise failure(response)
 
     def _open_writes(self) -> Writes:
@@ -419,14 +419,13 @@ class Attempt:
 class Attempts:
     """Decides whether a transaction runs again, and when."""
 
-    def __init__(self, cluster: Cluster, admission: asyncio.Semaphore, serializable: bool) -> None:
+    def __init__(self, cluster: Cluster, admission: asyncio.Semaphore, serializable: bool, is_run: bool) -> None:
         self._cluster = cluster
         self._serializable = serializable
         self._latest: Attempt | None = None
         self._abandoned = False
         self._admission = admission
-        self._turns = Turns(cluster)
-        self._deadline = time.monotonic() + cluster.timeout
+        self._turns = Turns(cluster, is_run)
         self._failures = 0
 
     def next(self) -> Attempt:
@@ -455,10 +454,7 @@ class Attempts:
     async def may_rerun(self, attempt: Attempt, error: BaseException) -> bool:
         """Ends an attempt that has failed. Only one that surely did not commit is ever run again."""
         attempt.close()
-        if (
-            not (attempt.beaten and isinstance(error, ConflictError | TooOldError))
-            or time.monotonic() >= self._deadline
-        ):
+        if not (attempt.beaten and isinstance(error, ConflictError | TooOldError)) or self._turns.seconds_left() <= 0:
             return False
         if not attempt.new_turn:
             self._failures += 1

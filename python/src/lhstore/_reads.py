@@ -10,6 +10,8 @@ from lhstore._writes import MOST_KEYS
 
 #: A node checks a span in one go, so none is much longer than a page.
 _SPAN_KEYS = 4096
+#: A turn on this column counts for its whole row.
+_WHOLE_ROW = b"\xfflhrow\xff"
 
 
 class Trail:
@@ -46,6 +48,10 @@ class Reads:
         """If they would break the limit, it notes none, and they must not be shown."""
         _check(len(self.keys) + len(self.trails) + sum(key not in self.keys for key in keys))
         self.keys.update(keys)
+
+    def turns(self) -> set[Key]:
+        """Those that keep all writers away from these reads."""
+        return self.keys | {(trail.row, _WHOLE_ROW) for trail in self.trails}
 
     def guarded_by(self, turns: Collection[Key]) -> set[Key]:
         """The turns that may keep writers away from these reads."""

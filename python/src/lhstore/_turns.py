@@ -1,6 +1,7 @@
 """Places in the queues of keys that others are writing too."""
 
 import asyncio
+import math
 import time
 from collections.abc import Collection
 
@@ -9,7 +10,11 @@ from lhstore._net._cluster import Cluster
 from lhstore._notices import OBSERVERS_ROW
 from lhstore._schema import Request
 
-_MOST_KEYS = 1024
+_MOST_KEYS = 8192
+_MOST_KEYS_BELOW_LEVEL_6 = 1024
+_MOST_WRITTEN = 1024
+#: The rows of four of the largest indexes.
+_MOST_READ = 4096
 _RENEWAL_SECONDS = 0.3
 _FREE_CHANGED_READS = 2
 #: A function that takes this many times as long as all its earlier runs together may hang, and loses its turns.
@@ -23,35 +28,56 @@ _FIRST_ALLOWANCE_BYTES = 64 << 10
 class Turns:
     """One transaction's turns, over all its attempts. They decide who tries next, never who commits."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, is_run: bool = False) -> None:
+        """An observer's run has a deadline of its own, so its function's time does not count against the timeout."""
         self.wanted: set[Key] = set()
         self.held: set[Key] = set()
         #: The start of the first attempt. The oldest goes first, so nobody starves.
         self.ticket = 0
         self._cluster = cluster
-        self._changed_reads = 0
+        self._is_run = is_run
+        self._began = time.monotonic()
+        self._changed: list[Key] = []
         #: It grows fourfold with each conflict for which it was too small, lest the transaction starve.
         self._allowance_bytes = _FIRST_ALLOWANCE_BYTES
-        self._running_since = self._ran_seconds = self._kept_until = 0.0
+        self._running_since = self._ran_seconds = self._last_run_seconds = self._kept_until = 0.0
         self._renewal: asyncio.TimerHandle | None = None
+
+    def seconds_left(self) -> float:
+        """For which it may still be run again."""
+        return self._began + self._cluster.timeout + self._is_run * self._ran_seconds - time.monotonic()
 
     def want(self, key: Key, start: int) -> bool:
         """False if the key has been met before, or there is no room for it: then turns alone won't help."""
         self.ticket = self.ticket or start
         if key in self.wanted or len(self.wanted) >= _MOST_KEYS or key[0] == OBSERVERS_ROW:
             return False
+        if len(self.wanted) >= _MOST_KEYS_BELOW_LEVEL_6 and self._cluster.level < 6:
+            return False
         self.wanted.add(key)
         return True
 
-    def want_for_read(self, key: Key, start: int) -> bool:
-        """Counts an attempt whose reads had changed. Turns make readers queue, so only one that may starve takes them."""
-        self._changed_reads += 1
-        return self._changed_reads > _FREE_CHANGED_READS and self.want(key, start)
+    def want_for_read(self, changed: Key, all_read: Collection[Key], start: int) -> bool:
+        """After an attempt whose reads had changed. Says whether it wants a new turn.
+
+        Turns make readers queue, so only one that may be starving takes them, and those of all its reads only if that
+        of the changed one may not do.
+        """
+        is_another = changed not in self._changed
+        self._changed.append(changed)
+        is_last_chance = len(self._changed) > 1 and self.seconds_left() <= 2 * self._last_run_seconds
+        if len(self._changed) <= _FREE_CHANGED_READS and not is_last_chance:
+            return False
+        is_new = self.want(changed, start)
+        if len(all_read) <= _MOST_READ and (is_last_chance or (is_another and self._ran_seconds >= _COSTLY_SECONDS)):
+            is_new |= self._want_all(all_read, start)
+        return is_new
 
     def want_all_if_costly(self, keys: Collection[Key], start: int) -> bool:
         """For one that can't afford to find its hot keys one attempt at a time. Says whether any is new."""
-        if self._ran_seconds < _COSTLY_SECONDS or len(keys) > _MOST_KEYS:
-            return False
+        return self._ran_seconds >= _COSTLY_SECONDS and len(keys) <= _MOST_WRITTEN and self._want_all(keys, start)
+
+    def _want_all(self, keys: Collection[Key], start: int) -> bool:
         if sum(len(row) + len(column) for row, column in keys) > self._allowance_bytes:
             self._allowance_bytes *= 4
             return False
@@ -63,11 +89,12 @@ class Turns:
     def run(self) -> None:
         """The attempt has its snapshot, and its turns."""
         self._running_since = time.monotonic()
-        self._keep_for(min(_HUNG_FACTOR * self._ran_seconds, self._cluster.timeout))
+        self._keep_for(min(_HUNG_FACTOR * self._ran_seconds, math.inf if self._is_run else self._cluster.timeout))
 
     def ran(self) -> None:
         """The function has returned, and the commit begins."""
-        self._ran_seconds += time.monotonic() - self._running_since
+        self._last_run_seconds = time.monotonic() - self._running_since
+        self._ran_seconds += self._last_run_seconds
         self._keep_for(self._cluster.timeout)
 
     def _keep_for(self, seconds: float) -> None:

@@ -78,7 +78,7 @@ class Cluster:
         self.generation = 0
         #: How many the file had at least, by the last frame that said so.
         self.buckets = 1
-        self._level = 0
+        self.level = 0
         self.earlier_generations: set[int] = set()
         #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the
         #: highest from earlier generations, whose oracle may have been ahead of this one's.
@@ -197,9 +197,9 @@ class Cluster:
 
     async def require_upgraded(self, feature: str, deadline: float | None = None) -> None:
         """An older node would ignore the fields that it does not know, and so answer another question."""
-        if self._level < _NEWEST_LEVEL:
+        if self.level < _NEWEST_LEVEL:
             await self.call(Request(), None, deadline)
-        if self._level < _NEWEST_LEVEL:
+        if self.level < _NEWEST_LEVEL:
             raise RefusedError(f"in Python, {feature} needs feature level {_NEWEST_LEVEL}: finish upgrading the nodes")
 
     async def commit(self, request: Message, generation: int, primary: Key, deadline: float) -> Message:
@@ -301,7 +301,7 @@ class Cluster:
     def _believe(self, frame: Message) -> bool:
         if believed := self._is_of_this_history(frame):
             self.buckets = frame.buckets or self.buckets
-            self._level = max(self._level, frame.cluster_level)
+            self.level = max(self.level, frame.cluster_level)
         return believed
 
     def _believe_agent(self, frame: Message) -> bool:

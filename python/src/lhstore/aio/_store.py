@@ -4,6 +4,7 @@ import asyncio
 import math
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar, overload
 
@@ -100,7 +101,7 @@ class Store(Resource):
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._admission = asyncio.Semaphore(_MOST_STARTING)
-        self.observers = Observers(cluster, self._attempts)
+        self.observers = Observers(cluster, partial(self._attempts, is_run=True))
 
     async def _open(self) -> None:
         await self._cluster.open()
@@ -108,8 +109,8 @@ class Store(Resource):
     async def transact(self, function: Callable[[Transaction], Awaitable[T]], *, serializable: bool = False) -> T:
         return await self._attempts(serializable).run(lambda attempt: function(Transaction(attempt)))
 
-    def _attempts(self, serializable: bool = False) -> Attempts:
-        return Attempts(self._cluster, self._admission, serializable)
+    def _attempts(self, serializable: bool = False, is_run: bool = False) -> Attempts:
+        return Attempts(self._cluster, self._admission, serializable, is_run)
 
     def begin(self, *, serializable: bool = False) -> Transaction:
         return Transaction(Attempt(self._cluster, self._admission, serializable=serializable))

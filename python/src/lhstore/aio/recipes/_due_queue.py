@@ -109,7 +109,9 @@ class DueQueue(SpreadOverRows):
                 self._wrote(Transaction(attempt))
             return claims
 
-        return await _fresh(millis, list[Claim](), lambda held: self._store._attempts().run(functools.partial(take, held)))
+        return await _fresh(
+            millis, list[Claim](), lambda held: self._store._attempts().run(functools.partial(take, held))
+        )
 
     async def finish(self, tx: Writer, claims: Claim | Iterable[Claim]) -> None:
         """Removes one claim's item, or several in one round trip, if the transaction commits.

@@ -34,7 +34,7 @@ public final class Limits {
     public static final int LARGE_VALUE_BYTES = 1 << 20;
 
     /** The most keys on which one transaction takes turns. */
-    public static final int TURNS = 1024;
+    public static final int TURNS = 8192;
 
     /** How long the oracle remembers an open snapshot. Clients repeat theirs several times in this period. */
     public static final int SNAPSHOT_HOLD_MILLIS = 10_000;

@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The check of a serializable transaction's reads, where it meets locks, leaders and other copies of its commit. */
@@ -213,6 +214,56 @@ class SerializableFaultsTest extends Script {
         writers.forEach(this::await);
         assertThat(runs).hasValueBetween(4, 5);
         assertThat(world.now() - ended).as("its turn ends with it").isLessThan(700 * MILLI);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 200, 500, 5", "true, 1024, 2000, 5", "false, 200, 12000, 3"})
+    void aSlowReaderOfManyBusyRowsDoesNotStarve(boolean listed, int rows, int millis, int mostRuns) {
+        start(3, 2);
+        List<String> keys =
+                IntStream.range(0, rows).mapToObj(i -> "row" + i + "/").toList();
+        AtomicInteger runs = new AtomicInteger();
+        CompletableFuture<Long> slow = slowReader(keys, listed, millis, runs);
+        for (int i = 0; !slow.isDone(); i++) {
+            var _ = write(someone, "v" + i, keys.get(i * 37 % rows));
+            world.run(100 * MILLI);
+        }
+        await(slow);
+        assertThat(runs).hasValueBetween(3, mostRuns);
+    }
+
+    @Test
+    void aSlowReaderOfOneBusyKeyHoldsUpNobodyOnItsOthers() {
+        start(3, 2);
+        AtomicInteger runs = new AtomicInteger();
+        CompletableFuture<Long> slow = slowReader(List.of(X, Y), false, 2000, runs);
+        for (int run = 1; run <= 3; run++) {
+            seconds(run == 1 ? 1 : 2);
+            put(X, "v" + run);
+        }
+        await(slow);
+        assertThat(runs).hasValue(4);
+        assertThat(counter("turns"))
+                .as("three on what it writes, and one on the busy key")
+                .isEqualTo(4);
+    }
+
+    private CompletableFuture<Long> slowReader(List<String> keys, boolean listed, int millis, AtomicInteger runs) {
+        Client reader = client();
+        return on(
+                reader,
+                () -> new Worker(reader, false)
+                        .transact(
+                                (self, txn) -> {
+                                    runs.incrementAndGet();
+                                    txn.serializable();
+                                    return CompletableFuture.allOf(keys.stream()
+                                                    .map(key -> read(txn, key, listed))
+                                                    .toArray(CompletableFuture[]::new))
+                                            .thenCompose(read -> self.sleep(millis * MILLI))
+                                            .thenRun(() -> txn.write("total/", "slow" + runs));
+                                },
+                                true));
     }
 
     private CompletableFuture<Void> keepWriting(Worker worker, String key, CompletableFuture<?> until) {

@@ -1,9 +1,12 @@
 package io.lhstore.client.engine;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.timing.Timelines;
 import io.lhstore.client.engine.waiting.Gates;
+import io.lhstore.protocol.RowSpan;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -26,15 +29,23 @@ final class Attempts {
     final Timelines.@Nullable Timeline timeline;
     private final Engine engine;
     private final Admission admission;
+
+    /** An observer's function has a deadline of its own, so its time does not count against the store's timeout. */
+    private final boolean isRun;
+
+    /** Of what had changed after an attempt read it. */
+    private final List<ByteString> changedTurns = new ArrayList<>(0);
+
     private long deadline;
     private long runningSince = NOT_YET;
     private long ranMillis;
+    private long lastRunMillis;
     private int failures;
-    private int changedReads;
     private boolean admitted;
     private boolean ended;
 
-    Attempts(Engine engine, Admission admission) {
+    Attempts(Engine engine, Admission admission, boolean isRun) {
+        this.isRun = isRun;
         this.admission = admission;
         this.engine = engine;
         this.turns = new Turns(engine);
@@ -68,13 +79,28 @@ final class Attempts {
 
     /** The function has returned, and its commit may take until then. */
     void ran(long commitDeadline) {
-        ranMillis += runningSince == NOT_YET ? 0 : engine.timers.now() - runningSince;
+        lastRunMillis = runningSince == NOT_YET ? 0 : engine.timers.now() - runningSince;
+        ranMillis += lastRunMillis;
+        deadline += isRun ? lastRunMillis : 0;
         turns.keepUntil(commitDeadline);
     }
 
-    /** Counts an attempt whose reads had changed. Turns make readers queue, so only one that may be starving takes them. */
-    boolean needsReadTurns() {
-        return ++changedReads > FREE_FAILURES;
+    /**
+     * After an attempt whose reads had changed. Turns make readers queue, so only one that may be starving takes them, and
+     * those of all its reads only if that of the changed one may not do. Returns whether it wants a new one.
+     */
+    boolean wantReadTurns(ByteString changed, List<RowSpan> reads, long start) {
+        boolean isAnother = !changedTurns.contains(changed);
+        changedTurns.add(changed);
+        boolean isLastChance = changedTurns.size() > 1 && engine.timers.now() + 2 * lastRunMillis >= deadline;
+        if (changedTurns.size() <= FREE_FAILURES && !isLastChance) {
+            return false;
+        }
+        boolean any = turns.want(changed, start);
+        if (isLastChance || (isAnother && isCostly())) {
+            any |= turns.wantAllRead(reads, start);
+        }
+        return any;
     }
 
     boolean isCostly() {
@@ -107,7 +133,8 @@ final class Attempts {
                         failure instanceof StoreException known ? known.reason().orElse("") : ""));
             }
             run(engine.timers.now());
-            turns.keepUntil(runningSince + Math.min(HUNG_FACTOR * ranMillis, engine.options.timeoutMillis()));
+            turns.keepUntil(runningSince
+                    + Math.min(HUNG_FACTOR * ranMillis, isRun ? Long.MAX_VALUE : engine.options.timeoutMillis()));
             Txn next = new Txn(engine, this, null);
             if (start != 0) {
                 next.startAt(start);

@@ -166,12 +166,12 @@ public final class Engine {
 
     /** Like {@link #begin}, for a caller that follows each failure with {@link Txn#rerun}. It may have to queue. */
     public Txn beginRerunnable() {
-        return new Txn(this, new Attempts(this, admission), permits.new Ticket(false));
+        return new Txn(this, new Attempts(this, admission, false), permits.new Ticket(false));
     }
 
     /** The same for a run of an observer. */
     public Txn beginRun() {
-        return new Txn(this, new Attempts(this, runAdmission), permits.new Ticket(false));
+        return new Txn(this, new Attempts(this, runAdmission, true), permits.new Ticket(false));
     }
 
     /** Fails with an {@link IllegalArgumentException} for a time to come, at which commits could still appear. */

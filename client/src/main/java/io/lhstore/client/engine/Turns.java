@@ -38,6 +38,11 @@ public final class Turns {
     /** Every renewal sends each key again, so it first takes turns that it may not need on only so many bytes. */
     private static final int FIRST_ALLOWANCE_BYTES = 64 << 10;
 
+    private static final int MOST_WRITTEN = 1024;
+
+    /** The rows of four of the largest indexes. */
+    private static final int MOST_READ = 4096;
+
     private final Engine engine;
     private final NavigableSet<ByteString> wanted = new TreeSet<>(Keys.ORDER);
 
@@ -79,10 +84,16 @@ public final class Turns {
     }
 
     /** For one that can't afford to find its hot keys one attempt at a time. Returns whether any is new. */
-    boolean wantAll(Collection<ByteString> keys, long start) {
-        if (keys.size() > Limits.TURNS) {
-            return false;
-        }
+    boolean wantAllWritten(Collection<ByteString> keys, long start) {
+        return keys.size() <= MOST_WRITTEN && wantAll(keys, start);
+    }
+
+    boolean wantAllRead(List<RowSpan> reads, long start) {
+        List<ByteString> keys = reads.stream().map(RowSpan::turn).distinct().toList();
+        return keys.size() <= MOST_READ && wantAll(keys, start);
+    }
+
+    private boolean wantAll(Collection<ByteString> keys, long start) {
         List<ByteString> own =
                 keys.stream().filter(key -> !KeyKind.of(key).isInternal()).toList();
         if (own.stream().mapToLong(ByteString::size).sum() > allowanceBytes) {

@@ -407,11 +407,12 @@ public final class Txn {
         boolean newTurn =
                 skippedPrewrites || (key != null && engine.options.turns() && turns.want(key, start.timestamp()));
         ByteString read = commit == null ? null : commit.readTurn();
-        if (read != null && engine.options.turns() && attempts.needsReadTurns()) {
-            newTurn |= turns.want(read, start.timestamp());
+        if (read != null && written != null && engine.options.turns()) {
+            newTurn |= attempts.wantReadTurns(read, written.readsToCheck(), start.timestamp());
         }
         if (engine.options.turns() && failure instanceof ConflictException && attempts.isCostly()) {
-            newTurn |= turns.wantAll(written == null ? Set.of() : written.view().keySet(), start.timestamp());
+            newTurn |= turns.wantAllWritten(
+                    written == null ? Set.of() : written.view().keySet(), start.timestamp());
         }
         return attempts.next(newTurn, failure);
     }

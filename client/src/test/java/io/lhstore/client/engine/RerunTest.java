@@ -14,6 +14,8 @@ import io.lhstore.protocol.wire.Response.Code;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @SuppressWarnings("FutureReturnValueIgnored")
 class RerunTest {
@@ -81,6 +83,28 @@ class RerunTest {
         script.issueTimestamps();
         next.join().commit(writes("other"));
         script.expectPrewrites("1 release hot", "1 prewrite other");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAnObserversRunThatIsSlowerThanTheTimeoutIsRerunAndKeepsItsTurn(boolean observer) {
+        Txn txn = observer ? script.engine.beginRun() : script.engine.beginRerunnable();
+        txn.get(List.of(key("hot")));
+        script.issueTimestamps();
+        script.answer(script.expectOne("1 get hot"), Response.newBuilder().setContended(true));
+        script.pass(31_000);
+        CompletableFuture<Txn> next = txn.rerun(failureOf(txn.commit(writes("hot"))));
+        assertThat(next.isCompletedExceptionally()).isEqualTo(!observer);
+
+        script.sent().stream()
+                .filter(sent -> sent.request().hasTurn())
+                .forEach(turn -> script.answer(turn, Response.newBuilder().setTimestamp(77)));
+        script.pass(35_000);
+        script.sent();
+        script.pass(1000);
+        assertThat(script.sent().stream()
+                        .anyMatch(sent -> sent.request().getRenew().getTurn()))
+                .isEqualTo(observer);
     }
 
     @Test
