@@ -1,6 +1,7 @@
 package io.lhstore.client;
 
 import io.lhstore.protocol.wire.KeyGap;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** What a scan or a backup left out: one key, or else all rows from one position to another, inclusive and unsigned. */
@@ -21,7 +22,10 @@ public record Gap(long first, long last, @Nullable Key key) {
         return key != null
                 ? "the key " + key + ", which has an undecided lock or no sound copy"
                 : String.format(
+                        Locale.ROOT,
                         "the hash range %016x-%016x (%.3g%% of the rows)",
-                        first, last, 100 * Math.scalb(((last - first) >>> 1) + 0.5, -63));
+                        first,
+                        last,
+                        100 * Math.scalb(((last - first) >>> 1) + 0.5, -63));
     }
 }

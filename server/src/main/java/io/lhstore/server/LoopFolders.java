@@ -42,8 +42,7 @@ record LoopFolders(Path root) {
     /** The first loop's must be opened first, since it holds the whole against other processes. */
     DataFolder open(int loop, int loops, long memoryBytes, long reserveBytes) {
         try {
-            long share = Math.max(memoryBytes / loops, DataFolder.MIN_MEMORY_BYTES);
-            DataFolder folder = DataFolder.open(of(loop), share, reserveBytes, loops);
+            DataFolder folder = DataFolder.open(of(loop), memoryBytes / loops, reserveBytes, loops);
             // Netty unpacks its library for a moment too, and would go on without epoll if that failed.
             System.getProperties()
                     .putIfAbsent(

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.table.Loops;
+import io.lhstore.storage.DataFolder;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 
@@ -14,6 +15,9 @@ public record MemoryBudget(long bytes) {
     public static final long MINIMUM = 512 * MIB;
     /** Classes, compiled code, the compiler's own memory, thread stacks, libraries and the allocators' slack. */
     private static final long JVM_BYTES = 224 * MIB;
+
+    /** Measured: see journal/bugs/too-many-buckets-end-nodes.md. */
+    private static final long REPLICA_BYTES = 5 << 10;
 
     public MemoryBudget {
         if (bytes < MINIMUM) {
@@ -83,6 +87,23 @@ public record MemoryBudget(long bytes) {
         if (bytes < least) {
             throw new IllegalArgumentException("%d loops need --memory %dMiB or more".formatted(loops, least / MIB));
         }
+    }
+
+    /** For the loops that a folder has. They can share the heap, but the rows of each need their own least memory. */
+    void requireRowsFor(int loops) {
+        MemoryBudget enough = this;
+        while (enough.storageBytes() < loops * DataFolder.MIN_MEMORY_BYTES) {
+            enough = new MemoryBudget((enough.mebibytes() + 1) * MIB);
+        }
+        if (!enough.equals(this)) {
+            throw new IllegalArgumentException(
+                    "the folder's " + loops + " loops need --memory " + enough.mebibytes() + "MiB or more");
+        }
+    }
+
+    /** For each loop. Idle replicas may take a quarter of the heap. */
+    int mostReplicas(int loops) {
+        return Math.toIntExact(heapBytes() / loops / 4 / REPLICA_BYTES);
     }
 
     /** For a new folder. A loop keeps its log, its rows and a share of the sockets busy too. See journal/loops.md. */

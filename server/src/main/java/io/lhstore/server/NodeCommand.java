@@ -170,6 +170,7 @@ public final class NodeCommand implements Callable<Integer> {
         int count = loops(folders, budget);
         Member self = Member.newBuilder()
                 .setLoops(count == 1 ? 0 : count)
+                .setMostReplicas(budget.mostReplicas(count))
                 .setAddress(network.advertise().toString())
                 .setMachine(
                         Objects.requireNonNullElse(machine, network.advertise().host()))
@@ -199,6 +200,7 @@ public final class NodeCommand implements Callable<Integer> {
         if (count != had || had == 0) {
             budget.requireRoomFor(count);
         }
+        budget.requireRowsFor(count);
         return count;
     }
 

@@ -10,7 +10,6 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Status;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.storage.DataFolder;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
@@ -157,15 +156,19 @@ class LoopsTest {
         assertThat(cluster.data(1).resolve("memory")).hasContent(memory);
     }
 
-    @KnownIssue("the least memory of all loops' rows")
+    @Test
     void aFoldersLoopsFitTheMemoryThatItIsStartedWith() throws IOException {
         Path data = folder.resolve("data");
         for (int loop = 1; loop < 8; loop++) {
             Files.createDirectories(data.resolve("loop-" + loop));
         }
-        NodeConfig config = config("--data=" + data, "--memory=512MiB");
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> config("--data=" + data, "--memory=512MiB"))
+                .withMessage("the folder's 8 loops need --memory 608MiB or more");
+        NodeConfig config = config("--data=" + data, "--memory=608MiB");
 
         assertThat(config.loops()).isEqualTo(8);
+        assertThat(config.self().getMostReplicas()).isEqualTo(1331);
         assertThat(config.loops() * DataFolder.MIN_MEMORY_BYTES)
                 .as("the least memory of all loops' rows")
                 .isLessThanOrEqualTo(config.memory().storageBytes());

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.admin.Loss;
+import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.admin.Status;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.observe.Feed;
@@ -48,6 +50,27 @@ class LoopsFaultsTest extends Script {
                 .extracting(Status.Node::loops, Status.Node::replicas, Status.Node::up)
                 .containsExactly(tuple(3, BUCKETS, true), tuple(3, BUCKETS, true), tuple(3, BUCKETS, false));
         dead.start();
+    }
+
+    @Test
+    void aRecoveryNamesOnlyNodesAndTakesTheIdsOfLoopsToo() {
+        start(3, BUCKETS);
+        List<Integer> nodes = status().nodes().stream().map(Status.Node::id).toList();
+        List<Integer> lost = nodes.subList(0, 2);
+        cluster.processes().subList(0, 2).forEach(Host::destroy);
+        seconds(5);
+        Recovery recovery = new Rescuer(cluster).recovery;
+
+        Recovery.Plan plan = recovery.plan(
+                        IntStream.range(1, nodes.getLast()).boxed().toList())
+                .orElseThrow();
+        assertThat(plan.lost()).isEqualTo(lost);
+        assertThat(plan.losses()).extracting(Loss::down, Loss::survivor).containsOnly(tuple(lost, nodes.getLast()));
+
+        new Rescuer(cluster).recover();
+        assertThat(recovery.last().orElseThrow().givenUp()).isEqualTo(lost);
+        cluster.add(Member.Role.ANY);
+        cluster.add(Member.Role.ANY);
     }
 
     /** Nodes greet members that are draining, and so do the loops of one. */

@@ -504,7 +504,7 @@ public final class Admin {
     }
 
     private void change(int id, AdminRequest.Builder request) {
-        Member member = member(cluster.confirmedLayout(), id);
+        Member member = node(cluster.confirmedLayout(), id);
         long began = System.nanoTime();
         while (true) {
             try {
@@ -552,11 +552,12 @@ public final class Admin {
             Survey survey = cluster.survey(Cluster.BRIEF);
             Member member = member(survey.layout(), id);
             if (member.getState() == Member.State.REMOVED) {
-                throw new RefusedException("node " + id + " has been removed");
+                throw new RefusedException(Loops.name(id, survey.layout()) + " has been removed");
             }
             NodeInfo found = survey.info(id);
             if (found == null) {
-                throw new UnavailableException("node " + id + " does not answer at " + member.getAddress());
+                throw new UnavailableException(
+                        Loops.name(id, survey.layout()) + " does not answer at " + Loops.process(member));
             }
             return found;
         });
@@ -612,8 +613,17 @@ public final class Admin {
 
     private static List<Member> loops(Layout layout, Collection<Integer> nodes) {
         return nodes.stream()
-                .flatMap(id -> Loops.of(member(layout, id), layout).stream())
+                .flatMap(id -> Loops.of(node(layout, id), layout).stream())
                 .toList();
+    }
+
+    /** For an id that a user gave. That of a later loop is in no status, and so is a slip. */
+    private static Member node(Layout layout, int id) {
+        if (Loops.nodeOf(id, layout) != id) {
+            throw new IllegalArgumentException(
+                    "there is no node " + id + ": that is a loop of " + Loops.name(id, layout));
+        }
+        return member(layout, id);
     }
 
     private static Member member(Layout layout, int id) {

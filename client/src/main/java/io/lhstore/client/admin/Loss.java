@@ -1,5 +1,7 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.LostGroup;
 import java.util.List;
 
@@ -15,13 +17,13 @@ import java.util.List;
  *     clock among the bucket's leader and the nodes that it heard, or for the control group by most nodes'. 0 if no such time is known
  */
 public record Loss(int group, int level, List<Integer> down, List<Integer> emptied, int survivor, long sinceMillis) {
-    static Loss of(LostGroup lost) {
+    static Loss of(LostGroup lost, Layout layout) {
         return new Loss(
                 lost.getGroup(),
                 lost.getLevel(),
-                lost.getDownList(),
-                lost.getEmptiedList(),
-                lost.getSurvivor(),
+                Loops.nodesOf(lost.getDownList(), layout),
+                Loops.nodesOf(lost.getEmptiedList(), layout),
+                Loops.nodeOf(lost.getSurvivor(), layout),
                 lost.getSinceMillis());
     }
 }

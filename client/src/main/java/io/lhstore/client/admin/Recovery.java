@@ -60,7 +60,16 @@ public final class Recovery {
 
         private final List<Listing> listings;
 
-        private Plan(List<RecoveryPlan> history, List<Listing> listings, boolean begun, @Nullable String controlHost) {
+        /** The plan names loops, and users know only their nodes. */
+        private final Layout layout;
+
+        private Plan(
+                Layout layout,
+                List<RecoveryPlan> history,
+                List<Listing> listings,
+                boolean begun,
+                @Nullable String controlHost) {
+            this.layout = layout;
             this.history = history;
             this.listings = listings;
             recorded = history.get(history.size() - 1);
@@ -89,16 +98,18 @@ public final class Recovery {
 
         /** The nodes that were named. */
         public List<Integer> lost() {
-            return recorded.getLostList();
+            return Loops.nodesOf(recorded.getLostList(), layout);
         }
 
         /** Those of them that did not come back with an empty disk. */
         public List<Integer> givenUp() {
-            return RecoveryPlans.givenUp(recorded);
+            return Loops.nodesOf(RecoveryPlans.givenUp(recorded), layout);
         }
 
         public List<Loss> losses() {
-            return recorded.getGroupsList().stream().map(Loss::of).toList();
+            return recorded.getGroupsList().stream()
+                    .map(lost -> Loss.of(lost, layout))
+                    .toList();
         }
 
         /** Whole once it is done. */
@@ -145,7 +156,7 @@ public final class Recovery {
         /** The recoveries before it, oldest first, once it has begun. One that is not done was taken over by the next. */
         public List<Plan> earlier() {
             return IntStream.rangeClosed(1, recorded.getEarlierCount())
-                    .mapToObj(count -> new Plan(history.subList(0, count), listings, true, null))
+                    .mapToObj(count -> new Plan(layout, history.subList(0, count), listings, true, null))
                     .toList();
         }
 
@@ -208,7 +219,8 @@ public final class Recovery {
     }
 
     private Plan recorded(ClusterView view) {
-        return new Plan(RecoveryPlans.all(view.layout().recovery()).toList(), listings.of(view), true, null);
+        return new Plan(
+                view.layout(), RecoveryPlans.all(view.layout().recovery()).toList(), listings.of(view), true, null);
     }
 
     /**
@@ -242,8 +254,13 @@ public final class Recovery {
             if (member == null) {
                 throw new IllegalArgumentException("there is no node " + node);
             }
-            List<Integer> loops =
-                    Loops.of(member, view.layout()).stream().map(Member::getId).toList();
+            // An unfinished recovery may have removed them already.
+            int first = Loops.nodeOf(node, view.layout());
+            List<Integer> loops = view.layout().members().stream()
+                    .filter(loop -> Loops.process(loop).equals(Loops.process(member)))
+                    .map(Member::getId)
+                    .filter(id -> Loops.nodeOf(id, view.layout()) == first)
+                    .toList();
             long silent = loops.stream().filter(id -> !answers.containsKey(id)).count();
             if (silent > 0 && silent < loops.size()) {
                 throw new UnavailableException(
@@ -256,7 +273,7 @@ public final class Recovery {
                     .toList();
             lost.addAll(gone.isEmpty() ? List.of(node) : gone);
         }
-        return lost;
+        return lost.stream().distinct().toList();
     }
 
     private Optional<Plan> plan(ClusterView view, Losses losses, Collection<Integer> lost) {
@@ -275,7 +292,7 @@ public final class Recovery {
                 .map(LostGroup::getHost)
                 .map(id -> Objects.requireNonNull(view.layout().member(id)).getAddress())
                 .orElse(null);
-        return Optional.of(new Plan(List.of(plan), List.of(), false, controlHost));
+        return Optional.of(new Plan(view.layout(), List.of(plan), List.of(), false, controlHost));
     }
 
     /** Adds what the nodes know of a lost control group's last orders. */

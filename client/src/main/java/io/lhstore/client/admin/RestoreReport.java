@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Collectors;
 
 /** What {@code status} says of an unfinished restore, and of ranges that await their data. */
@@ -46,25 +47,27 @@ final class RestoreReport {
         String stage = switch (job.getRestore().getPhase()) {
             case CLOSING -> "closing the buckets";
             case LOADING ->
-                "%,d of %,d files are %s"
-                        .formatted(
-                                progress.getPartsDone(),
-                                progress.getParts(),
-                                progress.getChecking() ? "checked" : "loaded");
+                String.format(
+                        Locale.ROOT,
+                        "%,d of %,d files are %s",
+                        progress.getPartsDone(),
+                        progress.getParts(),
+                        progress.getChecking() ? "checked" : "loaded");
             case OPENING -> "opening the buckets";
             case UNDOING, UNRECOGNIZED -> "removing what it has loaded";
         };
-        return "job %d, %s, is unfinished: %s. %s served until it ends.%s%s%s"
-                .formatted(
-                        job.getId(),
-                        Restorations.describe(job.getRestore()),
-                        stage,
-                        Restorations.isWhole(job.getRestore()) ? "No key is" : "No key of those buckets is",
-                        job.getAttended() ? " It goes on only while its command runs." : "",
-                        job.getTrouble().isEmpty() ? "" : " Its last try failed: " + job.getTrouble() + ".",
-                        job.getRestore().getPhase() == RestorePlan.Phase.OPENING
-                                ? ""
-                                : " `lhstore restore --abandon` gives it up.");
+        return String.format(
+                Locale.ROOT,
+                "job %d, %s, is unfinished: %s. %s served until it ends.%s%s%s",
+                job.getId(),
+                Restorations.describe(job.getRestore()),
+                stage,
+                Restorations.isWhole(job.getRestore()) ? "No key is" : "No key of those buckets is",
+                job.getAttended() ? " It goes on only while its command runs." : "",
+                job.getTrouble().isEmpty() ? "" : " Its last try failed: " + job.getTrouble() + ".",
+                job.getRestore().getPhase() == RestorePlan.Phase.OPENING
+                        ? ""
+                        : " `lhstore restore --abandon` gives it up.");
     }
 
     private static String name(List<Range> ranges) {

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -146,13 +147,14 @@ public final class Sweeps {
         }
         Sweep end = Sweep.of(ended);
         if (end.state() != Sweep.State.DONE) {
-            throw new RefusedException("sweep %d %s after %s%,d keys%s"
-                    .formatted(
-                            id,
-                            end.failure().isEmpty() ? "was stopped" : "failed",
-                            end.undercounted() ? "at least " : "",
-                            end.keys(),
-                            end.failure().isEmpty() ? "" : ": " + end.failure()));
+            throw new RefusedException(String.format(
+                    Locale.ROOT,
+                    "sweep %d %s after %s%,d keys%s",
+                    id,
+                    end.failure().isEmpty() ? "was stopped" : "failed",
+                    end.undercounted() ? "at least " : "",
+                    end.keys(),
+                    end.failure().isEmpty() ? "" : ": " + end.failure()));
         }
         return end;
     }

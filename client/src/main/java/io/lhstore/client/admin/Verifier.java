@@ -12,6 +12,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Request;
@@ -125,7 +126,7 @@ final class Verifier {
         for (int id : used.layout().replicas(bucket)) {
             Member member = used.layout().member(id);
             if (member == null || used.info(id) == null) {
-                throw new Difference("not compared, since node " + id + " is down");
+                throw new Difference("not compared, since " + Loops.name(id, used.layout()) + " is down");
             }
             members.add(member);
         }
@@ -154,7 +155,10 @@ final class Verifier {
             }
         }
         for (Map.Entry<Integer, CompletableFuture<Response>> replica : replicas.entrySet()) {
-            compare(expected, before(Driver.join(replica.getValue()), end), replica.getKey());
+            compare(
+                    expected,
+                    before(Driver.join(replica.getValue()), end),
+                    Loops.nodeOf(replica.getKey(), used.layout()));
         }
         keys.add(expected.size());
         return end;

@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.ContinuousPlan;
 import io.lhstore.protocol.wire.PointsProgress;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 
 /**
@@ -62,14 +63,15 @@ public record BackupStatus(
     public String toString() {
         String reach = points == 0
                 ? "no restore point yet"
-                : "%d restore %s since %s, the newest %s old"
-                        .formatted(
-                                points,
-                                points == 1 ? "point" : "points",
-                                Instant.ofEpochMilli(oldestMillis),
-                                FeedHealth.roughly(lagMillis));
+                : String.format(
+                        Locale.ROOT,
+                        "%d restore %s since %s, the newest %s old",
+                        points,
+                        points == 1 ? "point" : "points",
+                        Instant.ofEpochMilli(oldestMillis),
+                        FeedHealth.roughly(lagMillis));
         return "to %s every %s, kept for %s: %s"
                         .formatted(url, FeedHealth.roughly(everyMillis), FeedHealth.roughly(keepMillis), reach)
-                + (parts == 0 ? "" : "; a full copy has %d of %d parts".formatted(partsDone, parts));
+                + (parts == 0 ? "" : String.format(Locale.ROOT, "; a full copy has %d of %d parts", partsDone, parts));
     }
 }

@@ -30,6 +30,8 @@ public final class Genesis {
     /** For each bucket that a node leads. Zones can leave it as the only mate of several others. */
     private static final double MOST_INHERITED = 1.5;
 
+    private static final String FEWER = ": begin with fewer, or give the nodes more --memory";
+
     private Genesis() {}
 
     /**
@@ -51,6 +53,8 @@ public final class Genesis {
         if (parameters.getInitialBuckets() == 0) {
             parameters.setInitialBuckets(Splitter.enoughToSpread(storage.size(), Settings.DEFAULTS));
         }
+        long most = roster.mostReplicas() / parameters.getReplicas();
+        require(parameters.getInitialBuckets() <= most, "the nodes' memory holds at most " + most + " buckets" + FEWER);
         Table.Builder table = Table.newBuilder()
                 .setVersion(1)
                 .setBuckets(parameters.getInitialBuckets())
@@ -82,6 +86,13 @@ public final class Genesis {
             Placement.Builder placement = placement(bucket, placer.complete(kept, host -> true))
                     .setLevel(Lh.bucketLevel(bucket, table.getBuckets()));
             plan.put(placement);
+            // Zones and unequal nodes give some more than their share.
+            for (NodeLoad host : roster.get(placement.getReplicasList())) {
+                if (host.buckets.size() > host.mostReplicas()) {
+                    throw new IllegalArgumentException(
+                            "the memory of " + host.process + " can't hold its share of the buckets" + FEWER);
+                }
+            }
             table.addPlacements(placement.setVersion(1));
         }
         return table.build();

@@ -81,6 +81,13 @@ final class Holdups {
         }
         if (splitter.wanted() > plan.image()) {
             watch(Work.SPLITS, 0, plan.image(), this::whyNoSplit);
+        } else if (!splitter.full().isEmpty()) {
+            watch(
+                    Work.SPLITS,
+                    0,
+                    plan.image(),
+                    () -> "the memory of " + name(splitter.full(), _ -> true)
+                            + " holds no more buckets: raise the bucket size with `lhstore configure`, or add memory or nodes");
         }
         Map<String, List<NodeLoad>> reprieved = new TreeMap<>();
         for (NodeLoad host : roster.all()) {
@@ -125,7 +132,7 @@ final class Holdups {
                     host.live && host.retired() ? Work.DRAIN : Work.REPAIR,
                     host.id,
                     (long) host.buckets.size() << 32 | leaving.size(),
-                    () -> "node " + host.id + " still holds replicas, because "
+                    () -> "node " + roster.nodeOf(host) + " still holds replicas, because "
                             + whyNoMove(leaving.isEmpty() ? plan.get(host.buckets.getInt(0)) : leaving.getFirst()));
         }
     }
@@ -203,9 +210,12 @@ final class Holdups {
                 + name(roster.get(placement.getReplicasList()), host -> !host.live);
     }
 
-    private static String name(List<NodeLoad> hosts, Predicate<NodeLoad> test) {
-        List<String> names =
-                hosts.stream().filter(test).map(host -> "node " + host.id).toList();
+    private String name(List<NodeLoad> hosts, Predicate<NodeLoad> test) {
+        List<String> names = hosts.stream()
+                .filter(test)
+                .map(host -> "node " + roster.nodeOf(host))
+                .distinct()
+                .toList();
         return names.size() <= NODES_NAMED
                 ? String.join(" and ", names)
                 : String.join(", ", names.subList(0, NODES_NAMED)) + " and " + (names.size() - NODES_NAMED) + " more";

@@ -43,6 +43,19 @@ class GenesisTest {
     }
 
     @Test
+    void refusesMoreBucketsThanAllNodesOrAnyOneCanHold() {
+        AdminRequest.Init.Builder init = init(3, 3, 100);
+        init.getMembersBuilderList().forEach(member -> member.setMostReplicas(100));
+        assertThat(layout(init).buckets()).isEqualTo(100);
+
+        init.getParametersBuilder().setInitialBuckets(101);
+        assertThatThrownBy(() -> layout(init)).hasMessageContaining("at most 100 buckets");
+        init.getMembersBuilder(0).setMostReplicas(1000);
+        init.getMembersBuilder(1).setMostReplicas(1000);
+        assertThatThrownBy(() -> layout(init)).hasMessageContaining("127.0.0.1:7402 can't hold");
+    }
+
+    @Test
     void theSystemGroupsHaveThreeOrFiveMembersAndDifferentLeaders() {
         assertThat(layout(init(1, 1, 1)).replicas(Groups.ORACLE)).containsExactly(1);
         assertThat(layout(init(4, 3, 1)).replicas(Groups.CONTROL)).containsExactly(1, 2, 3);

@@ -2,6 +2,7 @@ package io.lhstore.protocol.table;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -62,13 +63,28 @@ public final class Loops {
     /** The id by which users know the node of that loop: its first loop's. */
     public static int nodeOf(int id, Layout layout) {
         Member member = layout.member(id);
-        return member == null || index(member.getAddress()) == 0
-                ? id
-                : of(member, layout).stream()
-                        .filter(loop -> index(loop.getAddress()) == 0)
-                        .findFirst()
-                        .orElse(member)
-                        .getId();
+        if (member == null || index(member.getAddress()) == 0) {
+            return id;
+        }
+        // The first loop joins before the others. A later member with its address came after their removal.
+        String process = process(member);
+        for (int earlier = id - 1; earlier > 0; earlier--) {
+            Member first = layout.member(earlier);
+            if (first != null && first.getAddress().equals(process)) {
+                return earlier;
+            }
+        }
+        return id;
+    }
+
+    /** The same for several loops, in order, and each node once. */
+    public static List<Integer> nodesOf(Collection<Integer> ids, Layout layout) {
+        return ids.stream().map(id -> nodeOf(id, layout)).distinct().sorted().toList();
+    }
+
+    /** The node of that loop, in a text for users. */
+    public static String name(int id, Layout layout) {
+        return "node " + nodeOf(id, layout);
     }
 
     /** Whether it comes from a client that knows nothing of loops, and takes a process for one node. */

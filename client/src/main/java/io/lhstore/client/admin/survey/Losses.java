@@ -7,6 +7,7 @@ import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.TornTables;
 import io.lhstore.protocol.table.Votes;
@@ -187,8 +188,8 @@ public final class Losses {
                     && info != null
                     && info.getEmptiedCount() == 0
                     && !layout.recovery().getLostList().contains(member.getId())) {
-                throw new RefusedException(
-                        "node " + member.getId() + " answers and has its disk, so it is not lost: leave it out");
+                throw new RefusedException(Loops.name(member.getId(), layout)
+                        + " answers and has its disk, so it is not lost: leave it out");
             }
         }
     }
@@ -319,9 +320,8 @@ public final class Losses {
                         .flatMap(List::stream)
                 : layout.members().stream().map(Member::getId);
         needed.filter(id -> !nodes.containsKey(id) && !lost.contains(id) && !isRemoved(id))
-                .forEach(id ->
-                        obstacles.add("node %d does not answer, and %s needs it: bring it back, or add it to --lost"
-                                .formatted(id, Groups.name(group))));
+                .forEach(id -> obstacles.add("%s does not answer, and %s needs it: bring it back, or add it to --lost"
+                        .formatted(Loops.name(id, layout), Groups.name(group))));
         // Its answer may be older than the move or the rebuilding that the table shows. A table that came in pages
         // may have placements that are newer than itself, and with the control group lost, no node will get further.
         long version = Math.min(versionOfVoters(placement), layout.version());
@@ -329,11 +329,11 @@ public final class Losses {
                 .filter(id -> Groups.isBucket(group)
                         && nodes.containsKey(id)
                         && nodes.get(id).getTableVersion() < version)
-                .forEach(id -> obstacles.add("node " + id + LAGS));
+                .forEach(id -> obstacles.add(Loops.name(id, layout) + LAGS));
         emptied.stream()
                 .filter(id -> !lost.contains(id))
-                .forEach(id -> obstacles.add("node %d has lost its copy of %s: put its disk back, or add it to --lost"
-                        .formatted(id, Groups.name(group))));
+                .forEach(id -> obstacles.add("%s has lost its copy of %s: put its disk back, or add it to --lost"
+                        .formatted(Loops.name(id, layout), Groups.name(group))));
         Copy survivor = best != null ? best : unsplitAncestor(placement);
         LostGroup.Builder loss = LostGroup.newBuilder()
                 .setGroup(group)

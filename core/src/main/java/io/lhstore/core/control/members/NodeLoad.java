@@ -23,6 +23,9 @@ public final class NodeLoad {
     /** One after another: for the order, the copy, each change of members, and the hand-over. */
     private static final int COMMITS_PER_MOVE = 12;
 
+    /** A node bears so many times its {@link #mostReplicas}, so that a full cluster can still be repaired. */
+    private static final int MOVES_BEYOND_SHARE = 2;
+
     public final int id;
     /** The address that it shares with the other loops of its process. */
     public final String process;
@@ -155,7 +158,17 @@ public final class NodeLoad {
     }
 
     public boolean takesBuckets() {
-        return keepsBuckets() && live && diskTrouble == Impairment.UNIMPAIRED && !diskTight && !absences.isFlapping();
+        return keepsBuckets()
+                && live
+                && diskTrouble == Impairment.UNIMPAIRED
+                && !diskTight
+                && !absences.isFlapping()
+                && buckets.size() < MOVES_BEYOND_SHARE * mostReplicas();
+    }
+
+    /** The replicas that its memory is meant to hold. */
+    public long mostReplicas() {
+        return member.getMostReplicas() == 0 ? Integer.MAX_VALUE : member.getMostReplicas();
     }
 
     /** Whether it is one of them, or a sibling of one. A group never comes to rest with two replicas in one process. */

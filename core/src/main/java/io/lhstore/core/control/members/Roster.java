@@ -98,6 +98,11 @@ public final class Roster {
                         .toList();
     }
 
+    /** The id by which users know its node. */
+    public int nodeOf(NodeLoad host) {
+        return host.removed() ? host.id : byAddress.getOrDefault(host.process, host).id;
+    }
+
     /** Returns whether the report comes from a member that knows its id. */
     public boolean hear(Report report, long now) {
         Member sender = report.getMember();
@@ -142,6 +147,7 @@ public final class Roster {
                 .setFeatureLevel(sender.getFeatureLevel())
                 .setRelease(sender.getRelease())
                 .setLoops(sender.getLoops())
+                .setMostReplicas(sender.getMostReplicas())
                 .setRoleValue(sender.getRoleValue())
                 .build();
         if (!described.equals(host.member)) {
@@ -224,10 +230,19 @@ public final class Roster {
         if (staying.stream().filter(silent).count() < 2) {
             return Set.of();
         }
-        Map<String, List<NodeLoad>> zones =
-                staying.stream().collect(Collectors.groupingBy(host -> host.member.getZone()));
+        // A node is silent only if all its loops are.
+        Set<String> heard = staying.stream()
+                .filter(silent.negate())
+                .map(host -> host.process)
+                .collect(Collectors.toSet());
+        Map<String, List<NodeLoad>> zones = NodeLoad.onePerProcess(staying.stream()).stream()
+                .collect(Collectors.groupingBy(host -> host.member.getZone()));
         boolean several = zones.size() > 1;
-        zones.values().removeIf(zone -> zone.stream().filter(silent).count() <= Math.max(1, zone.size() / 2));
+        zones.values()
+                .removeIf(zone -> zone.stream()
+                                .filter(host -> !heard.contains(host.process))
+                                .count()
+                        <= Math.max(1, zone.size() / 2));
         return several ? zones.keySet() : Set.of();
     }
 
@@ -308,7 +323,18 @@ public final class Roster {
         List<NodeLoad> storing = all().stream()
                 .filter(host -> host.live && !host.removed() && host.member.getRole() == Member.Role.ANY)
                 .toList();
-        return 3 * storing.stream().filter(host -> host.diskTight).count() > storing.size();
+        return 3
+                        * NodeLoad.onePerProcess(storing.stream().filter(host -> host.diskTight))
+                                .size()
+                > NodeLoad.onePerProcess(storing.stream()).size();
+    }
+
+    /** Of buckets, in all nodes' memory together. */
+    public long mostReplicas() {
+        return hosts.stream()
+                .filter(NodeLoad::keepsBuckets)
+                .mapToLong(NodeLoad::mostReplicas)
+                .sum();
     }
 
     private long repairMillis() {

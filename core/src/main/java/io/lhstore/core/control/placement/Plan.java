@@ -99,6 +99,8 @@ public final class Plan {
                     .formatted(wanted, nodes);
         } else if (wanted > replicas && roster.isShortOfRoom()) {
             return "many disks are nearly full, and more replicas need more room; add nodes first";
+        } else if (wanted > replicas && (long) wanted * extent > roster.mostReplicas()) {
+            return "the nodes' memory can't hold " + wanted + " replicas of every bucket; add memory or nodes first";
         }
         replicas = wanted;
         for (int bucket = 0; bucket < hostCounts.size(); bucket++) {

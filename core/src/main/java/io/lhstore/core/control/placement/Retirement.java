@@ -125,7 +125,11 @@ public final class Retirement {
         for (Placement placement : held) {
             if (!NodeLoad.majorityLive(roster.get(placement.getReplicasList()))) {
                 return "%s has no majority among its nodes %s; start one of them first"
-                        .formatted(Groups.name(placement.getGroup()), placement.getReplicasList());
+                        .formatted(
+                                Groups.name(placement.getGroup()),
+                                roster.get(placement.getReplicasList()).stream()
+                                        .map(roster::nodeOf)
+                                        .toList());
             }
         }
         return null;
