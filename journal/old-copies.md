@@ -32,8 +32,7 @@ Such evidence accuses, and never acquits: a copy may be from after the last that
 - About 20 bytes in each frame between nodes, and as many in the log for each peer and second. The first frame to a node that was not met in a start's first 10 s is dropped. Speed was not measured.
 - A copy that has served alone may have a table of its own, which is not undone. If it does not catch up, its folder must be emptied.
 - Nothing is remembered before feature level 6. A copy from before it is caught by what was heard since, unless 0.6.0 began that folder before level 6 and the copy lacks its id, which only a checkpoint keeps then.
-- A copy that first starts with its clock behind is refused, syncs a few batches, and ends. Its next start finds more than the true disk's did, and passes. A model tester showed that two such copies lose commits.
-  This is open. To discount every overtaken start would accuse a true disk that a twin has overtaken.
+- A start counts for the length of its folder only [once it is proven](bugs/slow-clock-hides-old-copies.md).
 - A former disk passes if its replacement restarted before it was filled, if the witness did not hear that start afterwards, or if it was replaced before level 6.
 
 ## What no rule can do

@@ -151,6 +151,36 @@ class OldCopiesTest extends Script {
         assertThat(get(KEY)).isEqualTo("acknowledged");
     }
 
+    /** Such a start has a lower number than the one that was heard, and makes the log longer than that one found it. */
+    @ParameterizedTest(name = "within reach of the witness: {0}")
+    @ValueSource(booleans = {false, true})
+    void norDoesAStartWithAClockThatIsBehind(boolean isRefused) {
+        start(3, 1);
+        put(KEY, "old");
+        holders().forEach(Host::crash);
+        List<Disk> copies = holders().stream().map(host -> host.disk().copy()).toList();
+        holders().forEach(Host::start);
+        seconds(10);
+        cluster.host(3).crash();
+        put(KEY, "acknowledged");
+        List<Disk> current = replaceDisks(copies);
+        if (isRefused) {
+            cluster.host(3).start();
+        }
+        holders().forEach(host -> host.clock().shiftWall(-300_000));
+        holders().forEach(Host::start);
+        seconds(3);
+        cluster.hosts().forEach(Host::crash);
+        holders().forEach(host -> host.clock().correctWall());
+        cluster.hosts().forEach(Host::start);
+
+        assertNoAnswer();
+        assertThat(counter("old_copies_caught")).isEqualTo(2);
+        replaceDisks(current);
+        cluster.hosts().forEach(Host::start);
+        assertThat(get(KEY)).isEqualTo("acknowledged");
+    }
+
     /** Each has heard the other get much further than the true disks did. */
     @Test
     void whatOldCopiesSaidDoesNotTellAgainstATrueDisk() {

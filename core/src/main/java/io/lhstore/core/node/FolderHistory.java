@@ -43,10 +43,23 @@ final class FolderHistory {
     }
 
     void add(long start, long foundBatches) {
-        starts.add(Footprint.newBuilder().setStart(start).setFound(foundBatches).build());
+        starts.add(Footprint.newBuilder()
+                .setStart(start)
+                .setFound(foundBatches)
+                .setUnproven(true)
+                .build());
         if (starts.size() > STARTS_KEPT) {
             starts.removeFirst();
         }
+    }
+
+    boolean isUnproven() {
+        return starts.getLast().getUnproven();
+    }
+
+    /** The last start has been proven in some group. */
+    void noteProven() {
+        starts.add(starts.removeLast().toBuilder().clearUnproven().build());
     }
 
     /** The start before the last, and how far it got on this folder. */
@@ -67,11 +80,17 @@ final class FolderHistory {
             return true;
         }
         boolean isOwn = false;
+        long provenBatches = 0;
+        boolean wasProven = true;
         for (Footprint next : starts) {
+            provenBatches = wasProven ? next.getFound() : provenBatches;
+            wasProven = !next.getUnproven();
             isOwn |= next.getStart() == heard.getStart();
             if (next.getStart() > heard.getStart()) {
-                // A start elsewhere that found less than there is here ran on an old copy itself.
-                return next.getFound() < heard.getBatch() && (isOwn || next.getFound() <= heard.getFound());
+                // A start elsewhere that found less than proven starts have left here ran on an old copy itself.
+                return isOwn
+                        ? next.getFound() < heard.getBatch()
+                        : provenBatches < heard.getBatch() && provenBatches <= heard.getFound();
             }
         }
         return isOwn && durableBatches < heard.getBatch();

@@ -108,6 +108,12 @@ final class OldCopies {
         if (context.now() >= noteAt) {
             noteAt = context.now() + NOTE_MILLIS;
             replacesOthers = replacesOthers || (startedEmpty && isProvenEverywhere());
+            if (history.isUnproven()
+                    && replicas.all().stream()
+                            .anyMatch(replica -> replica.raft().isProven())) {
+                history.noteProven();
+                logHistory();
+            }
             logNews();
         }
     }
