@@ -235,7 +235,7 @@ final class NodeServer {
                             loops.size() == 1 ? "" : loops.size() + " loops, ",
                             config.memory().mebibytes(),
                             config.data());
-                    ServiceManager.sayReady(network.loop());
+                    ServiceManager.sayReady();
                 }));
     }
 

@@ -9,6 +9,8 @@ import com.sun.management.OperatingSystemMXBean;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
+import io.lhstore.server.link.LinkAgent;
+import io.lhstore.transport.Address;
 import io.lhstore.transport.Transport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelHandlerContext;
@@ -19,6 +21,7 @@ import io.netty.channel.unix.DomainDatagramPacket;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +30,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -193,6 +198,35 @@ class StartTest {
     @CsvSource({"file/tmp", "/proc"})
     void withNoTemporaryFolderANodeStartsAndTellsSystemd(String temporary) throws Exception {
         Files.createFile(folder.resolve("file"));
+        whenReady(
+                address -> node(folder.resolve("data"), address),
+                temporary,
+                address -> assertThat(Probe.page(address, "/health").body()).contains("not in a cluster yet"));
+    }
+
+    @Test
+    void soDoesALinkAgent() throws Exception {
+        whenReady(
+                address -> new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Agent.class.getName(),
+                        address),
+                "/proc",
+                address -> new Socket("127.0.0.1", Address.parse(address).port()).close());
+    }
+
+    static final class Agent {
+        private Agent() {}
+
+        public static void main(String[] address) {
+            LinkAgent.start(Address.parse(address[0]), null).stopped().join();
+        }
+    }
+
+    private void whenReady(Function<String, ProcessBuilder> program, String temporary, ThrowingConsumer<String> check)
+            throws Exception {
         String socket = folder.resolve("notify").toString();
         CompletableFuture<String> told = new CompletableFuture<>();
         EventLoopGroup loops = Transport.newLoops(1, "systemd");
@@ -209,7 +243,7 @@ class StartTest {
                 .sync();
         try (FreePorts ports = FreePorts.claim(1)) {
             String address = "127.0.0.1:" + ports.first();
-            ProcessBuilder builder = node(folder.resolve("data"), address);
+            ProcessBuilder builder = program.apply(address);
             builder.command().add(1, "-Djava.io.tmpdir=" + folder.resolve(temporary));
             builder.environment().put("NOTIFY_SOCKET", socket);
             Process node =
@@ -217,7 +251,7 @@ class StartTest {
             try {
                 await().atMost(Duration.ofMinutes(1)).until(() -> told.isDone() || !node.isAlive());
                 assertThat(told).as(Files.readString(folder.resolve("log"))).isCompletedWithValue("READY=1\n");
-                assertThat(Probe.page(address, "/health").body()).contains("not in a cluster yet");
+                check.accept(address);
             } finally {
                 node.destroyForcibly().waitFor();
             }

@@ -94,7 +94,7 @@ public final class LinkAgent implements AutoCloseable {
         Transport.shortCutTo(listen)
                 .ifPresent(local -> agent.listen(listen, EpollServerDomainSocketChannel.class, local));
         var _ = first.scheduleWithFixedDelay(agent::tick, 0, Switchboard.TICK_MILLIS, TimeUnit.MILLISECONDS);
-        ServiceManager.sayReady(first);
+        ServiceManager.sayReady();
         return agent;
     }
 
