@@ -130,9 +130,10 @@ class WholeBackupTest {
                     {"row":"a\\\\b\\tc","column":"a\\tb","value":"v"}
                     {"row":"a\\\\b\\tc","column":"aB","value":"v"}
                     {"rowBase64":"/wE=","value":"v"}
+                    {"row":"--json","column":"--","value":"v"}
                     """, "import", "-").ok();
             String[] lines = cli.run("scan").ok().split("\n");
-            assertThat(lines).hasSize(3);
+            assertThat(lines).hasSize(4);
             for (int i = 0; i < lines.length; i++) {
                 String[] key = lines[i].split("\t", -1);
                 assertThat(cli.run("scan", "--after-row", key[0], "--after-column", key[1])

@@ -29,10 +29,15 @@ public final class ScanOptions {
     @Option(
             names = "--after-row",
             paramLabel = "ROW",
+            parameterConsumer = AnyText.class,
             description = "Go on after the key that a scan gave last, written as scan prints it.")
     public @Nullable String afterRow;
 
-    @Option(names = "--after-column", paramLabel = "COLUMN", description = "That key's column. Default: the empty one.")
+    @Option(
+            names = "--after-column",
+            paramLabel = "COLUMN",
+            parameterConsumer = AnyText.class,
+            description = "That key's column. Default: the empty one.")
     @Nullable
     String afterColumn;
 
