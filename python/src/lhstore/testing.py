@@ -50,7 +50,10 @@ class TestCluster:
         self._order(b"kill %d\n" % node)
 
     def restart(self, node: int) -> None:
-        """Kills the node if it runs, starts it, and returns once it has caught up, so that another may be lost."""
+        """Kills the node if it runs, starts it, and returns once it has caught up, so that another may be lost.
+
+        While others are still killed, it does not wait, and the last restart waits for all.
+        """
         self._order(b"restart %d\n" % node)
 
     def pause(self, node: int) -> None:

@@ -76,7 +76,7 @@ public final class TestCluster implements AutoCloseable {
         order("kill " + node);
     }
 
-    /** Kills the node if it runs, starts it, and returns once it has caught up, so that another may be lost. */
+    /** Kills the node if it runs, starts it, and returns once it has caught up, so that another may be lost. While others are still killed, it does not wait, and the last restart waits for all. */
     public void restart(int node) {
         order("restart " + node);
     }

@@ -33,6 +33,18 @@ class TestClusterTest {
         assertThatThrownBy(() -> cluster.kill(4)).hasMessage("there is no node 4: they are 1 to 3");
     }
 
+    @Test
+    void itComesBackFromAnOutage(TestCluster cluster) {
+        try (Store store = cluster.connect()) {
+            Counter counter = new Counter(store, "count");
+            counter.add(1);
+            List.of(1, 2, 3).forEach(cluster::kill);
+            List.of(1, 2, 3).forEach(cluster::restart);
+            cluster.kill(3);
+            assertThat(counter.get()).isOne();
+        }
+    }
+
     @AfterAll
     static void itEndedWithItsTest() {
         assertThat(NODES).noneMatch(ProcessHandle::isAlive);

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -37,6 +38,8 @@ final class TemporaryCluster implements Callable<Integer> {
     @Option(names = "--nodes", paramLabel = "N", description = "Default: 3.")
     int nodes = 3;
 
+    private final Set<Integer> killed = new HashSet<>();
+    private final Set<Integer> catchingUp = new HashSet<>();
     private boolean deleted;
 
     @Override
@@ -74,27 +77,42 @@ final class TemporaryCluster implements Callable<Integer> {
         cluster.delete();
     }
 
-    /** Until it has caught up, the loss of another node would stop the cluster. */
-    private static void restart(LocalCluster cluster, int node) {
+    private void kill(LocalCluster cluster, int node) {
+        cluster.kill(node);
+        killed.add(node);
+    }
+
+    /**
+     * Until it has caught up, the loss of another node would stop the cluster. It may need the other killed nodes for that,
+     * so the last of them waits for all.
+     */
+    private void restart(LocalCluster cluster, int node) {
         cluster.kill(node);
         cluster.start(node);
+        catchingUp.add(node);
+        killed.remove(node);
+        if (!killed.isEmpty()) {
+            return;
+        }
         try (Store store = cluster.builder().connect()) {
-            List<String> objections = store.admin().awaitReturn(Set.of(node), CATCHING_UP);
+            List<String> objections = store.admin().awaitReturn(Set.copyOf(catchingUp), CATCHING_UP);
+            catchingUp.clear();
             if (!objections.isEmpty()) {
                 throw new IllegalStateException("node " + node + " runs, but has not caught up: " + objections);
             }
         }
     }
 
-    private static String obey(LocalCluster cluster, String line) {
+    private String obey(LocalCluster cluster, String line) {
         String[] words = line.strip().split(" +", 2);
         try {
             switch (words.length == 2 ? words[0] : "") {
-                case "kill" -> cluster.kill(Integer.parseInt(words[1]));
+                case "kill" -> kill(cluster, Integer.parseInt(words[1]));
                 case "restart" -> restart(cluster, Integer.parseInt(words[1]));
                 case "pause" -> cluster.pause(Integer.parseInt(words[1]));
                 case "resume" -> cluster.resume(Integer.parseInt(words[1]));
-                default -> throw new IllegalArgumentException("say kill, start, pause or resume, and a node's number");
+                default ->
+                    throw new IllegalArgumentException("say kill, restart, pause or resume, and a node's number");
             }
             return "ok";
         } catch (RuntimeException e) {
