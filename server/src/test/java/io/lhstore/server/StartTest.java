@@ -21,6 +21,7 @@ import io.netty.channel.unix.DomainDatagramPacket;
 import io.netty.channel.unix.DomainSocketAddress;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -214,7 +215,10 @@ class StartTest {
                         Agent.class.getName(),
                         address),
                 "/proc",
-                address -> new Socket("127.0.0.1", Address.parse(address).port()).close());
+                address -> new Socket(
+                                InetAddress.getLoopbackAddress(),
+                                Address.parse(address).port())
+                        .close());
     }
 
     static final class Agent {
