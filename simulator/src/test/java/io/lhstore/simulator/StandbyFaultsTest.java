@@ -682,6 +682,59 @@ class StandbyFaultsTest extends Script {
         sites.promote();
     }
 
+    @Test
+    void aHeldSnapshotOutlastsThePromotionForReadersOnly() {
+        follow();
+        copyOnlyTheLowerHalfOf("new");
+        long held = holdAtStandby();
+        Recorded straddling = begin(reader);
+        straddling.write(LOW, "from the standby's snapshot");
+        sites.cut = _ -> true;
+        sites.promote();
+        seconds(1);
+        await(write(reader, "mine", HIGH));
+        seconds(30);
+
+        Request.Builder scan = Request.newBuilder()
+                .setKey(Keys.startOf(0))
+                .setTimestamp(held)
+                .setScan(Request.Scan.getDefaultInstance());
+        assertThat(askStandby(scan).getEntriesList())
+                .singleElement()
+                .matches(entry -> entry.getValue().toStringUtf8().contains("old"));
+        assertThat(askStandby(getAt(HIGH, held)).getValue().toStringUtf8()).contains("old");
+        assertThat(askStandby(getAt(HIGH, held + 1)).getCode()).isEqualTo(Response.Code.TOO_OLD);
+        assertThatThrownBy(() -> await(on(reader, straddling::commit))).isInstanceOf(SnapshotTooOldException.class);
+    }
+
+    @Test
+    void noBucketOpensWhileTheOracleGivesAHeldSnapshotForThePresent() {
+        follow();
+        copyOnlyTheLowerHalfOf("new");
+        holdAtStandby();
+        Hold<RaftMessage> news = new Hold<>(
+                standby.wires,
+                RaftMessage.class,
+                sent -> sent.getGroup() == Groups.ORACLE && sent.getEntriesCount() > 0);
+        sites.order(JobOrder.newBuilder().setRound(sites.job().getRound()).setPromote(true));
+        seconds(2);
+
+        assertThat(status().state()).isEqualTo("promoting");
+        news.release();
+        eventually("it has settled", () -> sites.job().getState() == ClusterJob.State.DONE);
+    }
+
+    private long holdAtStandby() {
+        long snapshot = status().timestamp();
+        askStandby(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setHold(HoldOrder.newBuilder()
+                                .setName("report")
+                                .setTimestamp(snapshot)
+                                .setMillis(600_000))));
+        return snapshot;
+    }
+
     private void recoverStandby() {
         loseTwoReplicasOf(standby, 0);
         eventually("it stops", () -> status().trouble().contains("it was recovered"));

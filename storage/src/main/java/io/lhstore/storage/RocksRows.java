@@ -236,6 +236,15 @@ final class RocksRows implements Rows, AutoCloseable {
         return version;
     }
 
+    /** It reads no large value. */
+    @Override
+    public int newestBytes(ByteString key, long before) {
+        return database.call(() -> {
+            Stored newest = reader.peek(key);
+            return newest == null || newest.commit() >= before ? 0 : newest.valueBytes();
+        });
+    }
+
     @Override
     public void prepareReads(List<ByteString> keys) {
         database.run(() -> reader.prepare(keys));

@@ -94,7 +94,7 @@ final class SharedReads {
             long snapshot = call.request().getTimestamp();
             if (found && snapshot > answer.getTimestamp()) {
                 above.add(call);
-            } else if (found && snapshot < answer.getSameFrom()) {
+            } else if (found && snapshot < Math.min(answer.getSameFrom(), answer.getTimestamp())) {
                 below.add(call);
             } else {
                 call.reply(answer.toBuilder()

@@ -38,7 +38,11 @@ public final class StandbyPlans {
     /** The snapshot that readers get in place of the present, or 0. */
     public static long shown(List<ClusterJob> jobs) {
         ClusterJob job = running(jobs);
-        return job != null && job.getRestore().getPhase() == RestorePlan.Phase.LOADING ? whole(job) : 0;
+        return job != null
+                        && job.getRestore().getPhase() == RestorePlan.Phase.LOADING
+                        && !job.getRestore().getStandby().getPromoting()
+                ? whole(job)
+                : 0;
     }
 
     /** Whom its nodes ask. Another cluster may have taken over one of the addresses. */

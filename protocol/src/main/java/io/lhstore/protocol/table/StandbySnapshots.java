@@ -1,5 +1,7 @@
 package io.lhstore.protocol.table;
 
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,6 +28,14 @@ public final class StandbySnapshots {
             from = gap.getFrom() <= timestamp ? gap.getTo() : from;
         }
         return timestamp >= from && timestamp <= plan.getWhole().getTimestamp();
+    }
+
+    /** Whether that one was held at a promotion, and nothing else has raised a bucket's horizon. */
+    public static boolean outlastsPromotion(List<ClusterJob> jobs, long timestamp, long horizon) {
+        RestorePlan origin = Restorations.origin(jobs);
+        return origin != null
+                && horizon <= origin.getTimestamp() + 1
+                && origin.getStandby().getListedList().contains(timestamp);
     }
 
     /** Why a timestamp below its whole snapshot is refused, for people. */

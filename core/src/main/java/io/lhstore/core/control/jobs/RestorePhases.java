@@ -48,6 +48,7 @@ final class RestorePhases implements JobKind {
         final RangeSet settled = new RangeSet();
         final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
         boolean asking;
+        boolean oracleShowsNone;
         long timestamp;
 
         Hearing(long round, Phase phase) {
@@ -144,6 +145,8 @@ final class RestorePhases implements JobKind {
     public void finish(ClusterJob.Builder job) {
         if (job.getRestore().hasStandby()) {
             var _ = promote(job);
+            List<Long> kept = hearing.oracleShowsNone ? heldSnapshots(job) : List.of();
+            job.getRestoreBuilder().getStandbyBuilder().clearListed().addAllListed(kept);
             job.getRestoreBuilder()
                     .setTimestamp(
                             StandbyPlans.endOf(job.getRestore().getStandby().getNewest()));
@@ -224,7 +227,7 @@ final class RestorePhases implements JobKind {
                     stop(job, "");
                 } else if (StandbyPlans.whole(job) != 0) {
                     if (plan.getStandby().getPromoting()) {
-                        finish(job);
+                        openPromoted(job, ask);
                     }
                 } else if (spoiled || hearing.kinds.contains(Kind.OPENED)) {
                     return REBUILT;
@@ -262,11 +265,34 @@ final class RestorePhases implements JobKind {
                     .clearStraddling()
                     .clearRanges()
                     .addAllRanges(first);
-            if (plan.hasStandby()) {
+            if (plan.hasStandby() && plan.getPhase() != Phase.OPENING) {
                 plan.getStandbyBuilder().clearListed();
             }
         }
         return null;
+    }
+
+    /** Held snapshots stay readable. So by the first write, the oracle must have ceased to give one for the present. */
+    private void openPromoted(ClusterJob.Builder job, Consumer<Question> ask) {
+        Hearing own = hearing;
+        if (own.oracleShowsNone || heldSnapshots(job).isEmpty()) {
+            finish(job);
+        } else if (!own.asking) {
+            own.asking = true;
+            // A relay would answer a request for a timestamp by its own table.
+            Request.Builder now =
+                    Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(1));
+            ask.accept(new Question(now.build(), answer -> {
+                own.asking = false;
+                own.oracleShowsNone = answer.getCode() == Response.Code.OK && answer.getShown() == 0;
+            }));
+        }
+    }
+
+    private List<Long> heldSnapshots(ClusterJob.Builder job) {
+        return job.getRestore().getStandby().getListedList().stream()
+                .filter(snapshot -> layout.holds().stream().anyMatch(hold -> hold.getTimestamp() == snapshot))
+                .toList();
     }
 
     private void beginLoading(ClusterJob.Builder job, Consumer<Question> ask) {
