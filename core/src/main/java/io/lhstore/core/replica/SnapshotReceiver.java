@@ -29,13 +29,18 @@ import java.util.TreeMap;
 /** Installs snapshots. Every step goes through the log, so a crash at any point replays to the same place. */
 final class SnapshotReceiver {
     private static final class Install {
+        final int sender;
         final SnapshotPart offer;
         ByteString state = ByteString.EMPTY;
         int received;
         long rowBytes;
         long heardAt;
 
-        Install(SnapshotPart offer) {
+        /** The parts with rows of the same sender's other snapshots, since the last word of this one. */
+        int othersSince;
+
+        Install(int sender, SnapshotPart offer) {
+            this.sender = sender;
             this.offer = offer;
         }
     }
@@ -61,8 +66,12 @@ final class SnapshotReceiver {
         Replica replica = replicas.encounter(part.getGroup());
         Install install = installs.get(part.getGroup());
         boolean accepted = true;
+        if (!part.getRows().isEmpty()) {
+            excuseWaitBehind(from);
+        }
         if (install != null && install.offer.getTransfer() == part.getTransfer()) {
             install.heardAt = context.now();
+            install.othersSince = 0;
             if (part.getNumber() == install.received + 1) {
                 if (Groups.isBucket(replica.group()) && !part.getLast() && !room.hasRoomForNextPart()) {
                     // The sender repeats it for a while. The rows of a snapshot that is given up keep their room for
@@ -110,6 +119,15 @@ final class SnapshotReceiver {
             context.rows.afterWritten(answer);
         }
         context.rows.writeSoon();
+    }
+
+    /** On a slow link, a part waits behind one of each other snapshot from its sender. */
+    private void excuseWaitBehind(int sender) {
+        for (Install install : installs.values()) {
+            if (install.sender == sender && install.othersSince++ < context.settings.get(Setting.SNAPSHOTS_AT_ONCE)) {
+                install.heardAt = context.now();
+            }
+        }
     }
 
     /** On a slow disk, a small bucket's parts share their syncs. The last one has ended its install, and so always waits. */
@@ -187,7 +205,7 @@ final class SnapshotReceiver {
         if (range != null) {
             context.rows.expectCopy(range);
         }
-        Install install = new Install(offer);
+        Install install = new Install(from, offer);
         install.heardAt = context.now();
         installs.put(replica.group(), install);
     }

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams snapshots to replicas that the log can't help, a few at a time and under one rate limit for the node. */
 final class SnapshotSender {
-    /** A part is sent this many times, an election period apart. */
+    /** A copy is given up after so many losses of one part, or election periods with no answer. */
     private static final int ATTEMPTS = 5;
 
     /** After so many election periods a copy is slow, and the rest of its rows is read ahead. */
@@ -126,7 +126,17 @@ final class SnapshotSender {
     void acknowledged(SnapshotAck ack) {
         for (Transfer transfer : List.copyOf(transfers)) {
             if (transfer.id == ack.getTransfer()) {
+                heard(transfer.destination.node);
                 transfer.acknowledged(ack);
+            }
+        }
+    }
+
+    /** The parts for one node wait in one queue, so an answer to any shows that all are getting on. */
+    private void heard(int node) {
+        for (Transfer transfer : transfers) {
+            if (transfer.destination.node == node) {
+                transfer.silentPeriods = 0;
             }
         }
     }
@@ -170,6 +180,19 @@ final class SnapshotSender {
         private @Nullable SnapshotPart unacknowledged;
         private long sentAt;
         private int attempts;
+        private int silentPeriods;
+
+        /** It was read while an empty part was on its way. */
+        private @Nullable ByteString nextChunk;
+
+        /**
+         * The number of the probes that follow the last copy of a part. No part has a negative one, so a receiver of any
+         * release stores nothing for it, and answers.
+         */
+        private int probe;
+
+        /** One of those has been answered, so that copy is no longer on its way. */
+        private boolean overtaken;
 
         Transfer(Replica replica, Leader leader, Destination destination, UnsentState state) {
             this.replica = replica;
@@ -194,10 +217,14 @@ final class SnapshotSender {
         }
 
         void acknowledged(SnapshotAck ack) {
-            if (unacknowledged == null || ack.getNumber() != unacknowledged.getNumber()) {
+            if (unacknowledged == null || (ack.getNumber() != unacknowledged.getNumber() && ack.getNumber() != probe)) {
                 return;
             }
-            if (ack.getRefused()) {
+            if (ack.getNumber() == probe) {
+                // The receiver may be holding the part's answer back, to set the pace.
+                sentAt = overtaken ? sentAt : context.now();
+                overtaken = true;
+            } else if (ack.getRefused()) {
                 restingUntil.put(destination, context.now() + resendMillis / 2);
                 end();
             } else if (unacknowledged.getLast()) {
@@ -217,13 +244,12 @@ final class SnapshotSender {
 
         void tick() {
             boolean overdue = unacknowledged != null && context.now() - sentAt > resendMillis;
-            if (replica.raft().leading() != leader
-                    || (overdue
-                            && attempts >= ATTEMPTS + context.pace.answerAllowance(destination.node) / resendMillis)) {
+            long patience = ATTEMPTS + context.pace.answerAllowance(destination.node) / resendMillis;
+            if (replica.raft().leading() != leader || (overdue && Math.max(attempts, 1 + silentPeriods) >= patience)) {
                 note("gave up");
                 end();
             } else if (unacknowledged != null && overdue) {
-                transmit(unacknowledged);
+                repeat(unacknowledged);
             } else {
                 proceed();
             }
@@ -233,12 +259,32 @@ final class SnapshotSender {
             }
         }
 
-        private void proceed() {
-            if (ended || unacknowledged != null || (rows != null && !rows.isReady())) {
+        /** A second copy of rows or state that are still on their way would only slow a slow link further. */
+        private void repeat(SnapshotPart part) {
+            if (overtaken || part.getNumber() == 0) {
+                transmit(part);
                 return;
             }
-            if (allowance.isUsedUp()) {
-                // A receiver gives up on a silent sender, so a long wait for the allowance is bridged by empty parts.
+            silentPeriods++;
+            SnapshotPart.Builder empty = SnapshotPart.newBuilder()
+                    .setGroup(destination.group)
+                    .setTransfer(id)
+                    .setNumber(probe);
+            post(empty.setChecksum(RowChunks.checksum(empty)).build());
+        }
+
+        private void proceed() {
+            if (ended || unacknowledged != null) {
+                return;
+            }
+            ByteString read = nextChunk;
+            if (read != null) {
+                nextChunk = null;
+                send(SnapshotPart.newBuilder().setRows(read).setLast(read.isEmpty()));
+                return;
+            }
+            if (allowance.isUsedUp() || (rows != null && !rows.isReady())) {
+                // A receiver gives up on a silent sender, so a long wait is bridged by empty parts.
                 if (context.now() - sentAt > resendMillis) {
                     send(SnapshotPart.newBuilder());
                 }
@@ -254,7 +300,8 @@ final class SnapshotSender {
                     note("lost a part of");
                     end();
                 } else {
-                    send(SnapshotPart.newBuilder().setRows(chunk).setLast(chunk.isEmpty()));
+                    nextChunk = chunk;
+                    proceed();
                 }
             });
         }
@@ -273,6 +320,12 @@ final class SnapshotSender {
 
         private void transmit(SnapshotPart part) {
             attempts++;
+            probe--;
+            overtaken = false;
+            post(part);
+        }
+
+        private void post(SnapshotPart part) {
             sentAt = context.now();
             bytesSent += part.getSerializedSize();
             allowance.spend(part.getSerializedSize());
