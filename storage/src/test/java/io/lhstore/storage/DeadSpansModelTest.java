@@ -68,6 +68,7 @@ class DeadSpansModelTest {
             }
             for (int back : List.of(0, 0, 1, random.nextInt(5), random.nextInt(40))) {
                 check(rows, commits.get(Math.max(0, commits.size() - 1 - back)) + random.nextInt(2));
+                checkChanges(rows, commits.get(Math.max(0, commits.size() - 1 - back)) + step % 2);
             }
         }
         assertThat(jumpingListings).isGreaterThan(50);
@@ -83,6 +84,15 @@ class DeadSpansModelTest {
             changes.add(version);
         }
         return changes;
+    }
+
+    private void checkChanges(Rows rows, long since) {
+        Rows.Query query = new Rows.Query(since, 0, Long.MAX_VALUE, ROW, ROW, -1, COLUMNS, 1 << 20, false, _ -> true);
+        assertThat(rows.changes(query).versions())
+                .isEqualTo(model.stream()
+                        .filter(key -> key.ceilingKey(since) != null)
+                        .map(key -> key.lastEntry().getValue())
+                        .toList());
     }
 
     private void check(Rows rows, long snapshot) {

@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.RowsContract;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import java.nio.file.Path;
@@ -186,6 +187,50 @@ class KeptDeletionsTest {
                 true);
         assertThat(rows.changes(query).versions()).isEqualTo(stuck.reversed());
         assertThat(passed).hasValue(2);
+    }
+
+    @Test
+    void soDoesASearchForChanges() {
+        deleteAndAge(0, 5000);
+        passedOnceSettled(List.of());
+        long since = ++clock;
+        List<Version> late = List.of(version(item(100), ++clock, null), version(item(9000), clock, "tail"));
+        rows.write(++sequence, List.copyOf(late));
+        rows.flush();
+
+        passed.set(0);
+        Rows.Query query = new Rows.Query(
+                since, 0, Long.MAX_VALUE, ROW, ROW, -1, 9, 1 << 20, false, _ -> passed.incrementAndGet() > 0);
+        assertThat(rows.changes(query).versions()).isEqualTo(late);
+        assertThat(passed).hasValue(2);
+    }
+
+    @Test
+    void aPageOfAnOldSnapshotEndsAfterSoManySearchesOfHistories() {
+        long snapshot = ++clock;
+        writeAll(0, 3000, i -> version(item(i), snapshot + 1, "newer"));
+        rows.flush();
+
+        assertThat(rows.scan(ROW, ROW, -1, snapshot, 10, 1 << 20)).isEqualTo(new Rows.Page(List.of(), item(1000)));
+    }
+
+    @Test
+    void anExportPassesTheDeletionsNotesInStepsAndMissesNoMarkerAfterThem() {
+        deleteAndAge(0, 5000);
+        RowChange marker = new RowChange.RollbackMarker(item(5000), clock + 1);
+        rows.write(++sequence, List.of(marker));
+
+        List<RowChange> exported = new ArrayList<>();
+        int fruitless = 0;
+        try (Rows.Export export = rows.export(Range.ALL)) {
+            for (List<RowChange> chunk; (chunk = export.tryNext(10_000)) == null || !chunk.isEmpty(); ) {
+                fruitless += chunk == null ? 1 : 0;
+                exported.addAll(chunk == null ? List.of() : chunk);
+            }
+        }
+
+        assertThat(fruitless).isGreaterThan(10);
+        assertThat(exported).hasSize(5001).endsWith(marker).isEqualTo(RowsContract.drain(rows.export(Range.ALL)));
     }
 
     private static ByteString item(int number) {

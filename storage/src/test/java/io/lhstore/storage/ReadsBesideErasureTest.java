@@ -9,6 +9,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.rocks.Database;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.PerfLevel;
+import org.rocksdb.Snapshot;
 
 /** Erasure writes under old stamps. Here each piece of its work runs just after a listing has found its first key. */
 class ReadsBesideErasureTest {
@@ -108,6 +110,41 @@ class ReadsBesideErasureTest {
                     .isBetween((long) keys, 500L * keys);
         } finally {
             database.rocks.setPerfLevel(PerfLevel.DISABLE);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListingStillJumpsOverDeletionsOnceTheyAreTombstones(boolean backwards) {
+        List<Version> ends = List.of(
+                new Version(key("row", "a"), 2001, 2002, ByteString.EMPTY),
+                new Version(key("row", "z"), 2001, 2002, ByteString.EMPTY));
+        rows.write(0, List.copyOf(ends));
+        writeRow(2000, 2500, null);
+        Rows.Query forwards = new Rows.Query(0, 0, Long.MAX_VALUE, ROW, ROW, -1, 9, 1 << 20, false, _ -> true);
+        assertThat(rows.changes(forwards).versions()).isEqualTo(ends);
+        // No compaction may take the tombstones.
+        Snapshot pin = database.rocks.getSnapshot();
+        for (int round = 1; round < 10; round++) {
+            rows.collect(Timestamps.ofMillis(round * DAY));
+            rows.flush();
+        }
+
+        database.rocks.setPerfLevel(PerfLevel.ENABLE_COUNT);
+        try {
+            database.rocks.getPerfContext().reset();
+            Rows.Query listing = new Rows.Query(
+                    0, 0, Long.MAX_VALUE, ROW, ROW, -1, 9, 1 << 20, false, _ -> true, ByteString.EMPTY, backwards);
+            assertThat(rows.changes(listing).versions()).isEqualTo(backwards ? ends.reversed() : ends);
+            assertThat(database.rocks.getPerfContext().getInternalDeleteSkippedCount())
+                    .isZero();
+
+            rows.scan(Keys.startOf(0), ByteString.EMPTY, -1, Long.MAX_VALUE, 9, 1 << 20);
+            assertThat(database.rocks.getPerfContext().getInternalDeleteSkippedCount())
+                    .isGreaterThanOrEqualTo(2000);
+        } finally {
+            database.rocks.setPerfLevel(PerfLevel.DISABLE);
+            database.rocks.releaseSnapshot(pin);
         }
     }
 

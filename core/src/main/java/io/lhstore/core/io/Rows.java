@@ -126,6 +126,11 @@ public interface Rows {
          */
         List<RowChange> next(int bytes);
 
+        /** As {@link #next}, but null if it has passed about so many bytes and found nothing to give. That is not the end. */
+        default @Nullable List<RowChange> tryNext(int bytes) {
+            return next(bytes);
+        }
+
         /** From now on it may leave out this key and the later ones. */
         void endAt(ByteString key);
 

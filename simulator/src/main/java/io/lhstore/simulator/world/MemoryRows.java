@@ -54,6 +54,7 @@ public final class MemoryRows implements Rows {
     private long deletionsFrom = Long.MAX_VALUE;
     private long collected;
     private int openExports;
+    private long pagesRead;
     private Holes holes = Holes.NONE;
     private final Rot rot = new Rot();
     private final MemoryKeptRows keptRows = new MemoryKeptRows(this::export);
@@ -298,7 +299,12 @@ public final class MemoryRows implements Rows {
         return page;
     }
 
+    public long pagesRead() {
+        return pagesRead;
+    }
+
     private Page page(Query query) {
+        pagesRead++;
         List<Version> page = new ArrayList<>();
         long size = 0;
         int visited = 0;
@@ -362,6 +368,12 @@ public final class MemoryRows implements Rows {
         openExports++;
         return new Export() {
             private boolean closed;
+            private int tries;
+
+            @Override
+            public @Nullable List<RowChange> tryNext(int bytes) {
+                return tries++ % 8 == 1 ? null : next(bytes);
+            }
 
             @Override
             public List<RowChange> next(int bytes) {

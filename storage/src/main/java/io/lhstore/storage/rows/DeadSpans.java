@@ -115,6 +115,23 @@ final class DeadSpans {
             return null;
         }
 
+        /** Where the first span above that key begins, or else the limit, if that is lower. */
+        ByteString firstAbove(ByteString key, ByteString limit) {
+            return spans.stream()
+                    .filter(span -> span.has(span.from) && Keys.ORDER.compare(span.from, key) > 0)
+                    .map(Span::from)
+                    .reduce(limit, Span::lower);
+        }
+
+        /** The last span that has keys below this one, or null. */
+        @Nullable
+        Span lastBelow(ByteString key) {
+            return spans.stream()
+                    .filter(span -> span.has(span.from) && Keys.ORDER.compare(span.from, key) < 0)
+                    .max(Comparator.comparing(Span::from, Keys.ORDER))
+                    .orElse(null);
+        }
+
         /** The commit of the last deletion that it has jumped over. */
         long deleted() {
             return deleted;

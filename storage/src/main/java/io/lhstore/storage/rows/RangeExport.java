@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
@@ -92,16 +93,29 @@ public final class RangeExport implements Rows.Export {
 
     @Override
     public List<RowChange> next(int bytes) {
-        return database.call(() -> read(Math.max(1, bytes)));
+        while (true) {
+            List<RowChange> found = tryNext(bytes);
+            if (found != null) {
+                return found;
+            }
+        }
     }
 
-    private synchronized List<RowChange> read(int bytes) throws RocksDBException {
+    @Override
+    public @Nullable List<RowChange> tryNext(int bytes) {
+        return database.call(() -> Optional.ofNullable(read(Math.max(1, bytes))))
+                .orElse(null);
+    }
+
+    private synchronized @Nullable List<RowChange> read(int bytes) throws RocksDBException {
         if (released) {
             throw new IllegalStateException("The export is closed");
         }
         Chunk chunk = new Chunk(bytes);
         database.salvaging(() -> fill(chunk));
-        if (chunk.changes.isEmpty() && !hasGivenHoles) {
+        if (chunk.changes.isEmpty() && chunk.room <= 0) {
+            return null;
+        } else if (chunk.changes.isEmpty() && !hasGivenHoles) {
             hasGivenHoles = true;
             return List.copyOf(pinned.holes().holes().within(span));
         }
@@ -110,6 +124,8 @@ public final class RangeExport implements Rows.Export {
 
     private static final class Chunk {
         final List<RowChange> changes = new ArrayList<>();
+
+        /** Notes that are only passed take room too, or millions of them would be passed in one call. */
         long room;
 
         Chunk(long room) {
@@ -184,6 +200,8 @@ public final class RangeExport implements Rows.Export {
                                 ? new RollbackMarker(note.key(), note.time())
                                 : new CommitMarker(note.key(), note.time(), Note.commitIn(notes.value())),
                         note.key());
+            } else {
+                chunk.room -= CHANGE_OVERHEAD_BYTES + nextNote.length;
             }
         }
     }

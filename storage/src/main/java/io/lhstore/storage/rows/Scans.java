@@ -29,6 +29,9 @@ import org.rocksdb.RocksDBException;
 public final class Scans {
     private static final int KEYS_PER_PAGE = 10_000;
 
+    /** A key that is newer than the snapshot takes a search of its history, with up to dozens of lookups. */
+    private static final int SEARCHES_PER_PAGE = 1000;
+
     /** More would make the reads of transactions queue behind them. */
     private static final int KEYS_READ_TOGETHER = 64;
 
@@ -162,7 +165,10 @@ public final class Scans {
     /** Of the keys in RocksDB it looks only at those in the slots, or at all if that is null. */
     private Page page(ByteString start, byte[] end, List<byte[]> staged, @Nullable LongList slots, Query query)
             throws RocksDBException {
-        try (StoredKeys stored = new StoredKeys(database, end, slots, null)) {
+        boolean passesRow = query.prefix().size() > Keys.POSITION_BYTES && (slots == null || !slots.isEmpty());
+        // What was dead before the changes began, and still is, has none.
+        DeadSpans.Jumps jumps = passesRow ? reader.deadSpans.jumps(Keys.position(start), query.since()) : null;
+        try (StoredKeys stored = new StoredKeys(database, end, passesRow ? null : slots, jumps)) {
             return page(stored, start, end, staged, query, null);
         }
     }
@@ -181,19 +187,20 @@ public final class Scans {
         }
         List<Stored> versions = new ArrayList<>();
         long size = 0;
+        int searches = 0;
         for (int seen = 0; ; seen++) {
             ByteString storedKey = stored.key();
             ByteString stagedKey = staged.key();
             boolean isStaged = stagedKey != null && (storedKey == null || order.compare(stagedKey, storedKey) <= 0);
             ByteString key = isStaged ? stagedKey : storedKey;
-            if (key == null
-                    || (seen > 0
-                            && (versions.size() >= query.limit() || size >= query.bytes() || seen >= KEYS_PER_PAGE))) {
+            boolean isFull = versions.size() >= query.limit() || size >= query.bytes();
+            if (key == null || (seen > 0 && isFull) || seen >= KEYS_PER_PAGE || searches >= SEARCHES_PER_PAGE) {
                 return new Page(load(versions, query), key != null && query.backwards() ? RowSpan.after(key) : key);
             }
             boolean wanted = query.wanted().test(key);
             Stored newest = !wanted ? null : isStaged ? reader.newest(key) : new Stored(key, stored.value());
             Stored version = reader.around(newest, query.before()).before();
+            searches += newest != null && newest.commit() >= query.before() ? 1 : 0;
             if (run != null) {
                 run.pass(key, wanted && liveUntil(newest) < query.before());
             }

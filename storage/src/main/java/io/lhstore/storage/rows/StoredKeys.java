@@ -7,26 +7,33 @@ import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.StampOrder;
 import io.lhstore.storage.rocks.View;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 
-/** The newest versions in RocksDB between two keys: all of them, or those in some slots of the {@link ChangeIndex}. */
+/**
+ * The newest versions in RocksDB between two keys: all of them, or those in some slots of the {@link ChangeIndex}. No
+ * iterator reaches into a span that is skipped: RocksDB would pass all its tombstones in one call.
+ */
 final class StoredKeys implements AutoCloseable {
     private final Database database;
     private final @Nullable LongList slots;
     final DeadSpans.@Nullable Jumps skipped;
 
     // Absent if there are no slots, as for most of a follower's reads.
-    private final @Nullable View view;
+    private @Nullable View view;
     private @Nullable RocksIterator iterator;
 
     private @Nullable ByteString key;
     private int slot;
-    private final byte[] end;
-    private boolean goesBackwards;
+    private final ByteString end;
+
+    /** Null unless it goes backwards. */
+    private @Nullable ByteString lowest;
+
+    /** Where the next iterator goes on when this one has ended, or null if that is the end of all. */
+    private @Nullable ByteString sequel;
 
     /** Those of the {@link StampOrder} when the iterator was opened, if it goes backwards. */
     private long breaksAtOpening;
@@ -34,71 +41,78 @@ final class StoredKeys implements AutoCloseable {
     /** With slots, the iterator ends before this one, where the filtered part of its last target changes. */
     private long unreachedSlot;
 
-    /** The slots are in order, and null stands for all. Spans are skipped only within one row. */
+    /** The slots are in order, and null stands for all. Spans are skipped only within one row, and so need no slots. */
     StoredKeys(Database database, byte[] end, @Nullable LongList slots, DeadSpans.@Nullable Jumps skipped) {
         this.database = database;
         this.skipped = skipped;
-        this.end = end;
+        this.end = UnsafeByteOperations.unsafeWrap(end);
         this.slots = slots;
-        view = slots != null && slots.isEmpty() ? null : View.until(end, null);
     }
 
-    private RocksIterator open(View view) {
-        if (iterator != null) {
-            iterator.close();
+    private RocksIterator open(@Nullable ByteString from, ByteString to) {
+        close();
+        View bounded = View.until(to.toByteArray(), null);
+        view = bounded;
+        if (from != null) {
+            bounded.downTo(from.toByteArray());
         }
         // Any other scan passes each block once, and would only push those of these out of the cache.
         boolean seeksRows = slots != null || skipped != null;
-        iterator = database.rocks.newIterator(seeksRows ? view.forRows() : view.options.setFillCache(false));
+        iterator = database.rocks.newIterator(seeksRows ? bounded.forRows() : bounded.options.setFillCache(false));
         return iterator;
     }
 
     void seek(ByteString start) throws RocksDBException {
-        if (view != null) {
-            RocksIterator at = open(view);
+        DeadSpans.Span dead = skipped == null || !isBelow(start, end) ? null : skipped.around(start.toByteArray());
+        if (dead != null) {
+            seek(dead.to());
+        } else if (!isBelow(start, end) || (slots != null && slots.isEmpty())) {
+            key = null;
+        } else {
+            ByteString to = skipped == null ? end : skipped.firstAbove(start, end);
+            sequel = isBelow(to, end) ? to : null;
+            RocksIterator at = open(null, to);
             ByteString first = slots == null ? start : startOf(slots.getLong(0));
-            jump(at, Keys.ORDER.compare(first, start) > 0 ? first : start);
+            jump(at, isBelow(start, first) ? first : start);
             settle(at);
         }
     }
 
     /** From now on it goes backwards, down to that key. Only within one row. */
     void seekLast(ByteString downTo) throws RocksDBException {
-        goesBackwards = true;
-        Objects.requireNonNull(view).downTo(downTo.toByteArray());
-        stepBack();
+        lowest = downTo;
+        stepBack(downTo);
     }
 
     /** Goes to the last key below the present one, or else below the end. */
-    private void stepBack() throws RocksDBException {
+    private void stepBack(ByteString downTo) throws RocksDBException {
         database.stampOrder.keepDuring(breaks -> {
-            RocksIterator at = iterator;
-            if (at != null && breaks == breaksAtOpening) {
-                at.prev();
+            if (iterator != null && breaks == breaksAtOpening) {
+                iterator.prev();
+                key = keyAt(iterator);
             } else {
                 breaksAtOpening = breaks;
-                at = open(Objects.requireNonNull(view));
-                seekBelow(at, key == null ? end : key.toByteArray());
+                sequel = key == null ? end : key;
+                key = null;
             }
-            settleBackwards(at);
+            while (key == null && sequel != null) {
+                seekBelow(sequel, downTo);
+            }
         });
     }
 
-    private static void seekBelow(RocksIterator at, byte[] bound) throws RocksDBException {
-        at.seekForPrev(bound);
-        if (Database.hasEntry(at) && Arrays.equals(at.key(), bound)) {
-            at.prev();
-        }
-    }
-
-    private void settleBackwards(RocksIterator at) throws RocksDBException {
-        while (true) {
-            key = Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
-            DeadSpans.Span dead = key == null || skipped == null ? null : skipped.around(key.toByteArray());
-            if (dead == null) {
-                return;
+    /** It looks no further than the next span that is skipped. */
+    private void seekBelow(ByteString bound, ByteString downTo) throws RocksDBException {
+        DeadSpans.Span dead = skipped == null ? null : skipped.lastBelow(bound);
+        ByteString from = dead != null && isBelow(downTo, dead.to()) ? dead.to() : downTo;
+        sequel = dead != null && isBelow(downTo, dead.from()) ? dead.from() : null;
+        if (isBelow(from, bound)) {
+            RocksIterator at = open(from, bound);
+            at.seekForPrev(bound.toByteArray());
+            if (bound.equals(keyAt(at))) {
+                at.prev();
             }
-            seekBelow(at, dead.from().toByteArray());
+            key = keyAt(at);
         }
     }
 
@@ -113,8 +127,8 @@ final class StoredKeys implements AutoCloseable {
     }
 
     void next() throws RocksDBException {
-        if (goesBackwards) {
-            stepBack();
+        if (lowest != null) {
+            stepBack(lowest);
         } else {
             Objects.requireNonNull(iterator).next();
             settle(iterator);
@@ -124,14 +138,11 @@ final class StoredKeys implements AutoCloseable {
     /** Goes on to the first key that is in one of the slots, and is not skipped. */
     private void settle(RocksIterator at) throws RocksDBException {
         while (true) {
-            byte[] found = Database.hasEntry(at) ? at.key() : null;
-            key = found == null ? null : UnsafeByteOperations.unsafeWrap(found);
-            DeadSpans.Span dead = found == null || skipped == null ? null : skipped.around(found);
-            if (dead != null) {
-                jump(at, dead.to());
-                continue;
-            }
-            if (slots == null) {
+            key = keyAt(at);
+            if (key == null && sequel != null) {
+                seek(sequel);
+                return;
+            } else if (slots == null) {
                 return;
             }
             long own = key == null ? unreachedSlot : Keys.position(key) >>> ChangeIndex.SLOT_SHIFT;
@@ -154,6 +165,14 @@ final class StoredKeys implements AutoCloseable {
             long last = Keys.position(target) | -1L >>> (View.FILTERED_BYTES * Byte.SIZE);
             unreachedSlot = (last >>> ChangeIndex.SLOT_SHIFT) + 1;
         }
+    }
+
+    private static @Nullable ByteString keyAt(RocksIterator at) throws RocksDBException {
+        return Database.hasEntry(at) ? UnsafeByteOperations.unsafeWrap(at.key()) : null;
+    }
+
+    private static boolean isBelow(ByteString key, ByteString other) {
+        return Keys.ORDER.compare(key, other) < 0;
     }
 
     private static ByteString startOf(long slot) {

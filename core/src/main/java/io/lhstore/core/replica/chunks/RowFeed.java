@@ -10,6 +10,7 @@ import io.lhstore.protocol.Range;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -104,7 +105,14 @@ public final class RowFeed {
         }
         busy = true;
         int bytes = chunkBytes.getAsInt();
-        context.rows.inBulk(_ -> Chunk.of(open.next(bytes)), (Chunk chunk) -> {
+        context.rows.inBulk(_ -> Optional.ofNullable(open.tryNext(bytes)).map(Chunk::of), (Optional<Chunk> found) -> {
+            if (found.isEmpty()) {
+                if (resume()) {
+                    takeUnparked(done);
+                }
+                return;
+            }
+            Chunk chunk = found.get();
             isSpoiled = !chunk.holes.stream().allMatch(context.rows.mending()::isLost);
             if (resume()) {
                 done.accept(isSpoiled ? null : chunk.encoded);
