@@ -3,6 +3,7 @@ package io.lhstore.core.io;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowSpan;
 
 /** The keys from {@code from} on, and before {@code to}. Neither has to be a key, but each begins with a position. */
 public record Span(ByteString from, ByteString to) {
@@ -21,6 +22,15 @@ public record Span(ByteString from, ByteString to) {
                 range.last() == Range.ALL.last()
                         ? Keys.startOf(range.last()).concat(HIGHEST)
                         : Keys.startOf(range.last() + 1));
+    }
+
+    public static Span of(RowSpan span) {
+        ByteString end = span.end();
+        if (end == null) {
+            return of(span.from());
+        }
+        Span rest = of(Range.ALL).startingAt(span.from()).withPrefix(RowSpan.rowOf(span.from()));
+        return end.isEmpty() ? rest : rest.endingAt(end);
     }
 
     public static Span closed(ByteString first, ByteString last) {
@@ -61,6 +71,19 @@ public record Span(ByteString from, ByteString to) {
     /** Without this key and the later ones. */
     public Span endingAt(ByteString key) {
         return isBefore(key, to) ? new Span(from, key) : this;
+    }
+
+    /** Without the keys that start otherwise. */
+    public Span withPrefix(ByteString prefix) {
+        for (int last = prefix.size() - 1; last >= 0; last--) {
+            if (prefix.byteAt(last) != (byte) 0xff) {
+                byte[] beyond = new byte[Math.max(last + 1, Keys.POSITION_BYTES)];
+                prefix.substring(0, last + 1).copyTo(beyond, 0);
+                beyond[last]++;
+                return startingAt(prefix).endingAt(ByteString.copyFrom(beyond));
+            }
+        }
+        return startingAt(prefix);
     }
 
     /** Those at which it may have keys. */

@@ -1,9 +1,11 @@
 package io.lhstore.core.replica;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.SlowReads;
 import io.lhstore.raft.Leader;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -29,7 +31,7 @@ public final class Tenure {
     private final Queue<Waiter> unconfirmed = new ArrayDeque<>();
     private final Queue<Waiter> unapplied = new ArrayDeque<>();
     private final Queue<Shortcut> shortcuts = new ArrayDeque<>();
-    private boolean over;
+    private volatile boolean over;
 
     Tenure(Replica replica, Leader leader, Context context) {
         this.replica = replica;
@@ -120,14 +122,27 @@ public final class Tenure {
         replica.wake();
     }
 
-    /** If the read meets a hole, the call is refused, and {@code refused} runs in place of {@code done}. */
+    /**
+     * If the read meets a hole, the call is refused, and {@code givenUp} runs in place of {@code done}. So it does if the
+     * call is answered before the read begins.
+     */
     public <T> void read(
-            Call call, Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done, Runnable refused) {
+            Call call, Function<Rows, T> read, ToLongFunction<T> bytes, Consumer<T> done, Runnable givenUp) {
         ByteString key = call.request().hasGet() ? call.request().getKey() : null;
-        context.rows.read(key, read, bytes, whileLasting(done), whileLasting(hole -> {
+        Consumer<HoleException> damaged = whileLasting(hole -> {
             context.rows.refuse(call, hole);
-            refused.run();
-        }));
+            givenUp.run();
+        });
+        context.rows.read(key, read, bytes, whileLasting(done), damaged, () -> !over && !call.isAnswered(), () -> {
+            if (!over) {
+                givenUp.run();
+            }
+        });
+    }
+
+    /** For a read that may outlast its call. See {@link SlowReads#serve}. */
+    public <T> void beginOnce(Call call, Object details, Consumer<SlowReads.Read<T>> begin, Consumer<T> done) {
+        context.slowReads.serve(call, this, details, begin, whileLasting(done));
     }
 
     public void afterWritten(Runnable action) {

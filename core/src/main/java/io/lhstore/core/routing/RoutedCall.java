@@ -36,7 +36,8 @@ final class RoutedCall extends Claim implements Runnable {
     @Nullable
     Consumer<Answer> coordinator;
 
-    private boolean answered;
+    private volatile boolean answered;
+    private @Nullable Runnable whenAnswered;
 
     @Nullable
     Supplier<@Nullable String> holdup;
@@ -94,6 +95,9 @@ final class RoutedCall extends Claim implements Runnable {
             send(response);
         } else {
             answered = true;
+            if (whenAnswered != null) {
+                whenAnswered.run();
+            }
             router.finish(this, response);
         }
     }
@@ -135,6 +139,11 @@ final class RoutedCall extends Claim implements Runnable {
         } else {
             router.outbox().send((int) sender, response.build(), request, this);
         }
+    }
+
+    @Override
+    public void whenAnswered(Runnable action) {
+        whenAnswered = action;
     }
 
     @Override

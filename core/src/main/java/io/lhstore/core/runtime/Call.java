@@ -9,7 +9,11 @@ import org.jspecify.annotations.Nullable;
 public interface Call {
     Request request();
 
+    /** Any thread may ask. */
     boolean isAnswered();
+
+    /** If a router has the call, it runs the action as it is answered. A later action replaces this one. */
+    default void whenAnswered(Runnable action) {}
 
     /** A preview is passed on, and leaves the call unanswered. */
     void reply(Response.Builder response);

@@ -17,6 +17,8 @@ public final class Context extends PeerContext {
     public final SharedLog log;
     public final SharedRows rows;
     public final SharedSpill spill;
+    public final LoopShare searches;
+    public final SlowReads slowReads;
 
     public final SourceRoute source = new SourceRoute(this);
 
@@ -39,6 +41,8 @@ public final class Context extends PeerContext {
         spill = new SharedSpill(
                 environment, counters, settings.get(Setting.DISK_RESERVE_BYTES), settings.get(Setting.TAIL_DISK_BYTES));
         rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES), counters, clock);
+        searches = new LoopShare(environment.workers(), settings, counters);
+        slowReads = new SlowReads(environment.workers(), counters, settings.get(Setting.BATCH_BYTES));
     }
 
     public void identify(int id) {

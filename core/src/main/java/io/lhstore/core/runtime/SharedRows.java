@@ -20,6 +20,7 @@ import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -233,8 +234,23 @@ public final class SharedRows {
             ToLongFunction<T> bytes,
             Consumer<T> done,
             Consumer<HoleException> damaged) {
+        read(key, read, bytes, done, damaged, () -> true, () -> {});
+    }
+
+    /** The same, if it is still wanted when its turn comes, which is asked on any thread. Otherwise {@code dropped} runs. */
+    public <T> void read(
+            @Nullable ByteString key,
+            Function<Rows, T> read,
+            ToLongFunction<T> bytes,
+            Consumer<T> done,
+            Consumer<HoleException> damaged,
+            BooleanSupplier wanted,
+            Runnable dropped) {
         unfinishedReads++;
-        enqueue(new Read(key, rows -> attempt(rows, read, bytes, done, damaged)));
+        enqueue(new Read(
+                key,
+                wanted,
+                rows -> wanted.getAsBoolean() ? attempt(rows, read, bytes, done, damaged) : new Fetched(dropped, 0)));
     }
 
     private <T> Fetched attempt(
@@ -418,7 +434,7 @@ public final class SharedRows {
     private List<Fetched> fetch(List<Read> batch) {
         List<ByteString> keys = new ArrayList<>(batch.size());
         for (Read read : batch) {
-            if (read.key != null) {
+            if (read.key != null && read.wanted.getAsBoolean()) {
                 keys.add(read.key);
             }
         }
@@ -435,7 +451,7 @@ public final class SharedRows {
     }
 
     /** The work returns what to do with its result on the node's thread. */
-    private record Read(@Nullable ByteString key, Function<Rows, Fetched> work) {}
+    private record Read(@Nullable ByteString key, BooleanSupplier wanted, Function<Rows, Fetched> work) {}
 
     private record Fetched(Runnable done, long bytes) {}
 }

@@ -6,6 +6,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.SlowReads;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Cell;
@@ -18,6 +19,7 @@ import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Response;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,11 +139,17 @@ final class Gets {
                 found(answer.version());
                 return;
             }
+            tenure.<Optional<Version>>beginOnce(call, snapshot, this::readDisk, version -> found(version.orElse(null)));
+        }
+
+        private void readDisk(SlowReads.Read<Optional<Version>> read) {
+            ToLongFunction<Optional<Version>> bytes =
+                    version -> version.map(Version::bytes).orElse(0L);
             tenure.read(
-                    call,
+                    read,
                     rows -> Optional.ofNullable(rows.read(key, snapshot)),
-                    version -> version.map(Version::bytes).orElse(0L),
-                    version -> found(version.orElse(null)),
+                    bytes,
+                    version -> read.finish(version, bytes),
                     () -> {});
         }
 

@@ -3,9 +3,11 @@ package io.lhstore.core.txn;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.SlowReads;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.txn.view.Batch;
 import io.lhstore.core.txn.view.Cell;
@@ -17,6 +19,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -44,7 +47,21 @@ final class Rechecks {
 
     void serve(Call call) {
         context.count(Counter.RECHECKS);
-        Recheck recheck = new Recheck(call);
+        tenure.<Boolean>beginOnce(call, call.request().getRecheck(), this::begin, changed -> answer(call, changed));
+    }
+
+    /** Clean-up may have taken a deletion that followed an old start. */
+    private void answer(Call call, boolean changed) {
+        if (changed) {
+            context.count(Counter.RECHECK_CONFLICTS);
+            Prewrites.refuse(call, context);
+        } else if (!SafePoint.refuses(call, call.request().getRecheck().getStart(), cells.oldest(), context)) {
+            call.reply(Code.OK);
+        }
+    }
+
+    private void begin(SlowReads.Read<Boolean> read) {
+        Recheck recheck = new Recheck(read);
         if (recheck.span.end() == null) {
             marks.get(recheck.span.from(), recheck.commit);
         } else {
@@ -58,14 +75,14 @@ final class Rechecks {
     }
 
     private final class Recheck {
-        private final Call call;
+        private final SlowReads.Read<Boolean> call;
         private final RowSpan span;
         private final long start;
         private final long commit;
         /** Later locks have come after the mark. */
         private final long lastLock = cells.lastLockNumber();
 
-        Recheck(Call call) {
+        Recheck(SlowReads.Read<Boolean> call) {
             this.call = call;
             Request.Recheck asked = call.request().getRecheck();
             span = new RowSpan(call.request().getKey(), asked.hasEnd() ? asked.getEnd() : null);
@@ -74,32 +91,57 @@ final class Rechecks {
         }
 
         void searchMemory() {
+            ByteString end = span.end();
+            if (end != null) {
+                searchSlices(Span.of(span), end);
+            } else if (areClear(cells.within(span), this::searchMemory)) {
+                checkKey();
+            }
+        }
+
+        private void searchSlices(Span rest, ByteString end) {
+            cells.search(rest, false, call, slice -> {
+                boolean clear = areClear(slice.cells(), () -> searchSlices(slice.sought(), end));
+                if (clear && slice.rest() == null) {
+                    searchRows(span.from(), end);
+                }
+                return clear;
+            });
+        }
+
+        /** If so, the mark keeps them so. If not, it has found a change, or runs {@code again} after a wait. */
+        private boolean areClear(List<Cell> some, Runnable again) {
             Cell younger = null;
             Batch undecided = Batch.PAST;
-            for (Cell cell : cells.within(span)) {
+            for (Cell cell : some) {
                 Cell.Outcome version = cell.versionBelow(commit);
                 long rival = cell.blocks(commit) && cell.lockNumber() <= lastLock
                         ? Objects.requireNonNull(cell.lock).getStart()
                         : start;
                 if ((version != null && version.commit > start) || rival < start) {
-                    refuse();
-                    return;
+                    found(true);
+                    return false;
                 }
                 younger = rival > start ? cell : younger;
                 undecided = cell.decidingBatch.applied ? undecided : cell.decidingBatch;
             }
             if (younger != null) {
                 context.count(Counter.LOCK_WAITS);
-                cells.afterUnlock(younger, call, this::searchMemory);
+                cells.afterUnlock(younger, call, again);
+                return false;
             } else if (!undecided.applied) {
-                cells.proposals.afterApplied(undecided, call, this::searchMemory);
-            } else if (span.end() != null) {
-                searchRows(span.from(), span.end());
-            } else if (cells.mayHaveChangedSince(span.from(), start)) {
+                cells.proposals.afterApplied(undecided, call, again);
+                return false;
+            }
+            return true;
+        }
+
+        private void checkKey() {
+            if (cells.mayHaveChangedSince(span.from(), start)) {
                 context.count(Counter.DISK_CONFLICT_CHECKS);
-                tenure.read(call, this::hasChanged, _ -> 0, this::answer, () -> {});
+                tenure.read(call, this::hasChanged, _ -> 0, this::found, () -> {});
             } else {
-                answer(false);
+                found(false);
             }
         }
 
@@ -127,24 +169,14 @@ final class Rechecks {
                 if (page.versions().isEmpty() && page.resume() != null) {
                     searchRows(page.resume(), end);
                 } else {
-                    answer(!page.versions().isEmpty());
+                    found(!page.versions().isEmpty());
                 }
             };
             tenure.read(call, rows -> rows.changes(query), _ -> 0, found, () -> {});
         }
 
-        /** Clean-up may have taken a deletion that followed an old start. */
-        private void answer(boolean changed) {
-            if (changed) {
-                refuse();
-            } else if (!SafePoint.refuses(call, start, cells.oldest(), context)) {
-                call.reply(Code.OK);
-            }
-        }
-
-        private void refuse() {
-            context.count(Counter.RECHECK_CONFLICTS);
-            Prewrites.refuse(call, context);
+        private void found(boolean changed) {
+            call.finish(changed, _ -> 0);
         }
     }
 }

@@ -13,10 +13,9 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.SlowReads;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.txn.view.Batch;
-import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
 import io.lhstore.core.txn.view.Lease;
 import io.lhstore.core.txn.view.ReadMarks;
@@ -34,11 +33,11 @@ import io.lhstore.protocol.wire.ScanFilter;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -46,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 public final class Scans {
     private static final int DEFAULT_LIMIT = 10_000;
 
-    /** A lock that has lasted this long has its primary in a bucket without a quorum, or a very slow owner. */
-    private static final int UNDECIDED_MILLIS = 10_000;
+    /** All that a page depends on, besides its first key and its snapshot. */
+    private record Asked(boolean changes, Request.Scan scan, ByteString reached, long swept) {}
 
     private final Tenure tenure;
     private final Context context;
@@ -99,57 +98,16 @@ public final class Scans {
         }
         long snapshot = call.request().getTimestamp();
         marks.scan(scanOf(call.request()).getPrefix(), snapshot);
-        long lastLock = cells.lastLockNumber();
+        PageLocks locks = new PageLocks(context, cells, call, cleared -> read(call, cleared));
         // A follower asks every bucket again and again, and must not keep the leases of idle ones going.
         if (changes ? lease.coversInPassing(snapshot) : lease.covers(snapshot)) {
-            awaitLocks(call, lastLock);
+            locks.await();
         } else {
-            lease.confirm(() -> awaitLocks(call, lastLock));
+            lease.confirm(locks::await);
         }
     }
 
-    /**
-     * Waits for one lock at a time, so that a call holds one place however many are in its way. It picks the newest,
-     * which tends to go last. A lock numbered above {@code lastLock} will commit above the snapshot.
-     */
-    private void awaitLocks(Call call, long lastLock) {
-        Request request = call.request();
-        Cell locked = null;
-        Set<ByteString> undecided = new TreeSet<>(Keys.ORDER);
-        Batch newest = Batch.PAST;
-        ByteString prefix = request.getScan().getPrefix();
-        for (Cell cell : RowSpan.isBound(prefix) ? cells.within(new RowSpan(prefix, ByteString.EMPTY)) : cells.all()) {
-            boolean blocks = cell.blocks(request.getTimestamp()) && cell.lockNumber() <= lastLock;
-            if ((blocks || cell.outcomes != null)
-                    && (isWithin(request, cell.key) || Sweeping.concerns(request, cell.key))) {
-                if (blocks) {
-                    cells.want(cell);
-                }
-                if (blocks
-                        && scanOf(request).getFilter().getSkipUndecided()
-                        && context.now() - cell.lockedAt > UNDECIDED_MILLIS) {
-                    undecided.add(cell.key);
-                } else if (blocks && (locked == null || cell.lockNumber() > locked.lockNumber())) {
-                    locked = cell;
-                }
-                if (cell.outcomes != null && cell.outcomes.batch.number > newest.number) {
-                    newest = cell.outcomes.batch;
-                }
-            }
-        }
-        if (locked == null) {
-            cells.proposals.afterWritten(newest, call, () -> read(call, undecided));
-            return;
-        }
-        context.count(Counter.LOCK_WAITS);
-        Cell awaited = locked;
-        cells.afterUnlock(
-                awaited,
-                call,
-                () -> cells.proposals.afterApplied(awaited.lastBatch, call, () -> awaitLocks(call, lastLock)));
-    }
-
-    private static boolean isWithin(Request scan, ByteString key) {
+    static boolean isWithin(Request scan, ByteString key) {
         return key.startsWith(scanOf(scan).getPrefix())
                 && Keys.ORDER.compare(key, scan.getKey()) >= 0
                 && RowSpan.isBelow(key, scan.getScan().getEnd())
@@ -164,7 +122,8 @@ public final class Scans {
         };
     }
 
-    private void read(Call call, Set<ByteString> undecided) {
+    private void read(Call call, PageLocks.Cleared cleared) {
+        Set<ByteString> undecided = cleared.undecided();
         Request.Scan scan = scanOf(call.request());
         boolean listing = scan.getPrefix().size() > Keys.POSITION_BYTES;
         // A digest is compared with those of other replicas, so its page must end where theirs do.
@@ -187,21 +146,32 @@ public final class Scans {
             }
             Range readable = lost == null ? range : new Range(range.first(), lost.first() - 1);
             Response.Builder page =
-                    page(rows, call.request(), readable, bytes, undecided, reached, hidden, valueless, skipped);
+                    page(rows, cleared.request(), readable, bytes, undecided, reached, hidden, valueless, skipped);
+            if (cleared.rest() != null && page.getResume().isEmpty()) {
+                page.setResume(cleared.rest());
+            }
             boolean last = page.getResume().isEmpty() || !range.contains(Keys.position(page.getResume()));
             return filter.getJob() != 0 && last ? page.setSwept(swept) : page;
         };
         Consumer<Response.Builder> answer = answer(call, tenure.applied(), cells::oldest, context);
-        Consumer<Response.Builder> done = tenure.whileLasting(page -> {
+        Consumer<Response.Builder> done = page -> {
             if (!lacksHistory(call)) {
                 answer.accept(page);
             }
-        });
+        };
+        Asked asked = new Asked(call.request().hasChanges(), scan, reached, swept);
+        tenure.beginOnce(call, asked, slow -> begin(slow, listing, read), done);
+    }
+
+    private void begin(SlowReads.Read<Response.Builder> call, boolean listing, Function<Rows, Response.Builder> read) {
+        Request.Scan scan = scanOf(call.request());
+        ToLongFunction<Response.Builder> bytes = page -> page.build().getSerializedSize();
+        Consumer<Response.Builder> done = page -> call.finish(page, bytes);
         // Recent changes are as many as the writes, and their reader can't yield without falling behind for good.
         if (listing
                 || (!scan.getFilter().getUndo()
                         && ScanFilters.isRecent(call.request().getChanges().getSince(), lease.newestTimestamp()))) {
-            tenure.read(call, read, page -> page.build().getSerializedSize(), done, () -> {});
+            tenure.read(call, read, bytes, done, () -> {});
         } else {
             queue.run(call, read, done);
         }

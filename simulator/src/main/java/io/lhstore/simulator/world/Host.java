@@ -121,6 +121,13 @@ public final class Host implements Wires.Endpoint {
         return () -> hardware = sound;
     }
 
+    /** The same for a batch of reads. */
+    public Runnable slowReads(long micros) {
+        Hardware sound = hardware;
+        hardware = new Hardware(sound.log(), sound.write(), Latency.steady(micros), sound.bulk(), sound.loop());
+        return () -> hardware = sound;
+    }
+
     /** Runs input on the running node's thread, unless that has ended by then. */
     public Consumer<Runnable> thread() {
         return Objects.requireNonNull(boot).loop::submit;

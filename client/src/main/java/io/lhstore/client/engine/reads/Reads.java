@@ -2,10 +2,12 @@ package io.lhstore.client.engine.reads;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.LimitExceededException;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.RowSpan;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * break a limit throws {@link LimitExceededException}, changes nothing, and must not be shown.
  */
 public final class Reads {
-    /** A node checks a span in one go, so none is much longer than a page. */
+    /** A long listing is checked in parts, side by side. */
     private static final int SPAN_KEYS = 4096;
 
     private final Set<ByteString> keys = new LinkedHashSet<>();
@@ -52,13 +54,30 @@ public final class Reads {
 
     /** All but the keys that it writes, whose locks vouch for them. */
     public synchronized List<RowSpan> toCheck(Set<ByteString> written) {
-        List<RowSpan> spans = new ArrayList<>(listed);
+        List<RowSpan> spans = withoutOverlaps(listed);
         for (ByteString key : keys) {
             if (!written.contains(key)) {
                 spans.add(new RowSpan(key, null));
             }
         }
         return spans;
+    }
+
+    /** Joins those that share keys, so that the check passes no key twice. */
+    private static List<RowSpan> withoutOverlaps(List<RowSpan> spans) {
+        List<RowSpan> sorted = new ArrayList<>(spans);
+        sorted.sort(Comparator.comparing(RowSpan::from, Keys.ORDER));
+        List<RowSpan> apart = new ArrayList<>();
+        for (RowSpan span : sorted) {
+            RowSpan last = apart.isEmpty() ? null : apart.get(apart.size() - 1);
+            ByteString end = span.end();
+            if (last == null || !last.contains(span.from())) {
+                apart.add(span);
+            } else if (end != null && (end.isEmpty() || (RowSpan.isBelow(span.from(), end) && !last.contains(end)))) {
+                apart.set(apart.size() - 1, new RowSpan(last.from(), end));
+            }
+        }
+        return apart;
     }
 
     /** Follows one listing, of which only so much counts as its caller has been shown. */

@@ -1,8 +1,8 @@
 package io.lhstore.core.txn.view;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.RowSpan;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -16,13 +16,21 @@ import org.jspecify.annotations.Nullable;
 /** A bucket's cells, by the hashes of their keys. Cells are seldom in the processor's cache, so no call touches another key's. */
 @NullMarked
 final class CellTable {
+    /** More slices than this take too long to sort in one turn, so they are kept in order before anybody asks. */
+    private static final int MOST_UNSORTED_SLICES = 16;
+
     /** Fewer are passed sooner than they are kept in order. */
-    private static final int LEAST_SORTED = 1024;
+    private final int sliceKeys;
 
     private final Int2ObjectMap<Cell> byHash = new Int2ObjectOpenHashMap<>();
+    private int size;
 
-    /** Only while spans are sought among many, or each listing that a large commit checks would pass all its locks. */
+    /** Only while there are many, or each listing that a large commit checks would pass all its locks. */
     private @Nullable NavigableSet<Cell> sorted;
+
+    CellTable(int sliceKeys) {
+        this.sliceKeys = sliceKeys;
+    }
 
     @Nullable
     Cell find(ByteString key) {
@@ -38,8 +46,11 @@ final class CellTable {
         if (cell == null) {
             cell = new Cell(key);
             cell.sameHash = byHash.put(cell.hash, cell);
+            size++;
             if (sorted != null) {
                 sorted.add(cell);
+            } else if (size > MOST_UNSORTED_SLICES * sliceKeys) {
+                sort();
             }
         }
         return cell;
@@ -51,33 +62,47 @@ final class CellTable {
             next = other.sameHash;
             if (!other.equals(cell)) {
                 other.sameHash = byHash.put(other.hash, other);
-            } else if (sorted != null) {
+                continue;
+            }
+            size--;
+            if (sorted != null) {
                 sorted.remove(cell);
-                sorted = sorted.size() < LEAST_SORTED / 2 ? null : sorted;
+                sorted = size < sliceKeys / 2 ? null : sorted;
             }
         }
     }
 
-    /** For a span of several keys. */
-    List<Cell> within(RowSpan span) {
-        if (sorted == null) {
+    /** The span's first cells, or its last. */
+    Cells.Slice slice(Span span, boolean backwards) {
+        if (size == 0 || span.isEmpty()) {
+            return new Cells.Slice(span, List.of(), null);
+        } else if (sorted == null && size <= sliceKeys) {
+            long first = Keys.position(span.from());
+            long last = Keys.position(span.to());
             List<Cell> all = toList();
-            if (all.size() < LEAST_SORTED) {
-                long position = Keys.position(span.from());
-                all.removeIf(cell -> Keys.position(cell.key) != position || !span.contains(cell.key));
-                return all;
-            }
-            sorted = new TreeSet<>(Comparator.comparing((Cell cell) -> cell.key, Keys.ORDER));
-            sorted.addAll(all);
+            // Positions are much quicker to compare than keys.
+            all.removeIf(cell -> Long.compareUnsigned(Keys.position(cell.key) - first, last - first) > 0
+                    || !span.contains(cell.key));
+            return new Cells.Slice(span, all, null);
         }
+        NavigableSet<Cell> within = sort().subSet(new Cell(span.from()), true, new Cell(span.to()), false);
         List<Cell> found = new ArrayList<>();
-        for (Cell cell : sorted.tailSet(new Cell(span.from()))) {
-            if (!span.contains(cell.key)) {
-                break;
+        for (Cell cell : backwards ? within.descendingSet() : within) {
+            if (found.size() == sliceKeys) {
+                Span rest = backwards ? span.endingAt(found.getLast().key) : span.startingAt(cell.key);
+                return new Cells.Slice(span, found, rest);
             }
             found.add(cell);
         }
-        return found;
+        return new Cells.Slice(span, found, null);
+    }
+
+    private NavigableSet<Cell> sort() {
+        if (sorted == null) {
+            sorted = new TreeSet<>(Comparator.comparing((Cell cell) -> cell.key, Keys.ORDER));
+            sorted.addAll(toList());
+        }
+        return sorted;
     }
 
     boolean isEmpty() {

@@ -6,6 +6,7 @@ import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.bucket.LastPrimary;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,6 +38,15 @@ public final class Cells {
     /** Nodes have room for a transaction's longer keys in its locks, but not again in the requests and entries that end them. */
     private static final int SHORT_KEY_BYTES = 1024;
 
+    /**
+     * As many cells as may be passed in one go, in any order.
+     *
+     * @param sought what was left to search before it
+     * @param rest what is left after it, or null if that has no cells
+     */
+    public record Slice(
+            Span sought, List<Cell> cells, @Nullable Span rest) {}
+
     public final Proposals proposals;
     public final Turns turns;
 
@@ -44,7 +55,7 @@ public final class Cells {
     private final Context context;
     private final KeyBounds recentWrites;
     private final LastPrimary lastPrimary = new LastPrimary();
-    private final CellTable byKey = new CellTable();
+    private final CellTable byKey;
 
     /** Bounds what earlier tenures wrote, which {@link #recentWrites} may not have seen. */
     private final long inherited;
@@ -62,6 +73,7 @@ public final class Cells {
         this.tenure = tenure;
         this.recentWrites = recentWrites;
         context = tenure.context();
+        byKey = new CellTable(context.searches.sliceKeys());
         proposals = new Proposals(bucket, tenure, this::shareBytes, this::tidy);
         turns = new Turns(context, this);
         inherited = bucket.newest();
@@ -99,7 +111,35 @@ public final class Cells {
             Cell cell = find(span.from());
             return cell == null ? List.of() : List.of(cell);
         }
-        return byKey.within(span);
+        List<Cell> found = new ArrayList<>();
+        for (Span rest = Span.of(span); rest != null; ) {
+            Slice slice = byKey.slice(rest, false);
+            found.addAll(slice.cells);
+            rest = slice.rest;
+        }
+        context.searches.passed(found.size());
+        return found;
+    }
+
+    /**
+     * Shows the span's cells to the visitor, at least one slice, for as long as it returns true and the call is unanswered.
+     * That may take many turns. A cell that comes meanwhile may be missed, and the rows show all of one that goes.
+     */
+    public void search(Span span, boolean backwards, Call call, Predicate<Slice> visitor) {
+        context.searches.run(call, new BooleanSupplier() {
+            private Span rest = span;
+
+            @Override
+            public boolean getAsBoolean() {
+                if (tenure.isOver()) {
+                    return false;
+                }
+                Slice slice = byKey.slice(rest, backwards);
+                context.searches.passed(slice.cells.size());
+                rest = Objects.requireNonNullElse(slice.rest, rest);
+                return visitor.test(slice) && slice.rest != null;
+            }
+        });
     }
 
     /** Whether no key is in use, so that the rows show all. */

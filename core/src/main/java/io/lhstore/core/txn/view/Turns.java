@@ -2,6 +2,7 @@ package io.lhstore.core.txn.view;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.KeyText;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
@@ -197,7 +198,8 @@ public final class Turns {
                 queue.grant = context.random.nextLong() | 1;
 
                 if (RowSpan.isRowTurn(cell.key)) {
-                    grantRow(next.call, cells.lastLockNumber());
+                    RowSpan row = new RowSpan(RowSpan.rowOf(cell.key), ByteString.EMPTY);
+                    grantRow(next.call, Span.of(row), cells.lastLockNumber());
                 } else {
                     next.call.reply(Response.newBuilder()
                             .setTimestamp(start)
@@ -209,15 +211,19 @@ public final class Turns {
     }
 
     /** The row's writers are shut out by now. Those that got in before must end before the holder starts. */
-    private void grantRow(Call call, long lastLock) {
-        RowSpan row = new RowSpan(RowSpan.rowOf(call.request().getKey()), ByteString.EMPTY);
+    private void grantRow(Call call, Span rest, long lastLock) {
         // Many come in key order, and the last of those tends to be unlocked last.
-        for (Cell cell : cells.within(row).reversed()) {
-            if (cell.lock != null && cell.lockNumber() <= lastLock) {
-                cells.afterUnlock(cell, call, () -> grantRow(call, lastLock));
-                return;
+        cells.search(rest, true, call, slice -> {
+            for (Cell cell : slice.cells()) {
+                if (cell.lock != null && cell.lockNumber() <= lastLock) {
+                    cells.afterUnlock(cell, call, () -> grantRow(call, slice.sought(), lastLock));
+                    return false;
+                }
             }
-        }
-        call.reply(Code.OK);
+            if (slice.rest() == null) {
+                call.reply(Code.OK);
+            }
+            return true;
+        });
     }
 }

@@ -4,6 +4,7 @@ import static io.lhstore.core.io.RowsContract.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.RowSpan;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,7 +18,9 @@ import org.junit.jupiter.api.Test;
 
 @NullMarked
 class CellTableTest {
-    private final CellTable table = new CellTable();
+    private static final int SLICE_KEYS = 50;
+
+    private final CellTable table = new CellTable(SLICE_KEYS);
     private final Set<Cell> model = new HashSet<>();
     private final Random random = new Random(1);
 
@@ -50,7 +53,15 @@ class CellTableTest {
         if (random.nextInt(10) == 0) {
             int row = random.nextInt(10);
             RowSpan span = new RowSpan(anyKey(row), random.nextBoolean() ? anyKey(row) : ByteString.EMPTY);
-            assertThat(new HashSet<>(table.within(span)))
+            boolean backwards = random.nextBoolean();
+            Set<Cell> found = new HashSet<>();
+            for (Span rest = Span.of(span); rest != null; ) {
+                Cells.Slice slice = table.slice(rest, backwards);
+                assertThat(slice.cells()).hasSizeLessThanOrEqualTo(SLICE_KEYS).noneMatch(found::contains);
+                found.addAll(slice.cells());
+                rest = slice.rest();
+            }
+            assertThat(found)
                     .isEqualTo(model.stream()
                             .filter(cell -> span.contains(cell.key))
                             .collect(Collectors.toSet()));
