@@ -35,9 +35,10 @@ final class OwedBackfills {
             SweepPlan plan = job.getSweep();
             if (isOne(plan) && (SweepPlans.isRunning(job) || SweepPlans.wasUnderWay(plan, snapshot.getTimestamp()))) {
                 long position = earlier.stream()
-                        .filter(same -> same.getTimestamp() == plan.getTimestamp())
+                        .filter(same -> same.getTimestamp() == plan.getTimestamp()
+                                && same.getTask().equals(plan.getTask()))
                         .mapToLong(SweepPlan::getPosition)
-                        .findFirst()
+                        .reduce((one, other) -> Long.compareUnsigned(one, other) < 0 ? one : other)
                         .orElse(0);
                 snapshot.addBackfillsBuilder().setTask(plan.getTask()).setPosition(position);
             }

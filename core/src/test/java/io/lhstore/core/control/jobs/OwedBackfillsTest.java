@@ -33,6 +33,21 @@ class OwedBackfillsTest {
                 .containsExactly("running 10", "ended-after 30", "new 0");
     }
 
+    /** As do those that one promotion has resumed. */
+    @Test
+    void twoThatShareATimestampKeepTheirOwnPositions() {
+        Table table = Table.newBuilder()
+                .addJobs(backfill("quick", 1, 90, 0))
+                .addJobs(backfill("slow", 1, 10, 0))
+                .build();
+        StandbyPlan.Snapshot.Builder snapshot =
+                StandbyPlan.Snapshot.newBuilder().setTimestamp(100).addAllBackfills(OwedBackfills.runningIn(table));
+
+        OwedBackfills.confirm(snapshot, table);
+
+        assertThat(snapshot.getBackfillsList()).map(SweepPlan::getPosition).containsExactly(90L, 10L);
+    }
+
     private static ClusterJob.Builder backfill(String name, long began, long position, long ended) {
         return ClusterJob.newBuilder()
                 .setState(ended == 0 ? ClusterJob.State.RUNNING : ClusterJob.State.DONE)
