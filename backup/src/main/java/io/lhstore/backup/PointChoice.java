@@ -39,7 +39,9 @@ record PointChoice(long timestamp, long job) {
                 : store.admin().restores().newest().orElse(null);
         if (last != null
                 && (last.getCommand() == errand.getId()
-                        || (to == 0 && isAwaited(last, whole, hasKeys) && has(archive, last.getRestore())))) {
+                        || (to == 0
+                                && isAwaited(last, whole, hasKeys)
+                                && repeats(errand, archive, last.getRestore())))) {
             return new PointChoice(last.getRestore().getBackupTimestamp(), last.getId());
         } else if (to != 0) {
             return new PointChoice(to, 0);
@@ -56,6 +58,13 @@ record PointChoice(long timestamp, long job) {
         return Restorations.isWhole(job.getRestore()) == whole
                 && (job.getState() == State.RUNNING
                         || (whole && job.getState() == State.DONE && !job.getReported() && hasKeys.getAsBoolean()));
+    }
+
+    /** A chain has its earlier links too, but their own places name those. */
+    private static boolean repeats(Errand errand, Archive archive, RestorePlan plan) throws IOException {
+        boolean isSamePlace =
+                errand.getUrl().replaceFirst("/+$", "").equals(plan.getUrl().replaceFirst("/+$", ""));
+        return (isSamePlace || new PointArchive(archive).exists()) && has(archive, plan);
     }
 
     /** The points after the restored one are another cluster's or undone, up to the first since the restore. */

@@ -2,6 +2,7 @@ package io.lhstore.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.backup.LocalBackups;
 import io.lhstore.backup.archive.Archive;
@@ -50,6 +51,25 @@ class PointChoiceTest {
             ClusterJob unseen = orphan.setCommand(2).setAttended(false).build();
             Restores.requireDone(restores.await(restores.submit(unseen), _ -> {}));
             empty(store);
+            LocalBackups.of(store).restore(url("bad"));
+            assertAll(store, "bad");
+        }
+    }
+
+    @Test
+    void aLaterBackupOfTheChainDoesNotJoinTheRestoreOfAnEarlierOne() throws IOException {
+        try (LocalCluster cluster = cluster(1);
+                Store store = cluster.builder().connect()) {
+            long good = saveGoodAndBad(store);
+            ClusterJob.Builder orphan = ClusterJob.newBuilder().setCommand(1).setAttended(true);
+            orphan.getRestoreBuilder()
+                    .setUrl(url("good"))
+                    .setBackup(Contents.read(Archive.at(url("good"))).identity())
+                    .setBackupTimestamp(good);
+            store.admin().restores().submit(orphan.build());
+
+            assertThatThrownBy(() -> LocalBackups.of(store).restore(url("bad"))).hasMessageContaining("--abandon");
+            store.admin().restores().abandon();
             LocalBackups.of(store).restore(url("bad"));
             assertAll(store, "bad");
         }
