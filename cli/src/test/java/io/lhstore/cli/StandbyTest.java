@@ -80,6 +80,8 @@ class StandbyTest {
             east.kill(1);
             west.kill(1);
             west.start(1);
+            assertThatThrownBy(() -> standby.admin().times().ago(Duration.ofMillis(1)))
+                    .hasMessageContaining("has not copied that time");
             assertThat(cli.run("standby", "promote", "--after=" + copied, "--tls=" + admin(west))
                             .ok())
                     .startsWith("promoted, with snapshot "

@@ -235,8 +235,16 @@ public final class OracleService implements Service {
                     .setTimestamp(mark.getTimestamp())
                     .setMillis(Timeline.isDisputed(mark) ? 0 : mark.getMillis());
         }
-        Ceiling.Mark mark =
-                timeline.at(asked.hasAt() ? asked.getAt() : context.clock.timeOfDay() - asked.getAgoMillis());
+        long millis = asked.hasAt() ? asked.getAt() : context.clock.timeOfDay() - asked.getAgoMillis();
+        // Whoever gives a time sees from the answer's that it has not been reached.
+        if (!asked.hasAt()
+                && StandbyPlans.shown(context.layout.jobs()) != 0
+                && millis > timeline.present().getMillis()) {
+            return Response.newBuilder()
+                    .setCode(Response.Code.INVALID)
+                    .setDetail("this standby has not copied that time yet: see `lhstore standby status`");
+        }
+        Ceiling.Mark mark = timeline.at(millis);
         long doubt = Math.max(mark.getDoubtMillis(), asked.hasAt() ? 0 : context.clock.dispute());
         return doubt <= Timeline.MOST_DOUBT_MILLIS
                 ? Response.newBuilder().setTimestamp(mark.getTimestamp()).setMillis(mark.getMillis())
