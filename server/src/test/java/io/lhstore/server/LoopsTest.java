@@ -66,6 +66,10 @@ class LoopsTest {
                             tuple(1, cluster.address(1), 2, 8),
                             tuple(2, cluster.address(2), 2, 8),
                             tuple(3, cluster.address(3), 2, 8));
+            assertThatIllegalArgumentException()
+                    .isThrownBy(() -> store.admin().drain(5))
+                    .withMessage("there is no node 5: that is a loop of node 2");
+
             assertThat(store.admin().reasonsNotToStop(List.of(1), PATIENCE)).isEmpty();
 
             cluster.stop(1);

@@ -6,6 +6,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.function.LongSupplier;
@@ -119,12 +120,14 @@ public final class BucketAdmission {
         for (int voter : tenure.voters()) {
             if (needsFullNode && isPut && context.fitness.isFull(voter)) {
                 return new Refusal(
-                        Reason.DISK_SPACE, "the disk of node " + voter + " is full: free space or add nodes");
+                        Reason.DISK_SPACE,
+                        "the disk of " + Loops.name(voter, context.layout) + " is full: free space or add nodes");
             }
             if (needsFullNode && node.reserve.holdsDeletionsBack(voter) && tenure.isKeepingUp(voter)) {
                 return new Refusal(
                         Reason.DISK_RESERVE,
-                        "the disk of node " + voter + " is full: earlier deletions are being freed");
+                        "the disk of " + Loops.name(voter, context.layout)
+                                + " is full: earlier deletions are being freed");
             }
             LockRule rule = node.locks.ruleOf(voter);
             if (!rule.admits(start) && tenure.isKeepingUp(voter)) {
@@ -133,7 +136,7 @@ public final class BucketAdmission {
                     return new Refusal(
                             Reason.LOCK_MEMORY,
                             rule.turnsBack(start) ? Code.CONFLICT : Code.OVERLOADED,
-                            "node " + voter + " has no memory for more locks");
+                            Loops.name(voter, context.layout) + " has no memory for more locks");
                 }
             }
         }
@@ -143,7 +146,7 @@ public final class BucketAdmission {
     /** It leaves most of the backlog to transactions, and all of a disk's reserve. */
     private @Nullable Refusal judgeLoad() {
         if (context.backlogBytes() > backlogLimit / 4) {
-            return new Refusal(Reason.BACKLOG, "node " + context.self() + " is busy writing");
+            return new Refusal(Reason.BACKLOG, Loops.name(context.self(), context.layout) + " is busy writing");
         } else if (isBehind(backlogLimit / 4)) {
             return lagging();
         }

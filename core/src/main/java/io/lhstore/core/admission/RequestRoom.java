@@ -5,6 +5,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
+import io.lhstore.protocol.table.Loops;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the requests in progress on a node, and their bytes. Batch work leaves half to any others. */
@@ -41,7 +42,8 @@ final class RequestRoom {
                 && claim.isWork()
                 && shares.isYielding()
                 && ClientTag.isBatch(claim.request().getClient())) {
-            return new Refusal(Reason.BATCH, "node " + context.self() + " has no room for more batch work");
+            return new Refusal(
+                    Reason.BATCH, Loops.name(context.self(), context.layout) + " has no room for more batch work");
         }
         if (priority == Priority.LOCK
                 ? !admitsLock(claim.bytes, before)
@@ -76,6 +78,6 @@ final class RequestRoom {
     }
 
     private Refusal overloaded(Reason reason) {
-        return new Refusal(reason, "node " + context.self() + " is overloaded");
+        return new Refusal(reason, Loops.name(context.self(), context.layout) + " is overloaded");
     }
 }

@@ -335,8 +335,8 @@ final class Membership {
         }
         Member self = context.layout.member(context.self());
         if (self == null || self.getState() == Member.State.REMOVED) {
-            throw new MisconfiguredException(
-                    "node " + context.self() + " was removed from its cluster: use an empty data folder to rejoin");
+            throw new MisconfiguredException(Loops.name(context.self(), context.layout)
+                    + " was removed from its cluster: use an empty data folder to rejoin");
         }
         if (table.getMembersCount() > 0) {
             requireAllLoops(self);

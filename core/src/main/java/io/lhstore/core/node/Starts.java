@@ -82,7 +82,8 @@ final class Starts {
     /** @throws RestartException if a start that is gone had a higher number than this one */
     void tick() {
         if (restarting) {
-            throw new RestartException("an earlier start of node " + context.self() + " had a higher number than this"
+            throw new RestartException("an earlier start of " + Loops.name(context.self(), context.layout)
+                    + " had a higher number than this"
                     + " one, as when a clock was set back and the disk replaced: start it again");
         }
         if (own == 0) {
@@ -197,8 +198,9 @@ final class Starts {
             overtakenAt = context.now();
         }
         if (start.getRunsBeside() == own) {
-            throw new MisconfiguredException("another process is running as node " + context.self()
-                    + ", with the same address, and has taken this one's place: give each node an address of its own");
+            throw new MisconfiguredException(
+                    "another process is running as " + Loops.name(context.self(), context.layout)
+                            + ", with the same address, and has taken this one's place: give each node an address of its own");
         }
     }
 

@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.Period;
 import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.FrameOrBuilder;
@@ -113,8 +114,9 @@ final class Succession {
     }
 
     private MisconfiguredException givenUp() {
-        return new MisconfiguredException("node " + context.self() + " was removed from its cluster by a recovery,"
-                + " which gave up its disk: use an empty data folder to rejoin. This one is as it was");
+        return new MisconfiguredException(
+                Loops.name(context.self(), context.layout) + " was removed from its cluster by a recovery,"
+                        + " which gave up its disk: use an empty data folder to rejoin. This one is as it was");
     }
 
     /** To the address that it gives, which this side's table may lack. The answer draws none from a rival. */

@@ -3,6 +3,7 @@ package io.lhstore.core.observe;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.request.Refusal;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -62,6 +63,6 @@ final class WorkRelay {
     private Response.Builder unreached() {
         return Response.newBuilder()
                 .setCode(Code.RETRY)
-                .setDetail("node " + context.self() + " does not reach that node either");
+                .setDetail(Loops.name(context.self(), context.layout) + " does not reach that node either");
     }
 }

@@ -10,6 +10,7 @@ import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.Lineage;
@@ -66,7 +67,8 @@ public final class RecoveryDuties {
         if (context.generation() == RecoveryPlans.id(order)) {
             return answer;
         } else if (context.layout.version() < order.getTableVersion()) {
-            return answer.setCode(Code.RETRY).setDetail("node " + context.self() + " has yet to get the newest table");
+            return answer.setCode(Code.RETRY)
+                    .setDetail(Loops.name(context.self(), context.layout) + " has yet to get the newest table");
         } else if (!rebuilder.isLost(Groups.CONTROL)) {
             return answer.setCode(Code.INVALID).setDetail("the control group is not lost, or not to be rebuilt here");
         }

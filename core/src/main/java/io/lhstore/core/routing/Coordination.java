@@ -144,7 +144,8 @@ public final class Coordination {
                 serve(connection, request, true);
             } else {
                 Response.Builder refusal = context.refuse(new Refusal(
-                        Reason.PERMITS, "node " + context.self() + " has no permits for so many new transactions"));
+                        Reason.PERMITS,
+                        Loops.name(context.self(), context.layout) + " has no permits for so many new transactions"));
                 refusal.getCoordinatedBuilder().setStartDelayMillis(1);
                 reply(connection, refusal.setId(request.getId()).build(), null);
             }

@@ -21,6 +21,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.Coordinator.Answer;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.ReadRelays;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -141,7 +142,9 @@ public final class Router {
         context.peers.suspectDead(node, context.now());
         for (RoutedCall call : List.copyOf(calls)) {
             if (call.forwardedTo == node) {
-                call.reply(Code.RETRY, "node " + node + " hung up on a request for " + Groups.name(call.group));
+                call.reply(
+                        Code.RETRY,
+                        Loops.name(node, context.layout) + " hung up on a request for " + Groups.name(call.group));
             }
         }
     }
@@ -192,7 +195,10 @@ public final class Router {
             } else if (context.now() - call.arrivedAt > holdMillis(call)) {
                 String holder = call.holdup == null ? null : call.holdup.get();
                 call.reply(
-                        Code.RETRY, holder != null ? holder : Waits.explain(call.group, directory.replica(call.group)));
+                        Code.RETRY,
+                        holder != null
+                                ? holder
+                                : Waits.explain(context.layout, call.group, directory.replica(call.group)));
             } else if (call.via != null && call.via.isLeaderless() && mayGoRound(call)) {
                 route(call);
             }
@@ -262,7 +268,8 @@ public final class Router {
         // A node of an earlier release passes on any order that it does not know.
         boolean unchecked = source.actsForClient() || (source == Source.PEER && request.hasAdmin());
         if (operation.target() == Operation.Target.NODE) {
-            call.reply(Code.UNSUPPORTED, "node " + context.self() + " does not support this operation");
+            call.reply(
+                    Code.UNSUPPORTED, Loops.name(context.self(), context.layout) + " does not support this operation");
         } else if (unchecked && operation.featureLevel() > context.layout.featureLevel()) {
             call.reply(refusalUntilUpgraded(operation.featureLevel()));
         } else if (problem != null) {
@@ -310,7 +317,7 @@ public final class Router {
         if (call.source == Source.PEER && replica == null && directory.isMissing(call.group, call.request())) {
             call.reply(
                     Code.RETRY,
-                    "node " + context.self() + " has no copy of " + Groups.name(call.group)
+                    Loops.name(context.self(), context.layout) + " has no copy of " + Groups.name(call.group)
                             + " yet, and hears from no leader of it");
             return;
         }
@@ -323,10 +330,11 @@ public final class Router {
                 ? sibling
                 : mayGoRound(call) ? directory.wayTo(call.group) : directory.leaderOf(call.group);
         if (leader == 0 || (leader != context.self() && mayBeAbandoned(call))) {
-            call.reply(Code.RETRY, Waits.explain(call.group, replica));
+            call.reply(Code.RETRY, Waits.explain(context.layout, call.group, replica));
         } else if (leader != context.self() && isTableLateFor(call)) {
             context.count(Counter.FORWARDS_WITHHELD);
-            call.reply(Code.RETRY, "node " + context.self() + " has yet to get the newest placements");
+            call.reply(
+                    Code.RETRY, Loops.name(context.self(), context.layout) + " has yet to get the newest placements");
         } else if (leader != context.self()) {
             forward(call, leader, call.request());
         }
@@ -352,7 +360,7 @@ public final class Router {
     private boolean asksRelay(RoutedCall call) {
         int uplink = directory.uplinks.forOracle();
         if (uplink == Uplinks.NOBODY) {
-            call.reply(Code.RETRY, "no relay of node " + context.self() + " answers");
+            call.reply(Code.RETRY, "no relay of " + Loops.name(context.self(), context.layout) + " answers");
         } else if (uplink != 0) {
             Request.Builder request = call.request().toBuilder();
             request.getTimestampsBuilder().setCombine(true);
@@ -388,7 +396,7 @@ public final class Router {
         if (call.forwardedTo == 0) {
             route(call);
         } else if (call.via != null && call.via.raft().leaderId() != call.forwardedTo && isSilent(call)) {
-            call.reply(Code.RETRY, Waits.explain(call.group, call.via));
+            call.reply(Code.RETRY, Waits.explain(context.layout, call.group, call.via));
         }
     }
 
@@ -429,14 +437,18 @@ public final class Router {
         boolean late = call.request().hasRenew() || (promptlyExpected && isSilent(call));
         long overdue = waited - silenceMillis - context.pace.linkAllowance(call.forwardedTo);
         if (context.peers.fellSilentAfter(call.forwardedTo, call.forwardedAt)) {
-            call.reply(Code.RETRY, "node " + call.forwardedTo + " does not answer for " + Groups.name(call.group));
+            call.reply(
+                    Code.RETRY,
+                    Loops.name(call.forwardedTo, context.layout) + " does not answer for " + Groups.name(call.group));
         } else if (overdue > (late ? 0 : holdMillis(call))) {
             directory.links.unanswered(call.forwardedTo);
             directory.miss(call.group, call.forwardedTo);
             if (isSilent(call)) {
                 context.peers.suspect(call.forwardedTo, context.now());
             }
-            call.reply(Code.RETRY, "node " + call.forwardedTo + " does not answer for " + Groups.name(call.group));
+            call.reply(
+                    Code.RETRY,
+                    Loops.name(call.forwardedTo, context.layout) + " does not answer for " + Groups.name(call.group));
         }
     }
 
@@ -461,7 +473,8 @@ public final class Router {
                 || replica.group() != call.request().getBucket()
                 || !replica.raft().isProven()
                 || replica.raft().applied() < call.request().getScan().getReplicaIndex()) {
-            call.reply(Code.RETRY, "node " + context.self() + " has no current replica of that bucket");
+            call.reply(
+                    Code.RETRY, Loops.name(context.self(), context.layout) + " has no current replica of that bucket");
             return;
         }
         int epoch = replica.epoch();

@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Member;
@@ -80,7 +81,8 @@ public final class SourceRoute {
     public List<String> warnings() {
         return through == 0 || StandbyPlans.shown(context.layout.jobs()) == 0
                 ? List.of()
-                : List.of("it can't reach the standby's source, and asks through node " + through);
+                : List.of(
+                        "it can't reach the standby's source, and asks through " + Loops.name(through, context.layout));
     }
 
     private void end(long id, Response response) {
@@ -102,10 +104,10 @@ public final class SourceRoute {
         answer.accept(response);
     }
 
-    private static Response noAnswerFrom(int node) {
+    private Response noAnswerFrom(int node) {
         return Response.newBuilder()
                 .setCode(Response.Code.RETRY)
-                .setDetail("no answer came, not even through node " + node)
+                .setDetail("no answer came, not even through " + Loops.name(node, context.layout))
                 .build();
     }
 

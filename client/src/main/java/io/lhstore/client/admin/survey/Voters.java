@@ -130,7 +130,7 @@ public final class Voters {
     }
 
     Stream<Integer> ofUsers(List<Integer> loops) {
-        return loops.stream().map(id -> Loops.nodeOf(id, layout)).distinct().sorted();
+        return Loops.nodesOf(loops, layout).stream();
     }
 
     public String nodes(List<Integer> ids) {
