@@ -1,10 +1,10 @@
 package io.lhstore.cli.backup;
 
 import io.lhstore.client.Key;
-import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.driver.Pager;
 import io.lhstore.protocol.Groups;
@@ -15,12 +15,14 @@ import io.lhstore.protocol.wire.RestorePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.NullMarked;
 
 /**
- * Prints the keys whose last write is from a recovery's time in doubt. A version does not name its transaction's other
+ * Prints the keys whose last write or deletion is from a recovery's time in doubt. A version does not name its transaction's other
  * keys, so any of them may be what is left of a transaction that also wrote in a lost bucket.
  */
 @NullMarked
@@ -44,12 +46,7 @@ final class SurvivingWrites {
     static void print(Store store, Recovery.Plan done) {
         try {
             List<ClusterJob> jobs = store.admin().copying().confirmedLayout().jobs();
-            done.losses().stream()
-                    .filter(loss -> Groups.isBucket(loss.group()))
-                    .mapToLong(loss -> loss.survivor() == 0
-                            ? refilledAsOf(done, jobs)
-                            : Timestamps.ofMillis(Math.max(0, loss.sinceMillis() - MARGIN_MILLIS)))
-                    .min()
+            doubtBegins(done.losses(), refilledAsOf(done, jobs))
                     .ifPresent(since -> new SurvivingWrites(since, done.timestamp()).print(store));
         } catch (StoreException e) {
             System.out.println("the writes that survive from the time in doubt were not listed, so run `lhstore recover"
@@ -57,21 +54,30 @@ final class SurvivingWrites {
         }
     }
 
-    /** The timestamp of the oldest backup that has filled a range since, or 0 if one was opened empty or none is known. */
-    private static long refilledAsOf(Recovery.Plan done, List<ClusterJob> jobs) {
+    /** A refill counts whatever the losses are, since it may be of what an earlier recovery left waiting. */
+    static OptionalLong doubtBegins(List<Loss> losses, OptionalLong refilled) {
+        LongStream lost = losses.stream()
+                .filter(loss -> Groups.isBucket(loss.group()))
+                .mapToLong(loss -> loss.survivor() == 0
+                        ? refilled.orElse(0)
+                        : Timestamps.ofMillis(Math.max(0, loss.sinceMillis() - MARGIN_MILLIS)));
+        return LongStream.concat(lost, refilled.stream()).min();
+    }
+
+    /** The timestamp of the oldest backup that has filled a range since, or 0 if one was opened empty. */
+    private static OptionalLong refilledAsOf(Recovery.Plan done, List<ClusterJob> jobs) {
         return jobs.stream()
                 .filter(job -> job.getState() == ClusterJob.State.DONE)
                 .map(ClusterJob::getRestore)
                 .filter(refill -> refill.getTimestamp() > done.timestamp())
                 .mapToLong(RestorePlan::getBackupTimestamp)
-                .min()
-                .orElse(0);
+                .min();
     }
 
     private void print(Store store) {
         boolean isWhole;
         try (Snapshot now = store.snapshot()) {
-            isWhole = read(store.admin().copying().changes(0, now.timestamp(), Scan.all(), true));
+            isWhole = read(store.admin().copying().storedSince(since - 1, now.timestamp()));
         }
         System.out.printf(
                 "any transaction that committed between the timestamps %d and %d may have lost its writes in a rebuilt"
