@@ -1,8 +1,11 @@
 """Calls that must fail, and what they leave behind."""
 
+import asyncio
+
 import pytest
 
 import lhstore
+from lhstore.aio.recipes._due_queue import _fresh
 from lhstore.recipes import Combiner, DueQueue, Index
 
 
@@ -109,3 +112,15 @@ def test_nor_if_only_named_groups_are_left(store, row):
     except ValueError:
         return
     assert store.transact(lambda tx: len(list(opened.list(tx)))) == 100
+
+
+def test_a_renewal_that_did_not_commit_leaves_the_lease_that_did():
+    async def stalling(held):
+        if held == "extended":
+            raise lhstore.UnavailableError("no answer")
+        await asyncio.sleep(0.3)
+        return "extended"
+
+    assert asyncio.run(_fresh(1000, "old", stalling)) == "extended"
+    with pytest.raises(lhstore.UnavailableError):
+        asyncio.run(_fresh(1000, "extended", stalling))

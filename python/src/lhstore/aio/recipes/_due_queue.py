@@ -12,7 +12,7 @@ from typing import Any, Self, TypeVar
 from lhstore._attempt import Attempt
 from lhstore._columns import Columns
 from lhstore._encoding import Key, decode
-from lhstore._errors import Error, LeaseLostError, LimitError
+from lhstore._errors import Error, LeaseLostError, LimitError, UnknownOutcomeError
 from lhstore._times import Times
 from lhstore.aio._store import Store
 from lhstore.aio._transactions import Transaction
@@ -213,9 +213,15 @@ def _millis(due: float | datetime) -> int:
 
 async def _fresh(lease_millis: int, held: _Held, renew: Callable[[_Held], Awaitable[_Held]]) -> _Held:
     """A lease's end is fixed before its commit, so one that has lost over a tenth to waiting is renewed."""
-    for _ in range(1 + _MOST_RENEWALS):
+    for renewals in range(1 + _MOST_RENEWALS):
         began = time.monotonic()
-        held = await renew(held)
+        try:
+            held = await renew(held)
+        except Error as error:
+            if not renewals or isinstance(error, UnknownOutcomeError | LeaseLostError):
+                raise
+            # The caller would take the error to mean that nothing has committed.
+            break
         if (time.monotonic() - began) * 1000 <= max(_SLACK_MILLIS, lease_millis / 10):
             break
     return held

@@ -1,5 +1,7 @@
 package io.lhstore.client.recipes;
 
+import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.StoreException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
@@ -21,7 +23,17 @@ final class Leases {
         T latest = held;
         for (int renewals = 0; renewals <= MOST_RENEWALS; renewals++) {
             long began = millis.getAsLong();
-            latest = renew.apply(latest);
+            try {
+                latest = renew.apply(latest);
+            } catch (CommitUnknownException | LeaseLostException e) {
+                throw e;
+            } catch (StoreException e) {
+                if (renewals == 0) {
+                    throw e;
+                }
+                // The caller would take the exception to mean that nothing has committed.
+                break;
+            }
             if (millis.getAsLong() - began <= Math.max(SLACK_MILLIS, leaseMillis / 10)) {
                 break;
             }
