@@ -54,6 +54,10 @@ def test_nobody_reads_keys_that_an_acknowledgement_has_passed_over(cluster, stor
     for prefix, acknowledge in ((row + "c", False), (row + "a", True)):
         with pytest.raises(lhstore.RefusedError, match="a feed of their own"):
             take(feed, prefix, acknowledge)
+    with feed.read() as batch:
+        assert list(batch.changes(row_prefix=row + "a")) == []
+        with pytest.raises(lhstore.RefusedError, match="a feed of their own"):
+            feed.acknowledge(batch.cursor())
 
 
 def test_the_position_of_a_new_feed_is_a_cursor(cluster, store, row):

@@ -25,6 +25,8 @@ class Position:
         self._name = name
         first, last = positions(part)
         self._bounds = {"first": first, "last": last}
+        #: The prefixes that were last read here. A bare cursor is taken to be for those.
+        self.filters: set[tuple[bytes, bytes]] = set()
 
     async def state(self) -> Message:
         return (await self._ask(read=self._bounds)).feeds[0]
@@ -33,8 +35,10 @@ class Position:
         state = await self.state()
         return write_cursor(_oldest(state), state.generation)
 
-    async def acknowledge(self, cursor: str, **reader: Any) -> None:
+    async def acknowledge(self, cursor: str, filters: set[tuple[bytes, bytes]] | None = None, **reader: Any) -> None:
         timestamp, generation = read_cursor(cursor)
+        read = self.filters if filters is None else filters
+        reader["filters"] = [{"row_prefix": rows, "column_prefix": columns} for rows, columns in read]
         await self._ask(acknowledge={**self._bounds, "timestamp": timestamp}, generation=generation, **reader)
 
     async def _ask(self, **order: Any) -> Message:
@@ -66,6 +70,7 @@ class Round:
                 f"the feed {state.name} is acknowledged by a reader of other prefixes: give these keys a feed of their own"
             )
         self._filters.add((rows, columns))
+        self._position.filters = self._filters
         passes = [(part, part.timestamp, False) for part in state.parts]
         # An earlier reader may have taken keys that have been deleted since, and died before it acknowledged them.
         passes += [(part, state.kept_from, True) for part in state.parts if not part.timestamp]
@@ -90,9 +95,8 @@ class Round:
 
     async def acknowledge(self) -> None:
         state = self._opened()
-        filters = [{"row_prefix": rows, "column_prefix": columns} for rows, columns in self._filters]
         cursor = await self.attempt.cursor()
-        await self._position.acknowledge(cursor, since=_oldest(state), created=state.created, filters=filters)
+        await self._position.acknowledge(cursor, since=_oldest(state), created=state.created, filters=self._filters)
 
     def _opened(self) -> Message:
         if self._state is None:

@@ -95,10 +95,11 @@ class FeedTest {
         Feed feed = store.feed("again").rowPrefix("again");
         try (Feed.Batch first = feed.read()) {
             first.acknowledge();
-            admin.admin().feeds().drop("again");
-            admin.admin().feeds().create("again", Cursor.EMPTY, Duration.ofDays(1));
-
             try (Feed.Batch next = first.next()) {
+                admin.admin().feeds().drop("again");
+                admin.admin().feeds().create("again", Cursor.EMPTY, Duration.ofDays(1));
+
+                assertThatThrownBy(next::next).hasMessageContaining("read it again");
                 assertThatThrownBy(next::acknowledge).hasMessageContaining("read it again");
             }
             assertThatThrownBy(() -> feed.acknowledge(first.cursor())).hasMessageContaining("read it again");

@@ -205,7 +205,18 @@ public final class Feed {
         public Batch next() {
             FeedState.Builder reached =
                     from.toBuilder().clearParts().addParts(bounds().setTimestamp(cursor.timestamp()));
-            return new Batch(reached.build(), since, BlockingTransaction.begin(driver));
+            Batch next = new Batch(reached.build(), since, BlockingTransaction.begin(driver));
+            try {
+                // After the snapshot, so that no cursor of this feed is as new as another feed of its name.
+                if (state().getCreated() != from.getCreated()) {
+                    throw new RefusedException(
+                            "the feed " + name + " has been dropped and created anew: read it again");
+                }
+                return next;
+            } catch (RuntimeException e) {
+                next.close();
+                throw e;
+            }
         }
 
         /** Says that all its changes have been dealt with, and returns once that is durable. It may be closed by then. */

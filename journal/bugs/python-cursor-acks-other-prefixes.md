@@ -1,0 +1,11 @@
+# A Python reader of a prefix emptied another's feed, if it acknowledged by cursor
+
+**Found by** a model tester. It read one prefix of a feed that was tied to all keys, and called `feed.acknowledge(batch.cursor())`. The real reader then got none of 100 changes.
+
+**Cause.** In Java the prefixes belong to the `Feed`, which sends them with every acknowledgement. In Python they belong to the batch.
+
+**Fix.** A Python feed remembers the prefixes of its last batch, and sends those with a bare cursor. One that has read nothing can't know whose cursor it is given, as in Java.
+
+**Test.** The end of `test_nobody_reads_keys_that_an_acknowledgement_has_passed_over` failed without the fix.
+
+**Cost.** None.
