@@ -42,7 +42,7 @@ That is about 0.2 ns a byte. Wall times were too noisy to compare. By arithmetic
 ## What is left
 
 More than one piece of a batch, such as a lost block of 4 KiB, still empties the node. So does damage to what the manifest gained in its last quarter of a second. `rows/CURRENT` is [written anew](bugs/spoiled-current-empties-node.md).
-A bit in `FORMAT` stops the node, which keeps its data.
+A bit in `FORMAT` is [repaired](bad-sectors.md).
 
 What is set aside then stays until the same generation has it all again. `lhstore node rescue` reads its rows with RocksDB opened read-only, and needs neither the log nor the state.
 It does not replay the log's sound batches, so it lacks up to about a minute of commits, and it needs the manifest. Its first version printed the values as nodes

@@ -27,7 +27,7 @@ Eight transactions of 56 MiB then committed nothing in 20 s: each held a part of
 Waiting is not fair, so under a standing overload some writers reach their timeout: 25 of 48, at 20 s. A follower that is
 behind can't hold its leaders back, since one slow node would then stop writes. A snapshot's locks are copied once when it is
 installed, so a bucket that moves while it holds 64 MiB of locks might still be too much for the smallest node. Two runs with a restart and a drain under these
-loads ended no node.
+loads ended no node, and `FullHeapTest.aBucketMovesWithTheLargestValuesLocked` moves such a bucket between nodes of 512 MiB.
 
 A standing load of 8 MiB values keeps the smallest nodes from being healthy: 120 s after a wipe, with the load still on,
 buckets were catching up on nodes that had no fault. With 12 writers and no fault at all, the metrics show dropped frames and up

@@ -13,4 +13,4 @@ And the wait for an unknown name counted 30 lookups, not 30 s, however long each
 
 **Cost.** The JDK can't tell a dead server from a deleted name. So a name that goes and comes back with another address is noticed within 30 s, where it was 10. The node that moved calls its peers itself.
 
-**Not covered.** A node that starts while no name server answers knows no address, and exits with 3 after its wait.
+**Not covered.** A node that starts while no name server answers knows no address, and [waits](start-without-name-server-exits.md).

@@ -6,10 +6,8 @@
 
 **Cause.** `Disk.whenThereIsRoom` went by the free bytes alone.
 
-**Fix.** It also knows the C library's texts for `ENOSPC` and `EDQUOT`. A table of RocksDB that meets a quota still ends the node, with a code that lets it be restarted:
-RocksDB recovers by itself only from `ENOSPC`, so waiting would not end.
+**Fix.** It also knows the C library's texts for `ENOSPC` and `EDQUOT`. RocksDB's tables [needed more](quota-stops-node.md).
 
 **Test.** `DiskTest` threw at both errors without the fix. A real node whose inodes were used up under load waited, failed its health, and served again once some were free. No real quota was tried.
-`known-issues/disks/quota-stops-node.sh` gives `EDQUOT` to a real node's tables, and is expected to fail. With `ENOSPC` it passes.
 
 **Cost.** None.

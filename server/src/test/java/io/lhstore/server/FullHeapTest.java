@@ -126,6 +126,32 @@ class FullHeapTest {
     }
 
     @Test
+    void aBucketMovesWithTheLargestValuesLocked() throws IOException {
+        cluster = LocalCluster.at(folder);
+        cluster.up(LocalCluster.Options.forTests()
+                .nodes(4)
+                .buckets(1)
+                .set(Map.of("lock-expiry-millis", "600000", "early-split-bytes", "1GiB")));
+        long start = timestamp();
+        try (Caller caller = call(Probe.leaderOf(cluster, 0))) {
+            for (int column = 0; column < 8; column++) {
+                assertThat(settle(
+                                caller,
+                                List.of(prewrite(
+                                        key("row", "c" + column), start, key("row", "c0"), Limits.VALUE_BYTES - 8))))
+                        .isTrue();
+            }
+        }
+
+        int drained = Probe.leaderOf(cluster, 0);
+        try (Store store = cluster.builder().timeout(Duration.ofMinutes(2)).connect()) {
+            store.admin().drain(drained);
+        }
+        patiently().until(() -> inspect(drained).getReplicaCount() == 0);
+        patiently().until(() -> locks(1) + locks(2) + locks(3) + locks(4) == 8);
+    }
+
+    @Test
     void aBucketIsRebuiltWithTheLargestTransactionsLocks() throws IOException {
         up(3, 1, Map.of("checkpoint-bytes", "1GiB"));
         assertThat(lock(i -> key("row", "%020d".formatted(i)), 640)).isTrue();

@@ -1,0 +1,15 @@
+# One unreadable sector stops its node
+
+**Found by** a model, from reading. A script then showed it on a real node.
+
+**How it showed.** The daily check met `EIO` in a value file, and the node exited. A flipped bit in `FORMAT`, or in a table's format version, kept it from starting.
+
+**Cause.** Only a failed checksum counted as damage. Those two fields had none, so damage passed for a newer format.
+
+**Fix.** A lost page counts as zeros, `FORMAT` has a checksum, and a table's version is set back if one bit is wrong. [The design, and the options that lost](../bad-sectors.md).
+
+**Test.** `FailingDeviceTest`, `DataFolderTest.noBitOfTheFormatFileMatters` and `DamagedRowsTest.noBitOfATableCostsMoreThanAMend` failed without the fix. The script that showed the bug passes.
+
+**Cost.** The first read of a bad sector takes a second more. Each salvage reads its table once more, and each start the end of every table. The tests need gcc.
+
+**Not covered.** A bad sector in the manifest, the node's own state or a needed part of the log costs that loop's replicas, as any lost block there does.
