@@ -94,7 +94,8 @@ public final class Scan {
 
     /**
      * Goes on without the buckets that give no answer within the store's timeout, and without keys whose locks have
-     * been undecided for ten seconds or which have no sound copy. What it leaves out is added to {@code gaps}.
+     * been undecided for ten seconds or half of that timeout, or which have no sound copy. What
+     * it leaves out is added to {@code gaps}.
      */
     public Scan skipUnavailable(Gaps gaps) {
         return new Scan(from, filter.toBuilder().setSkipUndecided(true).build(), gaps);

@@ -17,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LongReadsTest extends Script {
     @Test
@@ -108,6 +110,22 @@ class LongReadsTest extends Script {
 
         assertThat(entries).isEqualTo(inOrder(written));
         assertThat(gaps).isEqualTo(inOrder(locked));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {800, 5000})
+    void aSkippingScanWithAShortTimeoutLeavesOutOnlyTheLockedKey(int timeoutMillis) {
+        settings = settings.with(Setting.LOCK_EXPIRY_MILLIS, 30_000);
+        start(3, 1);
+        put("free/", "value");
+        send(prewrite("locked/", timestamp(), "locked/", "value"));
+        Request.Builder scan = Request.newBuilder().setKey(Keys.startOf(0)).setTimestamp(timestamp());
+        scan.getScanBuilder().getFilterBuilder().setSkipUndecided(true).setUndecidedMillis(timeoutMillis / 2);
+
+        Response page = await(on(someone, () -> someone.engine.call(null, scan.build(), timeoutMillis)));
+
+        assertThat(page.getEntriesList()).map(Response.Entry::getKey).containsExactly(Recorded.encode("free/"));
+        assertThat(page.getGapsList()).map(gap -> gap.getKey()).containsExactly(Recorded.encode("locked/"));
     }
 
     private static List<ByteString> inOrder(List<String> keys) {

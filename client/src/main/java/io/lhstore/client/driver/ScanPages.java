@@ -149,8 +149,13 @@ public final class ScanPages {
             return CompletableFuture.completedFuture(skip(from, last, lost, gaps));
         }
         Request.Builder request = Request.newBuilder().setKey(from).setTimestamp(timestamp);
-        ScanFilter filter =
-                scan.filter().toBuilder().setLast(last).setDated(dated).build();
+        // A page that waited out the timeout behind a lock would pass for a silent bucket.
+        int patience = gaps == null ? 0 : (int) Math.min(Integer.MAX_VALUE, driver.timeoutMillis() / 2);
+        ScanFilter filter = scan.filter().toBuilder()
+                .setLast(last)
+                .setDated(dated)
+                .setUndecidedMillis(patience)
+                .build();
         (changes == null
                         ? request.getScanBuilder().setPrefix(from.substring(0, 1))
                         : request.getChangesBuilder().mergeFrom(changes))

@@ -7,6 +7,7 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Batch;
 import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
@@ -16,6 +17,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -120,7 +122,7 @@ final class PageLocks {
                 }
                 if (blocks
                         && scanOf(request).getFilter().getSkipUndecided()
-                        && context.now() - cell.lockedAt > UNDECIDED_MILLIS) {
+                        && context.now() - cell.lockedAt > patienceMillis()) {
                     skipped.add(cell.key);
                 } else if (blocks && (locked == null || cell.lockNumber() > locked.lockNumber())) {
                     locked = cell;
@@ -135,10 +137,20 @@ final class PageLocks {
             return true;
         }
         context.count(Counter.LOCK_WAITS);
+        if (patienceMillis() < Math.min(UNDECIDED_MILLIS, 2 * context.settings.get(Setting.WAIT_MILLIS))) {
+            // Its client would time out before a call that waits here is looked at again.
+            call.reply(Response.Code.RETRY, String.valueOf(locked.describeLock(context.now())));
+            return false;
+        }
         Cell awaited = locked;
         Span rest = slice.sought();
         cells.afterUnlock(
                 awaited, call, () -> cells.proposals.afterApplied(awaited.lastBatch, call, () -> search(rest)));
         return false;
+    }
+
+    private int patienceMillis() {
+        int asked = scanOf(request).getFilter().getUndecidedMillis();
+        return asked > 0 ? Math.min(asked, UNDECIDED_MILLIS) : UNDECIDED_MILLIS;
     }
 }
