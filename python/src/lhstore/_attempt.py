@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
@@ -9,6 +10,7 @@ from typing import Any, TypeVar
 from lhstore._columns import Columns, RowListing
 from lhstore._encoding import Key, Name, encode, key_of, naming, pack, read_cursor, unpack, write_cursor
 from lhstore._errors import ConflictError, RefusedError, TooOldError, UnavailableError
+from lhstore._handle import Handle
 from lhstore._listing import Listing, OwnWrites
 from lhstore._net._cluster import Cluster, RecoveredError, back_off, failure
 from lhstore._notices import OBSERVERS_ROW, encoded, key_name
@@ -26,6 +28,8 @@ _PARALLEL_READS = 8
 #: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
 _FREE_FAILURES = 2
 _MOST_ROOM_BYTES = 8 << 20
+#: A transaction that has been open for longer takes a timestamp before it commits.
+_LONG_SECONDS = 2.0
 
 
 class Attempt:
@@ -54,6 +58,7 @@ class Attempt:
         self._writes = Writes()
         self._reads = Reads() if serializable else None
         self._start = 0
+        self._asked_at = 0.0
         self._generation = 0
         self._starting = asyncio.Lock()
         self._contended: set[Key] = set()
@@ -292,7 +297,8 @@ class Attempt:
         if room:
             asking = Request(timestamp=self._start, coordinate={"ask_room": room})
             await self._cluster.call(asking, self._generation, deadline)
-        response = await self._cluster.commit(request, self._generation, keys[0], deadline)
+        handle = Handle.of(self._generation, self._start, await self._bound_of_commit(deadline), keys[0])
+        response = await self._cluster.commit(request, handle, deadline)
         if response.code == OK:
             if turns:
                 # A commit ends its turns by itself.
@@ -306,6 +312,17 @@ class Attempt:
             self.new_turn = turns.want_for_read((changed.row, changed.column), self._reads.turns(), self._start)
             self.new_turn |= turns.want_all_if_costly(values, self._start)
         raise failure(response)
+
+    async def _bound_of_commit(self, deadline: float) -> int:
+        """Without one, its primary can tell its outcome only until clean-up passes its start, which may be at once."""
+        if time.monotonic() - self._asked_at <= _LONG_SECONDS:
+            return 0
+        fresh = await self._cluster.call(Request(timestamps={"count": 1}), self._generation, deadline)
+        if fresh.code != OK:
+            raise failure(fresh)
+        if self._start < fresh.fence:
+            raise TooOldError(f"timestamp {self._start} is too old: history is kept from {fresh.fence} on")
+        return int(fresh.timestamp)
 
     def _open_writes(self) -> Writes:
         if self._ended:
@@ -360,8 +377,11 @@ class Attempt:
                 request.coordinate.read.turns.add(row=row, column=column)
             turns.held = set(turns.wanted)
             response = await self._ask_for_start(request, deadline)
+            # The node asked for the start only once it had the turns.
+            self._asked_at = time.monotonic()
         else:
             async with _held(self._admission, deadline):
+                self._asked_at = time.monotonic()
                 response = await self._ask_for_start(request, deadline)
         self._hold(response.timestamp)
         if turns:

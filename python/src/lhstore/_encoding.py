@@ -1,13 +1,10 @@
-"""Keys, values and handles as bytes, and their limits. Values must agree with the Java client's `ValueCodec`."""
+"""Keys, values and cursors as bytes, and their limits. Values must agree with the Java client's `ValueCodec`."""
 
-import base64
 import contextlib
 import re
-import struct
 from collections.abc import Callable
 from typing import TypeAlias
 
-import google_crc32c
 import lz4.block
 
 from lhstore._errors import Error, LimitError
@@ -21,7 +18,6 @@ VALUE_BYTES = 8 << 20
 _PLAIN = b"\0"
 _LZ4 = b"\1"
 _SMALLEST_COMPRESSED = 256
-_HANDLE = struct.Struct(">QQH")
 
 
 def encode(name: Name) -> bytes:
@@ -74,23 +70,6 @@ def unpack(stored: bytes) -> bytes:
             if len(value) == size:
                 return value
     raise Error("a stored value is in a form that this client does not know")
-
-
-def write_handle(generation: int, start: int, primary: Key) -> str:
-    """A primary says "not committed" of any transaction that it doesn't know, so the text has a checksum."""
-    body = _HANDLE.pack(generation, start, len(primary[0])) + b"".join(primary)
-    return base64.urlsafe_b64encode(google_crc32c.value(body).to_bytes(4) + body).decode()
-
-
-def read_handle(text: str) -> tuple[int, int, Key]:
-    with contextlib.suppress(ValueError, struct.error):
-        body = base64.urlsafe_b64decode(text)[4:]
-        generation, start, row_bytes = _HANDLE.unpack_from(body)
-        names = body[_HANDLE.size :]
-        primary = names[:row_bytes], names[row_bytes:]
-        if write_handle(generation, start, primary) == text.strip():
-            return generation, start, primary
-    raise ValueError(f"not the whole handle of a commit from the Python client: {text}")
 
 
 def write_cursor(timestamp: int, generation: int) -> str:

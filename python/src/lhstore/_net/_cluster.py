@@ -8,14 +8,13 @@ from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 from typing import Any
 
-from lhstore._encoding import Key, write_handle
 from lhstore._errors import ConflictError, Error, RefusedError, TooOldError, UnavailableError, UnknownOutcomeError
+from lhstore._handle import Handle
 from lhstore._net._connection import TICK_SECONDS, Connection, load_tls, split_address
 from lhstore._net._link import LINKED_BYTES, Agent, LinkedConnection
 from lhstore._net._names import Names
 from lhstore._net._snapshots import REPORT_SECONDS, OpenSnapshots
 from lhstore._net._subjects import client_name, own_subject
-from lhstore._notices import key_name
 from lhstore._schema import CONFLICT, HANDLED, OK, REFUSALS, REFUSED, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
 
 _PATIENCE_SECONDS = 1.5
@@ -202,12 +201,12 @@ class Cluster:
         if self.level < _NEWEST_LEVEL:
             raise RefusedError(f"in Python, {feature} needs feature level {_NEWEST_LEVEL}: finish upgrading the nodes")
 
-    async def commit(self, request: Message, generation: int, primary: Key, deadline: float) -> Message:
+    async def commit(self, request: Message, handle: Handle, deadline: float) -> Message:
         """Gives an answer that is true of every copy that was sent. Any error but UnknownOutcomeError means no commit."""
         doubt = Doubt()
         now = self.now()
         try:
-            response = await self.call(request, generation, now + (deadline - now) * _COMMIT_SHARE, doubt)
+            response = await self.call(request, handle.generation, now + (deadline - now) * _COMMIT_SHARE, doubt)
             if not doubt.raised or response.code in (OK, CONFLICT, ROLLED_BACK):
                 return response
             cause = failure(response)
@@ -219,16 +218,16 @@ class Cluster:
             cause = UnavailableError("this process ran out of memory")
         if not self.closed:
             with contextlib.suppress(Error, MemoryError):
-                response = await self.outcome(request.timestamp, primary, generation, deadline)
+                response = await self.outcome(handle, handle.generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
                     response.detail, response.reason = str(cause), cause.reason or ""
                     return response
-        handle = write_handle(generation, request.timestamp, primary)
-        unknown = UnknownOutcomeError(f"the transaction may have committed: {cause}", handle)
+        unknown = UnknownOutcomeError(f"the transaction may have committed: {cause}", handle.text())
         raise _because(unknown, cause.reason) from cause
 
-    async def outcome(self, start: int, primary: Key, generation: int | None, deadline: float) -> Message:
-        request = Request(timestamp=start, coordinate={"outcome": {"primary": key_name(primary)}})
+    async def outcome(self, handle: Handle, generation: int | None, deadline: float) -> Message:
+        question = {"primary": {"encoded": handle.encoded_primary}, "commit_above": handle.commit_above}
+        request = Request(timestamp=handle.start, coordinate={"outcome": question})
         return await self.call(request, generation, deadline)
 
     def post(self, request: Message) -> None:

@@ -9,8 +9,9 @@ from pathlib import Path
 from typing import TypeVar, overload
 
 from lhstore._attempt import Attempt, Attempts
-from lhstore._encoding import Name, read_cursor, read_handle
+from lhstore._encoding import Name, read_cursor
 from lhstore._feed import Position, Round
+from lhstore._handle import Handle
 from lhstore._net._cluster import Cluster, failure
 from lhstore._schema import OK, ROLLED_BACK
 from lhstore._tag import client_tag
@@ -122,13 +123,14 @@ class Store(Resource):
         return Feed(self, Position(self._cluster, name, part))
 
     async def outcome(self, handle: str) -> int | None:
-        generation, start, primary = read_handle(handle)
+        parsed = Handle.parse(handle)
+        generation = parsed.generation
         deadline = self._cluster.deadline()
         if generation != self._cluster.generation:
             await self._cluster.find_nodes(deadline)
         if generation != self._cluster.generation and generation not in self._cluster.earlier_generations:
             raise ValueError("the handle is from another cluster, so this one can't tell whether it committed")
-        response = await self._cluster.outcome(start, primary, None, deadline)
+        response = await self._cluster.outcome(parsed, None, deadline)
         if response.code not in (OK, ROLLED_BACK):
             raise failure(response)
         return int(response.timestamp) if response.code == OK else None

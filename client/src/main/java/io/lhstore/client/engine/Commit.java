@@ -73,6 +73,9 @@ public final class Commit {
 
     private LongSupplier latest = () -> Long.MAX_VALUE;
 
+    /** A timestamp that was issued just before it began, or 0. */
+    long commitAbove;
+
     /** No key that is locked so far was read at a higher snapshot. */
     private long highestRead;
 
@@ -114,8 +117,11 @@ public final class Commit {
     }
 
     /** Asks the primary for the outcome, and rolls the transaction back if there is none yet. */
-    public static Request.Builder settling(ByteString primary, long start) {
-        return Calls.request(primary, start).setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
+    public static Request.Builder settling(ByteString primary, long start, long commitAbove) {
+        return Calls.request(primary, start)
+                .setCheck(Request.Check.newBuilder()
+                        .setAbort(Request.Check.Abort.ALWAYS)
+                        .setCommitAbove(commitAbove));
     }
 
     /** Unless one is named, a contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
@@ -147,7 +153,7 @@ public final class Commit {
     }
 
     Handle handle() {
-        return new Handle(engine.calls.cluster(), start, key(0));
+        return new Handle(engine.calls.cluster(), start, commitAbove, key(0));
     }
 
     /** Call before it runs. */
@@ -459,7 +465,7 @@ public final class Commit {
             return;
         }
         engine.calls.start(
-                settling(key(0), start),
+                settling(key(0), start, commitAbove),
                 Math.max(deadline, engine.timers.now() + VERDICT_MILLIS),
                 verdict -> {
                     switch (verdict.getCode()) {

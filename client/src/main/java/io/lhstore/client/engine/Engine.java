@@ -207,7 +207,7 @@ public final class Engine {
     /** Settles the transaction: one that has not committed by now is rolled back. */
     public CompletableFuture<Outcome> outcome(String handle) {
         Handle parsed = Handle.parse(handle);
-        Request.Builder check = Commit.settling(parsed.primary(), parsed.start());
+        Request.Builder check = Commit.settling(parsed.primary(), parsed.start(), parsed.commitAbove());
         long deadline = deadline();
         // Any answer says which cluster this is.
         return oracle.timestamp(deadline)

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * then until it commits or closes. Reads see the snapshot alone, without the caller's {@link Writes}.
  */
 public final class Txn {
+    /** One that has been open for longer takes a timestamp before it commits, so that its outcome can be known for longer. */
+    private static final int LONG_MILLIS = 2000;
+
     private final Engine engine;
     /** Present if the caller will run its function again after a conflict. */
     private final @Nullable Attempts attempts;
@@ -55,6 +58,9 @@ public final class Txn {
 
     /** It is from {@link Engine#begin}, and has yet to get a key. A snapshot's reads never take a coordinator's extra hop. */
     boolean awaitsFirstRead;
+
+    /** Its start is no older than this, even if this process was paused while that was on its way. */
+    private long askedAt;
 
     private boolean committing;
     private boolean closed;
@@ -104,13 +110,18 @@ public final class Txn {
             ready = ready.thenRun(timeline::admitted);
         }
         if (Gates.isOpen(ready)) {
-            takeStart.run();
+            ask(takeStart);
         } else {
-            ready.thenRun(takeStart).exceptionally(failure -> {
+            ready.thenRun(() -> ask(takeStart)).exceptionally(failure -> {
                 start.failed(failure);
                 return null;
             });
         }
+    }
+
+    private void ask(Runnable takeStart) {
+        askedAt = engine.timers.now();
+        takeStart.run();
     }
 
     private CompletableFuture<Void> room(Collection<ByteString> keys, long deadline) {
@@ -132,6 +143,7 @@ public final class Txn {
 
     public void startAt(long timestamp) {
         begun = true;
+        askedAt = engine.timers.now();
         start.issued(timestamp);
     }
 
@@ -356,11 +368,28 @@ public final class Txn {
         if (doomed != null) {
             return CompletableFuture.failedFuture(Commit.conflictOn(doomed));
         }
-        var arranged =
-                contended.isEmpty() && engine.delegation.checks(reads) ? Delegation.arrange(writes, primaries) : null;
+        if (engine.timers.now() - askedAt <= LONG_MILLIS) {
+            return send(0, writes, reads, deadline, steps);
+        }
+        turns.hurry(timestamp);
+        return engine.oracle.timestamp(deadline).thenCompose(fresh -> send(fresh, writes, reads, deadline, steps));
+    }
+
+    private CompletableFuture<Long> send(
+            long commitAbove,
+            Writes writes,
+            List<RowSpan> reads,
+            long deadline,
+            Function<Commit, CompletableFuture<Long>> steps) {
+        long timestamp = start.timestamp();
+        // Only its primary could say that a shared commit has failed, and that says nothing of a start that is too old.
+        var arranged = contended.isEmpty() && engine.oracle.canKeep(timestamp) && engine.delegation.checks(reads)
+                ? Delegation.arrange(writes, primaries)
+                : null;
         Commit made = arranged == null
                 ? Commit.of(engine, timestamp, writes, turns, deadline)
                 : Commit.shared(engine, timestamp, arranged, turns, deadline);
+        made.commitAbove = commitAbove;
         commit = made.checking(reads);
         long largeBytes = LargeCommits.bytesOf(made, writes);
         // Others wait for the holder of a turn, which so keeps them apart already.

@@ -100,7 +100,7 @@ class CommitTest {
 
     @Test
     void aHandleFromAnotherClusterIsRefusedBeforeAnyPrimaryIsAsked() {
-        String handle = new Handle(script.cluster + 1, 50, Script.key("a")).text();
+        String handle = new Handle(script.cluster + 1, 50, 0, Script.key("a")).text();
         CompletableFuture<Outcome> outcome = script.engine.outcome(handle);
         script.issueTimestamps();
         script.expect();

@@ -98,12 +98,18 @@ final class Primaries {
                     tell(call, Batch.PAST, outcome);
                 }
             });
-        } else if (wouldFindItsCommit(call.request()) && start < cells.oldest() && cells.rulesOut(start)) {
+        } else if (start < cells.oldest() && neverCommits(call.request())) {
             // No marker: the question may be late, and about a commit that needed no remembering.
             cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
         } else if (!SafePoint.refuses(call, cells.oldest(), context) && !refusesInDoubt(call)) {
             decideAbsent(call, cell, mayWait);
         }
+    }
+
+    private boolean neverCommits(Request request) {
+        long start = request.getTimestamp();
+        return (wouldFindItsCommit(request) && cells.rulesOut(start))
+                || cells.rulesOutAbove(start, request.getCheck().getCommitAbove());
     }
 
     /** A recovery raises the horizon of sound buckets too, but only clean-up takes their records. */

@@ -183,7 +183,7 @@ public final class EngineCoordinator implements Coordinator {
             case READ -> read(step, order, start, deadline);
             case PAGE ->
                 atStart(step, start, deadline, timestamp -> page(order.getPage(), step.client, timestamp, deadline));
-            case OUTCOME -> outcome(order.getOutcome().getPrimary(), start, deadline);
+            case OUTCOME -> outcome(order.getOutcome(), start, deadline);
             case ASK_ROOM ->
                 engine.call(
                                 Calls.askingRoom(
@@ -344,8 +344,9 @@ public final class EngineCoordinator implements Coordinator {
         return Keys.ORDER.compare(key, other) > 0 ? key : other;
     }
 
-    private CompletableFuture<Response.Builder> outcome(KeyName primary, long start, long deadline) {
-        return engine.call(Commit.settling(Coordinator.keyOf(primary), start), deadline)
+    private CompletableFuture<Response.Builder> outcome(Coordinate.Outcome asked, long start, long deadline) {
+        return engine.call(
+                        Commit.settling(Coordinator.keyOf(asked.getPrimary()), start, asked.getCommitAbove()), deadline)
                 .thenApply(verdict ->
                         refusal(verdict.getCode(), verdict.getDetail()).setTimestamp(verdict.getTimestamp()));
     }

@@ -177,6 +177,16 @@ public final class Cells {
         return start >= remembersFrom && (start >= context.safePoint() || marked);
     }
 
+    /**
+     * The same for one that needs no lock, but can only have committed above that timestamp. Clean-up goes by commits, so its
+     * version would be here, and the fence, which even a deposed leader knows to be in the log, stops any later lock.
+     */
+    public boolean rulesOutAbove(long start, long timestamp) {
+        return timestamp >= oldest()
+                && start < bucket.fence()
+                && start >= Math.max(bucket.doubt(), bucket.availability().readableFrom());
+    }
+
     public long doubt() {
         return bucket.doubt();
     }
