@@ -11,6 +11,6 @@ To check only sizes, or only the last link, would be cheaper, and would miss thi
 
 **Test.** `IncrementalBackupTest.noBackupFollowsAChainWithADamagedFile`, for nodes and for the command alone. It failed without the fix.
 
-**Cost.** Each incremental backup reads the whole chain, and keeps its snapshot open meanwhile, which `snapshot-limit-millis` bounds. It still writes only the changes. Earlier backups can't be in storage that must be thawed first. Not timed.
+**Cost.** Each incremental backup reads the whole chain, [before it takes its snapshot](long-chain-check-ends-backup.md). It still writes only the changes. Earlier backups can't be in storage that must be thawed first. Not timed.
 
 **Not covered.** Damage that comes after the check shows at the next backup. `--resume` does not check again.

@@ -94,9 +94,18 @@ final class BackupJob {
         Set<String> files = archive.list();
         long asked = job.getBackup().getTimestamp();
         if (files.stream().allMatch(name -> name.startsWith(Plan.FILE) && name.endsWith(Durable.PARTIAL))) {
+            if (earlier != null && !isPoint() && asked == 0) {
+                // The check may take longer than a snapshot can stay open.
+                try (Snapshot now = store.snapshot()) {
+                    requireChanges(earlier, now);
+                }
+                requireSound(earlier);
+                layout = currentLayout();
+                earlier.requireToFollow(layout.parameters().getCluster(), RecoveryPlans.id(layout.recovery()));
+            }
             try (Snapshot snapshot = asked == 0 ? store.snapshot() : store.snapshotAt(asked)) {
                 Plan plan = plan(layout, snapshot);
-                if (earlier != null && !isPoint()) {
+                if (earlier != null && !isPoint() && asked != 0) {
                     requireSound(earlier);
                 }
                 if (archive.claim(Plan.FILE, Contents.JSON.writeValueAsBytes(plan))) {
