@@ -106,6 +106,27 @@ class BulkCommandsTest {
         }
     }
 
+    /** It has not replaced the record of an older import, from which --resume would go on. */
+    @Test
+    void anImportThatCouldNotBeginDoesNotAdviseToResume() {
+        try (LocalCluster own = LocalCluster.at(folder.resolve("halved"))
+                .up(LocalCluster.Options.forTests().nodes(3))) {
+            own.kill(2);
+            own.kill(3);
+
+            Cli.Result result = new Cli(folder, own.addresses())
+                    .piped(
+                            line("row", "a", 1),
+                            "import",
+                            "-",
+                            "--timeout=3s",
+                            "--state=" + folder.resolve("state-halved"));
+
+            assertThat(result.code()).isEqualTo(3);
+            assertThat(result.err()).doesNotContain("--resume");
+        }
+    }
+
     @Test
     void anImportThatFailedAsItFinishedIsNotRepeated() throws IOException {
         String[] command = {"import", "-", "--finish", "--resume", "--state=" + folder.resolve("state-finish")};

@@ -99,6 +99,11 @@ public final class Bookmark {
         }
     }
 
+    /** Until then nothing has been imported, and the record of an older import is still in force. */
+    boolean isOpen() {
+        return !began.equals(Cursor.EMPTY);
+    }
+
     long committedLine() {
         return committed.line;
     }

@@ -82,6 +82,9 @@ public final class JsonLines {
                 }
                 loader.finish();
             } catch (IOException | RuntimeException e) {
+                if (!bookmark.isOpen()) {
+                    throw new UnfinishedException("nothing was imported, so run the same command again", e);
+                }
                 bookmark.save();
                 throw new UnfinishedException(
                         "everything before line %d was imported, and lines from there to %d may have been;"
