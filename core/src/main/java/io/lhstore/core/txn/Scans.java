@@ -238,7 +238,7 @@ public final class Scans {
         Request.Scan changes = request.getChanges();
         ByteString end = firstBeyond(undecided, bytes);
         Rows.Query query = new Rows.Query(
-                changes.getSince(),
+                changes.getSince() == 0 ? changes.getFilter().getStoredSince() : changes.getSince(),
                 changes.getFilter().getWrittenBefore(),
                 request.getTimestamp(),
                 request.getKey(),
