@@ -118,9 +118,7 @@ class RecoverCommandTest {
         start(1);
         String before = cli.run("scan").ok();
         cli.run("backup", "saved").ok();
-        cluster.kill(3);
-        Files.move(cluster.data(3), folder.resolve("lost"));
-        cluster.start(3);
+        empty(3);
 
         cli.run("recover", "--accept-loss").fails(2, "--lost 3");
         cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "absent").fails(2);
@@ -156,9 +154,7 @@ class RecoverCommandTest {
             });
             assertThat(cli.run("scan", "--row-prefix", "half").ok().lines()).hasSize(40);
         }
-        cluster.kill(3);
-        Files.move(cluster.data(3), folder.resolve("lost"));
-        cluster.start(3);
+        empty(3);
 
         String report = cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
                 .ok();
@@ -171,6 +167,33 @@ class RecoverCommandTest {
                             left -> report.contains("(" + new String(left.key().row(), UTF_8) + ", )"));
         }
         assertThat(report).contains("are pending again", "indexer").doesNotContain("(key", "cut short");
+    }
+
+    @Test
+    void theReportNamesDeletionsToo() throws IOException {
+        start(1);
+        cli.run("hold", "create", "history", "--for", "1h").ok();
+        cli.run("backup", "saved").ok();
+        List<String> rows = IntStream.range(0, 40).mapToObj(i -> "key" + i).toList();
+        cli.piped("delete " + String.join("\ndelete ", rows) + "\ncommit\n", "txn")
+                .ok();
+        empty(3);
+
+        String report = cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
+                .ok();
+
+        String left = cli.run("scan").ok();
+        assertThat(rows)
+                .as(report)
+                .filteredOn(row -> !left.contains(row + "\t"))
+                .hasSizeBetween(1, 39)
+                .allMatch(row -> report.contains("(" + row + ", )"));
+    }
+
+    private void empty(int node) throws IOException {
+        cluster.kill(node);
+        Files.move(cluster.data(node), folder.resolve("lost"));
+        cluster.start(node);
     }
 
     /** A new process would spend an unknown part of a short timeout on loading its classes. */
@@ -187,9 +210,7 @@ class RecoverCommandTest {
         cli.run("restore", "origin").ok();
         String before = cli.run("scan").ok();
         assertThat(before.lines()).hasSize(200);
-        cluster.kill(3);
-        Files.move(cluster.data(3), folder.resolve("lost"));
-        cluster.start(3);
+        empty(3);
 
         cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "stranger")
                 .fails(2, "does not say which cluster");

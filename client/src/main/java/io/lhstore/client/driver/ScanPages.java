@@ -160,7 +160,7 @@ public final class ScanPages {
                         ? request.getScanBuilder().setPrefix(from.substring(0, 1))
                         : request.getChangesBuilder().mergeFrom(changes))
                 .setLimit(limit)
-                .setFilter(filter);
+                .mergeFilter(filter);
         CompletableFuture<Page> page = ask(request).thenApply(response -> page(response, filter));
         return gaps == null
                 ? page
