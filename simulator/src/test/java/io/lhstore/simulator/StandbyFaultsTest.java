@@ -724,15 +724,49 @@ class StandbyFaultsTest extends Script {
         eventually("it has settled", () -> sites.job().getState() == ClusterJob.State.DONE);
     }
 
+    @Test
+    void itRefusesAHoldBetweenTwoSnapshots() {
+        keepVersionsForLong();
+        follow();
+        seconds(3);
+
+        assertThatThrownBy(() -> hold(status().timestamp() - 1)).hasMessageContaining("has no snapshot at");
+    }
+
+    @Test
+    void aSnapshotIsKeptForTheRetentionTimeAfterALongCut() {
+        standby.admin(
+                standby.hosts().getFirst(),
+                AdminRequest.newBuilder()
+                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(20_000)));
+        sites.start();
+        sites.awaitCaughtUp();
+        sites.cut = Request::hasTimestamps;
+        seconds(60);
+        long shown = status().timestamp();
+        sites.cut = _ -> false;
+        sites.awaitCaughtUp();
+
+        seconds(12);
+        Response answer = askStandby(getAt(LOW, shown));
+        assertThat(answer.getCode()).as(answer.getDetail()).isEqualTo(Response.Code.OK);
+        seconds(25);
+        assertThat(askStandby(getAt(LOW, shown)).getCode()).isEqualTo(Response.Code.TOO_OLD);
+    }
+
     private long holdAtStandby() {
         long snapshot = status().timestamp();
-        askStandby(Request.newBuilder()
+        assertThat(hold(snapshot).getCode()).isEqualTo(Response.Code.OK);
+        return snapshot;
+    }
+
+    private Response hold(long snapshot) {
+        return askStandby(Request.newBuilder()
                 .setAdmin(AdminRequest.newBuilder()
                         .setHold(HoldOrder.newBuilder()
                                 .setName("report")
                                 .setTimestamp(snapshot)
                                 .setMillis(600_000))));
-        return snapshot;
     }
 
     private void recoverStandby() {

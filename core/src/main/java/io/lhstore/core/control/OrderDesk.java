@@ -6,6 +6,8 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.table.StandbySnapshots;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
@@ -14,6 +16,7 @@ import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Moment;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -95,6 +98,10 @@ final class OrderDesk {
             return controller.feeds.grant(order.getFeed());
         } else if (order.hasHold()) {
             long timestamp = order.getHold().getTimestamp();
+            StandbyPlan standby = StandbyPlans.showing(layout.jobs());
+            if (timestamp != 0 && standby != null && !StandbySnapshots.has(standby, timestamp)) {
+                return Receipts.answer(StandbySnapshots.lack(standby, timestamp));
+            }
             long horizon = horizon(order.getHold());
             return Receipts.answer(
                     timestamp != 0 && timestamp < horizon

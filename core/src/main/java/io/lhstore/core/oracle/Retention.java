@@ -7,7 +7,9 @@ import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Ceiling.Offer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -29,6 +31,11 @@ final class Retention {
 
     /** By then, clients have repeated what they told the last leader of their snapshots. */
     private final long informedAt;
+
+    /** A standby's snapshot, which was the oldest that it showed in a span of time that ended then. */
+    private record Shown(long snapshot, long until) {}
+
+    private final Deque<Shown> shown = new ArrayDeque<>();
 
     private long periodEnd;
 
@@ -59,7 +66,18 @@ final class Retention {
         }
     }
 
+    /** After a catch-up, a snapshot that readers got a moment ago may be far older than the retention time. */
+    private void noteShown() {
+        long snapshot = StandbyPlans.shown(context.layout.jobs());
+        long millis = context.layout.parameters().getRetentionMillis();
+        shown.removeIf(old -> old.until < clock.millis() - millis);
+        if (snapshot != 0 && (shown.isEmpty() || shown.getLast().until < clock.millis())) {
+            shown.add(new Shown(snapshot, clock.millis() + millis / PARTS_OF_LIMIT));
+        }
+    }
+
     void tick() {
+        noteShown();
         if (clock.millis() >= periodEnd) {
             periodEnd = clock.millis() + Limits.SNAPSHOT_HOLD_MILLIS;
             heldBefore = held;
@@ -99,6 +117,6 @@ final class Retention {
             oldest = Math.min(
                     oldest, timeline.at(timeline.present().getMillis() - millis).getTimestamp());
         }
-        return Math.max(0, oldest);
+        return Math.max(0, shown.isEmpty() ? oldest : Math.min(oldest, shown.getFirst().snapshot));
     }
 }

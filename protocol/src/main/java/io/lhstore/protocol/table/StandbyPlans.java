@@ -45,6 +45,12 @@ public final class StandbyPlans {
                 : 0;
     }
 
+    /** Null unless readers get one of its snapshots. */
+    public static @Nullable StandbyPlan showing(List<ClusterJob> jobs) {
+        ClusterJob job = running(jobs);
+        return job == null || shown(jobs) == 0 ? null : job.getRestore().getStandby();
+    }
+
     /** Whom its nodes ask. Another cluster may have taken over one of the addresses. */
     public static StandbyPlan.Source source(StandbyPlanOrBuilder plan) {
         return plan.getSource().toBuilder().setGeneration(plan.getGeneration()).build();
