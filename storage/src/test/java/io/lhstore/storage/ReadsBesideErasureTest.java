@@ -12,10 +12,12 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.Stride;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -146,6 +148,30 @@ class ReadsBesideErasureTest {
             database.rocks.setPerfLevel(PerfLevel.DISABLE);
             database.rocks.releaseSnapshot(pin);
         }
+    }
+
+    @Test
+    void aPassTakesAClearedBucketInStridesThatLeaveNoGap() {
+        Random random = new Random(1);
+        byte[] value = new byte[200];
+        for (int row = 0; row < 25_000; row++) {
+            random.nextBytes(value);
+            rows.write(0, List.of(new Version(key("row" + row, ""), 2001, 2002, ByteString.copyFrom(value))));
+        }
+        rows.flush();
+        clear();
+
+        int strides = 0;
+        long last = -1;
+        for (ByteString from = Keys.startOf(0); from != null; strides++) {
+            assertThat(from).isEqualTo(Keys.startOf(last + 1));
+            Stride stride = Stride.of(database, from, Range.ALL.last(), 1);
+            last = stride.last();
+            from = stride.next();
+        }
+
+        assertThat(last).isEqualTo(Range.ALL.last());
+        assertThat(strides).isBetween(4, 20);
     }
 
     private void clear() {

@@ -2,9 +2,11 @@ package io.lhstore.storage.gc;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.Stride;
 import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.values.ValueFile;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -12,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
@@ -36,13 +39,13 @@ public final class Survey {
     private final LongArrayList times = new LongArrayList();
 
     /** Where the pass goes on, or null once it is done. */
-    private byte @Nullable [] cursor;
+    private @Nullable ByteString cursor;
 
     private Survey(Database database, Range range, List<ValueFile> files) {
         this.database = database;
         this.range = range;
         this.files = IntOpenHashSet.toSet(files.stream().mapToInt(file -> file.id));
-        cursor = Database.startOf(range);
+        cursor = Keys.startOf(range.first());
         found.defaultReturnValue(-1);
     }
 
@@ -68,12 +71,14 @@ public final class Survey {
 
     /** Passes about so many bytes of keys and versions, and returns what is left of them. */
     public long advance(long budget) throws RocksDBException {
-        try (View view = View.until(Database.after(range.last()), null);
+        ByteString from = Objects.requireNonNull(cursor);
+        Stride stride = Stride.of(database, from, range.last(), budget);
+        try (View view = View.until(Database.after(stride.last()), null);
                 RocksIterator keys = database.rocks.newIterator(
                         view.options.setFillCache(false).setReadaheadSize(READ_BYTES))) {
             byte[] buffer = new byte[Stored.MAX_BYTES];
             Stored version = new Stored(ByteString.EMPTY, buffer);
-            for (keys.seek(cursor); budget > 0 && Database.hasEntry(keys); keys.next()) {
+            for (keys.seek(from.toByteArray()); budget > 0 && Database.hasEntry(keys); keys.next()) {
                 budget -= 2 * Stored.HEADER_BYTES + keys.value(buffer);
                 if (version.isLarge() && files.contains(ValueFile.idOf(version.address()))) {
                     found.put(version.address(), times.size());
@@ -81,9 +86,9 @@ public final class Survey {
                     times.add(version.commit());
                 }
             }
-            cursor = Database.hasEntry(keys) ? keys.key() : null;
+            cursor = Database.hasEntry(keys) ? ByteString.copyFrom(keys.key()) : stride.next();
         }
-        return budget;
+        return cursor == null ? budget : Math.min(budget, 0);
     }
 
     /** The record's version, if it was its key's newest when the pass came by. */

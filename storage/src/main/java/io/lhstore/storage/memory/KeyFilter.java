@@ -1,9 +1,12 @@
 package io.lhstore.storage.memory;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.Stride;
 import io.lhstore.storage.rocks.View;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -18,6 +21,7 @@ import org.rocksdb.RocksIterator;
  */
 public final class KeyFilter {
     private static final int KEYS_PER_CALL = 100_000;
+    private static final long BYTES_PER_CALL = 8 << 20;
 
     /** With more keys than this, the filter would exclude too few to be worth building. */
     private static final int KEYS_PER_WORD = 12;
@@ -31,7 +35,7 @@ public final class KeyFilter {
     private long room;
 
     /** Where the building goes on, or null once it is done. */
-    private byte @Nullable [] cursor = {};
+    private @Nullable ByteString cursor = Keys.startOf(Range.ALL.first());
 
     public KeyFilter(Database database) throws RocksDBException {
         this.database = database;
@@ -71,21 +75,24 @@ public final class KeyFilter {
     }
 
     public void buildSome() throws RocksDBException {
-        if (cursor != null && !full) {
-            cursor = database.salvaging(() -> Optional.ofNullable(addSome())).orElse(null);
+        ByteString from = cursor;
+        if (from != null && !full) {
+            cursor =
+                    database.salvaging(() -> Optional.ofNullable(addSome(from))).orElse(null);
             complete = cursor == null;
         }
     }
 
     /** Returns where to go on. */
-    private byte @Nullable [] addSome() throws RocksDBException {
-        try (View view = View.until(Database.after(Range.ALL.last()), null);
+    private @Nullable ByteString addSome(ByteString from) throws RocksDBException {
+        Stride stride = Stride.of(database, from, Range.ALL.last(), BYTES_PER_CALL);
+        try (View view = View.until(Database.after(stride.last()), null);
                 RocksIterator keys = database.rocks.newIterator(view.options.setFillCache(false))) {
-            keys.seek(cursor);
+            keys.seek(from.toByteArray());
             for (int seen = 0; seen < KEYS_PER_CALL && Database.hasEntry(keys); seen++, keys.next()) {
                 add(new FlatKey(UnsafeByteOperations.unsafeWrap(keys.key())));
             }
-            return Database.hasEntry(keys) ? keys.key() : null;
+            return Database.hasEntry(keys) ? UnsafeByteOperations.unsafeWrap(keys.key()) : stride.next();
         }
     }
 

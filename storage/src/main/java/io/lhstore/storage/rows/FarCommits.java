@@ -9,6 +9,7 @@ import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.Stride;
 import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.rows.StoredVersions.Entry;
 import io.lhstore.storage.values.ValueLog;
@@ -130,7 +131,8 @@ public final class FarCommits {
     private @Nullable ByteString survey(ByteString from, long farFrom, List<ByteString> farKeys, long budget)
             throws RocksDBException {
         long safePoint = reader.safePoint();
-        try (StoredVersions stored = new StoredVersions(database, View.NEWEST, Range.ALL.last())) {
+        Stride stride = Stride.of(database, from, Range.ALL.last(), budget);
+        try (StoredVersions stored = new StoredVersions(database, View.NEWEST, stride.last())) {
             stored.seek(from);
             for (ByteString key; (key = stored.key()) != null && budget > 0 && farKeys.size() < KEYS_PER_CALL; ) {
                 long oldestFar = Long.MAX_VALUE;
@@ -147,7 +149,7 @@ public final class FarCommits {
                     farKeys.add(key);
                 }
             }
-            return stored.key();
+            return stored.key() != null ? stored.key() : stride.next();
         }
     }
 
