@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -45,6 +46,7 @@ final class AnswerFlow {
         final long destination;
         final Long2ObjectLinkedOpenHashMap<Held> held = new Long2ObjectLinkedOpenHashMap<>(0);
         final Long2LongMap reserved = new Long2LongOpenHashMap(0);
+        long heldBytes;
         long reservedBytes;
         long draftedBytes;
 
@@ -66,6 +68,7 @@ final class AnswerFlow {
     private long promisedBytes;
     private int heldCount;
     private long keptBytes;
+    private boolean leastGoesFirst = true;
 
     /**
      * @param queuedFor the bytes that the network holds for a destination
@@ -103,22 +106,34 @@ final class AnswerFlow {
         }
         // A request that was sent again keeps its one place.
         Held earlier = line.held.put(answer.getId(), new Held(bytes, kept.getSerializedSize(), serveAgain));
+        line.heldBytes += bytes - (earlier == null ? 0 : earlier.bytes);
         heldCount += earlier == null ? 1 : 0;
         keptBytes += kept.getSerializedSize() - (earlier == null ? 0 : earlier.keptBytes);
         return Verdict.HELD;
     }
 
-    /** Serves the requests whose answers have room now. Destinations take turns. */
+    /**
+     * Serves the requests whose answers have room now. Destinations take turns, and each that is paused wastes seconds with
+     * its own. So every other time, the one that waits for the least goes first.
+     */
     void resume() {
         if (heldCount == 0) {
             return;
         }
         List<Runnable> resumed = new ArrayList<>();
-        for (Line line : List.copyOf(lines.values())) {
-            while (!line.held.isEmpty() && hasRoom(line, line.held.get(line.held.firstLongKey()).bytes)) {
+        List<Line> order = new ArrayList<>(lines.values());
+        if (leastGoesFirst) {
+            lines.values().stream()
+                    .filter(this::hasRoomForNext)
+                    .min(Comparator.comparingLong(line -> line.heldBytes))
+                    .ifPresent(order::addFirst);
+        }
+        for (Line line : order) {
+            while (hasRoomForNext(line)) {
                 long id = line.held.firstLongKey();
                 Held held = line.held.removeFirst();
                 heldCount--;
+                line.heldBytes -= held.bytes;
                 keptBytes -= held.keptBytes;
                 endReservation(line, id);
                 line.reserved.put(id, held.bytes);
@@ -128,7 +143,12 @@ final class AnswerFlow {
                 resumed.add(held.serveAgain);
             }
         }
+        leastGoesFirst ^= !resumed.isEmpty();
         resumed.forEach(Runnable::run);
+    }
+
+    private boolean hasRoomForNext(Line line) {
+        return !line.held.isEmpty() && hasRoom(line, line.held.get(line.held.firstLongKey()).bytes);
     }
 
     /** The network now has, and counts, all that was passed. */

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.AnswerFlow.Verdict;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -75,7 +74,7 @@ class AnswerFlowTest {
         assertThat(reads).isEqualTo(7);
     }
 
-    @KnownIssue("its answer is sent")
+    @Test
     void aClientThatReadsDoesNotWaitForEachPausedOneInTurn() {
         queued[1] = ROOM;
         for (int id = 1; id <= 90; id++) {
