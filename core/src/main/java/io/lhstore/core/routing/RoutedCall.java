@@ -162,6 +162,6 @@ final class RoutedCall extends Claim implements Runnable {
     /** Serves the request anew, after its answer found no room on the way back. */
     @Override
     public void run() {
-        router.accept(request(), source, sender, null);
+        router.serveAgain(this);
     }
 }

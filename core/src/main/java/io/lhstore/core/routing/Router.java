@@ -192,7 +192,7 @@ public final class Router {
         for (RoutedCall call : calls) {
             if (call.forwardedTo != 0) {
                 checkForward(call);
-            } else if (context.now() - call.arrivedAt > holdMillis(call)) {
+            } else if (isOverdue(call)) {
                 String holder = call.holdup == null ? null : call.holdup.get();
                 call.reply(
                         Code.RETRY,
@@ -203,6 +203,24 @@ public final class Router {
                 route(call);
             }
         }
+    }
+
+    /** A forwarder gives up on an overdue call, and its next copy has another id. So that answer would reach nobody. */
+    void serveAgain(RoutedCall call) {
+        if (call.source == Source.PEER && isOverdue(call)) {
+            call.send(Response.newBuilder()
+                    .setCode(Code.RETRY)
+                    .setDetail("node " + context.self() + " has many large answers to send")
+                    .setRoute(Response.Route.newBuilder()
+                            .setGroup(call.group)
+                            .setLeader(directory.leaderOf(call.group))));
+        } else {
+            accept(call.request(), call.source, call.sender, null);
+        }
+    }
+
+    private boolean isOverdue(RoutedCall call) {
+        return context.now() - call.arrivedAt > holdMillis(call);
     }
 
     /** The call has ended. */
