@@ -9,7 +9,7 @@ So the work grew with the square of a bucket's keys, and it ran under the writer
 
 **Fix.** `StoredVersions.in` ends with the span that is asked for. Pruning, long burials, lifts and mends all use it, and a backward listing's iterator has a lower bound.
 
-The key filter's building and the surveys of values and of far commits still pass a cleared bucket in one call. Each does so once, and none holds the writer's lock.
+The key filter's building and the surveys of values and of far commits also passed a cleared bucket in one call, though not under the writer's lock. Each of their steps now ends after a `Stride`, which goes by the tables' bytes.
 
 **Test.** `ReadsBesideErasureTest.pruningPassesEachKeyOfABucketThatHasLeftOnlyAFewTimes` counts RocksDB's comparisons. Without the fix there are 2.1 million for 2,000 keys.
 
