@@ -196,11 +196,13 @@ class KeptDeletionsTest {
         long since = ++clock;
         List<Version> late = List.of(version(item(100), ++clock, null), version(item(9000), clock, "tail"));
         rows.write(++sequence, List.copyOf(late));
+        // With fewer, the stages alone would tell what has changed.
+        writeAll(9001, 5000, i -> version(item(i), clock, "tail"));
         rows.flush();
 
         passed.set(0);
         Rows.Query query = new Rows.Query(
-                since, 0, Long.MAX_VALUE, ROW, ROW, -1, 9, 1 << 20, false, _ -> passed.incrementAndGet() > 0);
+                since, 0, Long.MAX_VALUE, ROW, ROW, -1, 2, 1 << 20, false, _ -> passed.incrementAndGet() > 0);
         assertThat(rows.changes(query).versions()).isEqualTo(late);
         assertThat(passed).hasValue(2);
     }
