@@ -33,6 +33,6 @@ These were judged by reading, and not built.
 
 ## What is not bounded yet
 
-- The resolver passes all of a bucket's locks ten times a second while one is wanted, and settles all that it has asked about in one turn. That grows with the locks, but not with the requests.
+- The resolver passes all of a bucket's locks ten times a second while one is wanted. That grows with the locks, but not with the requests.
 - A combiner's run under a limited certificate passes all of its queue's keys in memory in one turn.
 - Tombstones that no dead span covers are passed in one call on a reading thread. The page comes, but only after all of them.

@@ -85,6 +85,15 @@ class BoundedWorkTest extends Script {
     }
 
     @Test
+    void aDeadWritersLocksAreSettledInShortTurns() {
+        commitOnlyThePrimary();
+
+        until("they expire", () -> counter("locks_rolled_forward") > 0);
+        assertThat(counter("locks_rolled_forward")).isLessThanOrEqualTo(20 * SLICE_KEYS);
+        eventually("all have gone", () -> locks() == 0);
+    }
+
+    @Test
     void aScanWaitsForTheLocksOfAllSlices() {
         commitOnlyThePrimary();
         Request.Builder scan = Request.newBuilder()

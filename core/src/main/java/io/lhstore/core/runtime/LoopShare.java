@@ -21,20 +21,13 @@ public final class LoopShare {
     private static final int SLICES_PER_TURN = 8;
     private static final long PAUSE_MICROS = 100;
 
-    /** The step takes one slice, and returns whether to take another. */
-    private record Search(Call call, BooleanSupplier step) {
-        boolean advance() {
-            return !call.isAnswered() && step.getAsBoolean();
-        }
-    }
-
     private final Workers workers;
     private final Counters counters;
     private final int sliceKeys;
-    private final Queue<Search> fresh = new ArrayDeque<>();
+    private final Queue<BooleanSupplier> fresh = new ArrayDeque<>();
 
     /** They end one after another. Side by side, all might run out of time. */
-    private final Queue<Search> begun = new ArrayDeque<>();
+    private final Queue<BooleanSupplier> begun = new ArrayDeque<>();
 
     private long passed;
     private boolean isTurnDue;
@@ -49,12 +42,11 @@ public final class LoopShare {
         return sliceKeys;
     }
 
-    /** Runs the step, at once if this turn has time for it, and again until it returns false or the call is answered. */
-    public void run(Call call, BooleanSupplier step) {
-        Search search = new Search(call, step);
+    /** Has it take a slice, at once if this turn has time for that, and more until it returns false. */
+    public void run(BooleanSupplier search) {
         if (!fresh.isEmpty() || isUsedUp()) {
             fresh.add(search);
-        } else if (search.advance()) {
+        } else if (search.getAsBoolean()) {
             begun.add(search);
         }
         askForTurn();
@@ -79,13 +71,13 @@ public final class LoopShare {
 
     private void turn() {
         for (passed = 0; !begun.isEmpty() && !isUsedUp(); ) {
-            if (!begun.element().advance()) {
+            if (!begun.element().getAsBoolean()) {
                 begun.remove();
             }
         }
         for (passed = 0; !fresh.isEmpty() && !isUsedUp(); ) {
-            Search search = fresh.remove();
-            if (search.advance()) {
+            BooleanSupplier search = fresh.remove();
+            if (search.getAsBoolean()) {
                 begun.add(search);
             }
         }

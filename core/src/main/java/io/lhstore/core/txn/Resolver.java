@@ -3,6 +3,7 @@ package io.lhstore.core.txn;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
@@ -15,6 +16,7 @@ import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,7 +53,7 @@ final class Resolver {
     private static final int LONG_WAIT_MILLIS = 5000;
 
     private final Tenure tenure;
-    private final PeerContext context;
+    private final Context context;
     private final Cells cells;
     private final long patienceMillis;
 
@@ -178,12 +180,18 @@ final class Resolver {
 
     private void answered(Owner owner, boolean waited, Response.Builder answer) {
         long start = owner.start;
-        for (Cell cell : Objects.requireNonNull(asking.remove(owner))) {
-            settle(cell, start, answer);
-            if (waited && answer.getCode() == Code.UNDECIDED && cell.isLockedBy(start) && cell.wanted) {
-                chase(cell);
+        Iterator<Cell> locked = Objects.requireNonNull(asking.remove(owner)).iterator();
+        context.searches.run(() -> {
+            for (int i = 0; i < context.searches.sliceKeys() && locked.hasNext() && !tenure.isOver(); i++) {
+                Cell cell = locked.next();
+                context.searches.passed(1);
+                settle(cell, start, answer);
+                if (waited && answer.getCode() == Code.UNDECIDED && cell.isLockedBy(start) && cell.wanted) {
+                    chase(cell);
+                }
             }
-        }
+            return locked.hasNext() && !tenure.isOver();
+        });
     }
 
     private void check(Cell cell, boolean wait, Consumer<Response.Builder> answer) {

@@ -126,12 +126,12 @@ public final class Cells {
      * That may take many turns. A cell that comes meanwhile may be missed, and the rows show all of one that goes.
      */
     public void search(Span span, boolean backwards, Call call, Predicate<Slice> visitor) {
-        context.searches.run(call, new BooleanSupplier() {
+        context.searches.run(new BooleanSupplier() {
             private Span rest = span;
 
             @Override
             public boolean getAsBoolean() {
-                if (tenure.isOver()) {
+                if (tenure.isOver() || call.isAnswered()) {
                     return false;
                 }
                 Slice slice = byKey.slice(rest, backwards);
