@@ -127,13 +127,16 @@ def test_a_combiner_folds_each_addition_once_also_when_its_folds_must_shrink(sto
         assert list(snapshot.scan(row_prefix=f"combiner:{row}")) == []
 
 
-@pytest.mark.xfail(strict=True, raises=RuntimeError, reason="the queue uses its own store on the other's event loop")
 def test_a_queue_takes_another_stores_transaction(cluster, store, row):
     queue = DueQueue(store, row, 1)
     with lhstore.connect(cluster.addresses, timeout=120) as other:
         other.transact(lambda tx: queue.add(tx, b"item"))
         claims = queue.claim(1, 3600)
         other.transact(lambda tx: queue.finish(tx, claims))
+        index, counter = Index(store, row), Counter(store, row)
+        with other.snapshot() as now:
+            assert (queue.is_empty(now), index.get(now, "a"), list(index.list(now))) == (True, None, [])
+            assert counter.get(now) == 0
     assert [claim.item for claim in claims] == [b"item"]
     assert store.transact(queue.is_empty)
 

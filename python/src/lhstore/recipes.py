@@ -3,7 +3,7 @@
 import copy
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import wraps
-from typing import Any, Concatenate, ParamSpec, Self, Unpack
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
 
 from lhstore._attempt import Attempt
 from lhstore._blocking import Snapshot, Store, Transaction, Worker
@@ -19,6 +19,7 @@ from lhstore.aio.recipes import Change, Claim
 __all__ = ["Change", "Claim", "Combiner", "Counter", "DueQueue", "Index"]
 
 P = ParamSpec("P")
+T = TypeVar("T")
 
 
 def _buffering(method: Callable[Concatenate[Any, P], None]) -> Callable[Concatenate[Any, P], None]:
@@ -27,6 +28,17 @@ def _buffering(method: Callable[Concatenate[Any, P], None]) -> Callable[Concaten
     @wraps(method)
     def call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> None:
         method(self._aio, *args, **kwargs)
+
+    return call
+
+
+def _reading(method: Callable[Concatenate[Any, P], Awaitable[T]]) -> Callable[Concatenate[Any, P], T]:
+    """For a method that reads in a snapshot or a transaction. That may be another store's, which has its own loop."""
+
+    @wraps(method)
+    def call(self: Any, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        reader: Snapshot = next((given for given in (*args, *kwargs.values()) if isinstance(given, Snapshot)), self)
+        return reader._loop.run(lambda: method(self._aio, *args, **kwargs))
 
     return call
 
@@ -44,15 +56,15 @@ class DueQueue:
 
     add = _buffering(aio.DueQueue.add)
     claim = blocking(aio.DueQueue.claim)
-    put_back = blocking(aio.DueQueue.put_back)
+    put_back = _reading(aio.DueQueue.put_back)
     extend = blocking(aio.DueQueue.extend)
-    is_empty = blocking(aio.DueQueue.is_empty)
+    is_empty = _reading(aio.DueQueue.is_empty)
 
     def finish(self, tx: Transaction, claims: Claim | Iterable[Claim]) -> None:
         """Removes the items if the transaction commits. Raises `LeaseLostError` if a claim no longer holds."""
         # The iterable may call the store, and so must not run on the loop's thread.
         listed = claims if isinstance(claims, Claim) else tuple(claims)
-        self._loop.run(lambda: self._aio.finish(tx, listed))
+        tx._loop.run(lambda: self._aio.finish(tx, listed))
 
 
 class Index:
@@ -67,7 +79,7 @@ class Index:
 
     put = _buffering(aio.Index.put)
     delete = _buffering(aio.Index.delete)
-    get = blocking(aio.Index.get)
+    get = _reading(aio.Index.get)
 
     def group(self, group: str) -> Self:
         """A part with terms and rows of its own, such as one site's."""
@@ -77,7 +89,7 @@ class Index:
 
     def list(self, snapshot: Snapshot, prefix: Name = "", **bounds: Unpack[Bounds]) -> Iterator[tuple[Any, bytes]]:
         """The `(term, value)` pairs in order, as a row's listing gives them. Terms have the type of `prefix`."""
-        return BlockingListing(self._aio.list(snapshot, prefix, **bounds), self._loop.run)
+        return BlockingListing(self._aio.list(snapshot, prefix, **bounds), snapshot._loop.run)
 
 
 class Counter:
@@ -91,7 +103,7 @@ class Counter:
         self._aio = aio.Counter(store._store, row)
 
     add = _buffering(aio.Counter.add)
-    get = blocking(aio.Counter.get)
+    get = _reading(aio.Counter.get)
     fold = blocking(aio.Counter.fold)
 
 
@@ -107,7 +119,7 @@ class Combiner:
 
     define = blocking(aio.Combiner.define)
     add = _buffering(aio.Combiner.add)
-    get = blocking(aio.Combiner.get)
+    get = _reading(aio.Combiner.get)
 
     def run(
         self, listener: Callable[[Transaction, list[Change]], object] | None = None, *, concurrency: int = 16
