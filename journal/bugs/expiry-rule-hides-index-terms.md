@@ -4,4 +4,4 @@
 
 **Cause.** The number of rows is written once, so it always expired, and the next opener made it anew with 16.
 
-**Fix, tests and cost.** Those of [the purged queue](purged-queue-hides-items.md), which also says what is left.
+**Fix, tests and cost.** Those of [the purged queue](purged-queue-hides-items.md). Since then, [no sweep deletes the number](add-across-purge-hides-items.md).

@@ -12,9 +12,8 @@
 
 **Options that lost.** Sweeps could spare the key, but then a finished deletion would leave a row's name behind, and take a user's look-alike key for ours. A reserved row would break stored queues, and the rights of limited certificates.
 
-**What is left.** An index's named groups can be found only by a scan of the whole store. So if only those have terms, and nobody has written since the number went, an opener that gives no number takes 16, and misses terms.
-The old writers are then refused. `test_nor_if_only_named_groups_are_left` shows it. By reading, one write can also be hidden if its transaction is open across both the deletion and the new creation. Clients of 0.5.0 check nothing.
+**What was left.** These guards leaked in five ways, so [sweeps now spare the key](add-across-purge-hides-items.md) after all.
 
-**Tests.** The last three of `FailedCallsTest`, and their twins in `test_failed_calls.py`. All failed without the fix.
+**Tests.** The three of `FailedCallsTest` about a deleted number, and their twins in `test_failed_calls.py`. All failed without the fix.
 
 **Cost.** One more read, of a key that all users share, in each transaction that uses a queue or an index. Creating one takes 1,024 listings. Writers that restore the number at the same moment conflict once.

@@ -103,15 +103,18 @@ def test_nobody_guesses_a_deleted_number_of_rows_that_would_hide_what_is_left(st
     assert len(DueQueue(store, row, 128).claim(1000, 60)) == 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a scan of the whole store could find the groups")
-def test_nor_if_only_named_groups_are_left(store, row):
-    fill(store, Index(store, row, 64).group("site"), DueQueue(store, row))
-    delete_counts(store, row)
-    try:
-        opened = Index(store, row).group("site")
-    except ValueError:
-        return
-    assert store.transact(lambda tx: len(list(opened.list(tx)))) == 100
+def test_a_purge_hides_nothing_that_a_transaction_across_it_writes(cluster, store, row):
+    index, queue = Index(store, row, 64).group("site"), DueQueue(store, row, 128)
+    with store.begin() as tx:
+        for i in range(100):
+            index.put(tx, f"term{i}")
+            queue.add(tx, b"", 0)
+        tx.get(row, "takes the snapshot")
+        cluster.run("delete", "--row-prefix", row + "#", "--cluster", cluster.addresses)
+        index, queue = Index(store, row).group("site"), DueQueue(store, row)
+        tx.commit()
+    assert store.transact(lambda tx: len(list(index.list(tx)))) == 100
+    assert len(queue.claim(1000, 60)) == 100
 
 
 def test_a_renewal_that_did_not_commit_leaves_the_lease_that_did():

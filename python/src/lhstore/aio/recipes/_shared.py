@@ -52,7 +52,7 @@ def long_bytes(number: int) -> bytes:
 class SpreadOverRows(ABC):
     """The store keeps their number, since a user who took another would miss some. Awaiting it reads or stores that.
 
-    A sweep may delete it like any key, so every snapshot and transaction that uses the recipe looks at it again.
+    No sweep deletes it, but a transaction or the loss of a bucket may, so every snapshot looks at it again.
     """
 
     def __init__(self, store: Store, header: str, stem: str, rows: int | None) -> None:

@@ -10,6 +10,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowCounts;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -103,7 +104,7 @@ public final class DueQueue {
     private DueQueue(Store store, String name, OptionalInt wanted) {
         this.store = store;
         String stem = name + "#queue/";
-        count = RowCount.agree(store, name + "#queue", stem, wanted, (all, row, column) -> row < all);
+        count = RowCount.agree(store, name + RowCounts.QUEUE, stem, wanted, (all, row, column) -> row < all);
         rows = IntStream.range(0, count.rows).mapToObj(i -> Keys.utf8(stem + i)).toList();
         spread = new ClaimSpread(rows.size());
     }

@@ -7,6 +7,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowCounts;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.IntStream;
@@ -42,7 +43,11 @@ public final class Index {
         this(
                 name,
                 RowCount.agree(
-                        store, name + "#index", stem(name, ""), wanted, (rows, row, term) -> rowOf(term, rows) == row),
+                        store,
+                        name + RowCounts.INDEX,
+                        stem(name, ""),
+                        wanted,
+                        (rows, row, term) -> rowOf(term, rows) == row),
                 "");
     }
 

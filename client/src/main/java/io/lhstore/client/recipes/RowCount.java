@@ -10,6 +10,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowCounts;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -21,8 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Over how many rows a recipe is spread. The store keeps that, since a user who took another number would miss some. A
- * sweep may delete it like any key, so every snapshot and transaction that uses the recipe looks at it again.
+ * Over how many rows a recipe is spread. The store keeps that, since a user who took another number would miss some. No
+ * sweep deletes it, but a transaction or the loss of a bucket may, so every snapshot that uses the recipe looks at it again.
  */
 final class RowCount {
     private static final int DEFAULT = 16;
@@ -122,6 +123,6 @@ final class RowCount {
     }
 
     private Key key() {
-        return Key.of(header, "rows");
+        return Key.of(header, RowCounts.COLUMN);
     }
 }

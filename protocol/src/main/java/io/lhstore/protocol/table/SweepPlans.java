@@ -5,6 +5,7 @@ import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.RowCounts;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
@@ -80,6 +81,7 @@ public final class SweepPlans {
         ByteString row = key.substring(Keys.HEADER_BYTES, columnAt);
         return row.startsWith(task.getRowPrefix())
                 && key.substring(columnAt).startsWith(task.getColumnPrefix())
+                && (task.getAction() == SweepTask.Action.REWIND || !RowCounts.includes(key))
                 && (!CombinerQueues.includes(row) || CombinerQueues.includes(task.getRowPrefix()))
                 && KeyKind.of(key) == KeyKind.USER
                 && (task.getSparedCount() == 0

@@ -3,6 +3,7 @@ package io.lhstore.protocol.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.RecoveryPlan;
@@ -15,6 +16,24 @@ import org.junit.jupiter.api.Test;
 class DeletionsTest {
     private static final SweepPlan FROM_20_TO_30 =
             SweepPlan.newBuilder().setTimestamp(20).setEnded(30).build();
+
+    @Test
+    void noRuleNorItsRepetitionTakesANumberOfRows() {
+        SweepTask rule =
+                SweepTask.newBuilder().setAction(SweepTask.Action.EXPIRE).build();
+        SweepPlan repeated = Deletions.reach(rule, 20, List.of());
+        RestorePlan refill =
+                RestorePlan.newBuilder().addDeletions(repeated.getTask()).build();
+        for (String row : List.of("a#queue", "a#index", "a#index//0")) {
+            ByteString key = Keys.encode(Keys.utf8(row), Keys.utf8("rows"));
+            assertThat(List.of(
+                            SweepPlans.takes(rule, key),
+                            Deletions.took(repeated, key, 10),
+                            Deletions.leavesOut(refill, key, 10)))
+                    .as(row)
+                    .containsOnly(row.endsWith("/0"));
+        }
+    }
 
     @Test
     void aRestoreKeepsADeletionOnlyWithABackupFromAfterItsEnd() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lhstore.client.Columns;
 import io.lhstore.client.ConflictException;
+import io.lhstore.client.Entry;
 import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
@@ -13,6 +14,8 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.admin.Sweep.Task;
+import io.lhstore.client.admin.Sweeps;
 import io.lhstore.client.recipes.Combiner;
 import io.lhstore.client.recipes.DueQueue;
 import io.lhstore.client.recipes.DueQueue.Claim;
@@ -48,7 +51,11 @@ class FailedCallsTest {
     @BeforeAll
     static void start(@TempDir Path folder) {
         cluster = LocalCluster.at(folder)
-                .up(LocalCluster.Options.forTests().nodes(1).replicas(1).buckets(4));
+                .up(LocalCluster.Options.forTests()
+                        .nodes(1)
+                        .replicas(1)
+                        .buckets(4)
+                        .retention(LONG));
         store = cluster.builder().connect();
     }
 
@@ -181,6 +188,42 @@ class FailedCallsTest {
 
         new Index(store, "left", 4);
         assertThat(new DueQueue(store, "left", 128).claim(1000, LONG)).hasSize(100);
+    }
+
+    @Test
+    void noSweepDeletesANumberOfRows() {
+        Sweeps sweeps = store.admin().sweeps();
+        List<Key> alike = List.of(Key.of("swept#index", "row"), Key.of("swept#indexr", "ows"), Key.of("swept", "rows"));
+        Runnable fill = () -> commit(tx -> alike.forEach(key -> tx.put(key, EMPTY)));
+        Runnable check = () -> commit(tx -> assertThat(tx.scan().map(Entry::key))
+                .doesNotContainAnyElementsOf(alike)
+                .contains(Key.of("swept#queue", "rows"), Key.of("swept#index", "rows")));
+        try (Snapshot before = store.snapshot()) {
+            long empty = before.timestamp();
+            new Index(store, "swept", 64);
+            new DueQueue(store, "swept", 4);
+            fill.run();
+            assertThat(sweeps.run(Task.rewind(empty).rowPrefix("swept")).keys()).isEqualTo(3);
+            check.run();
+        }
+
+        fill.run();
+        assertThat(sweeps.run(Task.delete().rowPrefix("swept")).keys()).isEqualTo(3);
+        check.run();
+    }
+
+    @Test
+    void aRewindBringsBackTheNumberOfRowsWithTheItems() {
+        DueQueue queue = new DueQueue(store, "rewound", 128);
+        commit(tx -> IntStream.range(0, 100).forEach(_ -> queue.add(tx, EMPTY, Instant.EPOCH)));
+        try (Snapshot before = store.snapshot()) {
+            long full = before.timestamp();
+            store.admin().sweeps().run(Task.delete().rowPrefix("rewound#"));
+            deleteCounts("rewound");
+            new DueQueue(store, "rewound", 2);
+            store.admin().sweeps().run(Task.rewind(full).rowPrefix("rewound#"));
+        }
+        assertThat(new DueQueue(store, "rewound").claim(1000, LONG)).hasSize(100);
     }
 
     private static void deleteCounts(String name) {

@@ -11,6 +11,7 @@ import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.RowCounts;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.request.ClientTag;
@@ -192,7 +193,8 @@ final class SweepSteps {
                             tallied
                                     ? SweepMarks.trigger(task.getName(), entry.getKey(), step.job())
                                     : Notices.trigger(task.getName(), entry.getKey(), start));
-                } else if (!SweepPlans.takes(task, entry.getKey())) {
+                } else if (!SweepPlans.takes(task, entry.getKey())
+                        || (entry.getDeleted() && RowCounts.includes(entry.getKey()))) {
                     continue;
                 } else {
                     boolean restores = isRewind() && !entry.getDeleted();
