@@ -40,12 +40,13 @@ public final class Blanks {
         return places.isEmpty();
     }
 
-    /** Returns the bytes written. */
-    long writeInto(ValueFile file) throws IOException {
+    /** Returns the bytes written. On a copy-on-write file system they take new room. */
+    long writeInto(ValueFile file, Disk disk) throws IOException {
         long bytes = 0;
         for (int i = 0; i < places.size(); i += 2) {
             int offset = places.getInt(i);
-            bytes += file.write(offset, ValueFile.erased(file.address(offset), places.getInt(i + 1)));
+            ByteBuffer blank = ValueFile.erased(file.address(offset), places.getInt(i + 1));
+            bytes += disk.whenThereIsRoom(blank.limit(), () -> file.write(offset, blank.rewind()));
         }
         return bytes;
     }

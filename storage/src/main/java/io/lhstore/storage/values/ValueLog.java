@@ -239,7 +239,7 @@ public final class ValueLog implements AutoCloseable {
         ValueFile file = files.get(blanks.fileId);
         if (file != null) {
             synchronized (erasing) {
-                bytesErased.add(blanks.writeInto(file));
+                bytesErased.add(blanks.writeInto(file, disk));
             }
             syncs.writtenOver(file);
             syncs.syncAll();
