@@ -10,4 +10,4 @@
 
 **Test.** `ResizeFaultsTest.fewerReplicasKeepTheLastSoundCopy`.
 
-**Cost.** Going below three replicas reads each bucket once, and so does each move in such a cluster. A reading counts for 42 s, and may come from the page cache, so it misses damage that only the disk has or that comes later.
+**Cost.** Going below three replicas reads each bucket once, and so does each move in such a cluster. A reading counts for 42 s, so it misses damage that comes later. At first it also [trusted caches](shrink-trusts-page-cache.md).

@@ -37,14 +37,19 @@ class ResizeFaultsTest extends Script {
 
     /** All copies but one have damage that nobody has read. */
     @ParameterizedTest
-    @CsvSource({"1, 0", "1, 1", "2, 0", "2, 1"})
-    void fewerReplicasKeepTheLastSoundCopy(int wanted, int soundFollower) {
+    @CsvSource({"1, 0, false", "1, 1, false", "2, 0, false", "2, 1, false", "1, 0, true", "1, 1, true"})
+    void fewerReplicasKeepTheLastSoundCopy(int wanted, int soundFollower, boolean isCached) {
         controlNodes = 3;
         start(3, 1);
         put("a/", "kept");
         seconds(1);
         for (Host host : List.of(leader(0), followers(0).get(1 - soundFollower))) {
-            host.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
+            Span key = Span.of(Recorded.encode("a/"));
+            if (isCached) {
+                host.disk().rows().rotBelowCache(key);
+            } else {
+                host.disk().rows().rot(key, 1);
+            }
         }
         assertThat(order(Configure.newBuilder().setReplicas(wanted)).getCode()).isEqualTo(Code.OK);
         eventually("it has shrunk", () -> cluster.layout.replicas(0).size() == wanted);

@@ -24,6 +24,7 @@ import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.NativeLibrary;
 import io.lhstore.storage.rocks.State;
+import io.lhstore.storage.rocks.Table;
 import io.lhstore.storage.rocks.VitalFiles;
 import io.lhstore.storage.rows.CheckpointFiles;
 import io.lhstore.storage.rows.Clears;
@@ -312,6 +313,19 @@ final class RocksRows implements Rows, AutoCloseable {
     @Override
     public Export export(Span span) {
         return export(span, false);
+    }
+
+    /** RocksDB has a cache of its own, so the tables are checked beside it. */
+    @Override
+    public List<Runnable> bypassCaches(Range range) {
+        Stream<Runnable> checks =
+                database.call(() -> Table.list(database.rocks, Path.of(database.rocks.getName()))).stream()
+                        .filter(table -> table.mayHold(range))
+                        .map(table -> () -> database.run(() -> tables.check(database, table)));
+        Stream<Runnable> drops = values.files().stream()
+                .filter(file -> file.range.overlaps(range))
+                .map(file -> () -> disk.dropCached(values.path(file.id)));
+        return Stream.concat(checks, drops).toList();
     }
 
     @Override

@@ -5,6 +5,8 @@ import static io.lhstore.core.io.RowsContract.version;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ScrubProgress;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
@@ -110,6 +112,23 @@ class ScrubTest {
         }
         pass(20);
         assertThat(rows.holes().list()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".sst", ".values"})
+    void soDoesAnExportOnceCachesAreBypassed(String suffix) throws Exception {
+        Path file = largestFileAfterARound(suffix);
+        disk.badBelowCache.put(file, Files.size(file) / 2);
+        assertThat(holesAfterExport()).isZero();
+        rows.bypassCaches(Range.ALL).forEach(Runnable::run);
+        assertThat(holesAfterExport()).isOne();
+    }
+
+    private int holesAfterExport() {
+        try (Rows.Export export = rows.export(Range.ALL)) {
+            assertThat(export.next(Integer.MAX_VALUE)).isNotEmpty();
+        }
+        return rows.holes().list().size();
     }
 
     private Path largestFileAfterARound(String suffix) throws Exception {

@@ -227,6 +227,12 @@ public interface Rows {
         return export(Span.of(range));
     }
 
+    /**
+     * Steps, each a bounded amount of work, after which an export of the range meets the damage that only the disk has.
+     * Caches may hold a sound copy until the next reboot.
+     */
+    List<Runnable> bypassCaches(Range range);
+
     KeptRows kept();
 
     /** As far as they have been found. It never waits, so the node's thread may ask. */

@@ -6,10 +6,12 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Reads a bucket's rows through, so that damage which nobody has met yet becomes a hole. A replica gives its own rows up
+ * Reads a bucket's rows from the disk, so that damage which nobody has met yet becomes a hole. A replica gives its own rows up
  * when it accepts a snapshot, and the snapshot's reading would find too late that they were the last sound ones.
  */
 final class RowCheck {
@@ -32,9 +34,19 @@ final class RowCheck {
         }
         if (!isReading) {
             isReading = true;
-            context.rows.export(Span.of(range), export -> read(range, export));
+            context.rows.inBulk(
+                    rows -> rows.bypassCaches(range), (List<Runnable> steps) -> prepare(range, steps.iterator()));
         }
         return false;
+    }
+
+    private void prepare(Range range, Iterator<Runnable> steps) {
+        if (steps.hasNext()) {
+            Runnable step = steps.next();
+            context.rows.inBulk(_ -> step.run(), () -> prepare(range, steps));
+        } else {
+            context.rows.export(Span.of(range), export -> read(range, export));
+        }
     }
 
     private void read(Range range, Rows.Export export) {

@@ -57,6 +57,7 @@ public final class MemoryRows implements Rows {
     private long pagesRead;
     private Holes holes = Holes.NONE;
     private final Rot rot = new Rot();
+    private final List<Span> rottenBelowCache = new ArrayList<>();
     private final MemoryKeptRows keptRows = new MemoryKeptRows(this::export);
 
     MemoryRows copy() {
@@ -93,8 +94,26 @@ public final class MemoryRows implements Rows {
         rot.add(span, seed);
     }
 
+    /** The same, but a cache has sound rows, which ordinary reads get. */
+    public void rotBelowCache(Span span) {
+        rottenBelowCache.add(span);
+    }
+
+    @Override
+    public List<Runnable> bypassCaches(Range range) {
+        return rottenBelowCache.stream()
+                .filter(span -> span.positions().overlaps(range))
+                .<Runnable>map(span -> () -> {
+                    if (rottenBelowCache.remove(span)) {
+                        rot(span, 1);
+                    }
+                })
+                .toList();
+    }
+
     /** Finds all rot, as a scrub does. */
     public void scrub() {
+        bypassCaches(Range.ALL).forEach(Runnable::run);
         notice(_ -> true);
     }
 

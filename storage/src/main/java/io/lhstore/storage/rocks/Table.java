@@ -3,6 +3,8 @@ package io.lhstore.storage.rocks;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
 import java.nio.file.Path;
 import java.util.List;
 import org.rocksdb.LiveFileMetaData;
@@ -43,6 +45,10 @@ public record Table(Path path, int family, int level, ByteString first, ByteStri
     /** Whether it has the node's own {@link State}, of which no other node has a copy. */
     public boolean hasState() {
         return FAMILIES.get(family).equals("state");
+    }
+
+    public boolean mayHold(Range range) {
+        return !hasState() && range.overlaps(new Range(Keys.position(first), Keys.position(last)));
     }
 
     long number() {
