@@ -12,14 +12,20 @@ Parities, holes and mends all began at a failed checksum. But a disk's commonest
 |---|---|
 | A read of the log, a value file, a checkpoint or a small file | It gets zeros. Nothing is written, so `node rescue` does the same. |
 | A write to a part of that page | The kernel would read it first. So the whole page is written with zeros, which makes a disk replace the sector. |
-| RocksDB, in a table | The table's lost pages are written with zeros. Its parity then repairs it, or the block becomes a hole. |
+| RocksDB, in a table | The table's lost pages are written as its parity gives them. Without one they become zeros, and the block a hole. |
 | A start, in the manifest | Damage: the loop's data is set aside. RocksDB would take zeros for padding, and could skip records in silence. |
 
 ## Telling a sector from a device
 
 A cable or a network disk that is away gives the same error, and has lost nothing. To take that for damage would erase sound values, perhaps the only ones.
-So a page is lost only if it fails twice more within a second, each time just after the device has read another file. Those reads bypass the cache, which reads many pages together and fails them together.
-If the device reads nothing, the node stops, and changes nothing. It also stops if a table's sector stays unreadable after it was written.
+So a page is lost only if it fails eight times more within a second, each time just after 16 good reads of another page of its file. [Three failures and one good read](bugs/flaky-reads-erase-sound-pages.md) were too few. Those reads bypass the cache, which reads many pages together and fails them together.
+If other reads fail too, the node stops, and changes nothing. It also stops if a table's sector stays unreadable after it was written.
+
+## The only copy
+
+No test proves that a sector stays unreadable. So data is given up only in a folder that has the file `REPLICATED`. The node keeps that while each of its groups is also on a node that is up, and a start needs it before it has a table.
+Without it the node stops, and keeps its data. Tables with a parity, and the small files that can be made anew, are repaired in any folder.
+To keep serving beside the sector would need holes that end by themselves, and compactions that go round a block. That was not tried.
 
 ## Fields with no checksum
 
@@ -44,4 +50,4 @@ None was built.
 Once each on ext4 and XFS, one node of three ran on a loop device whose sectors were made to fail until written: in a table, in the middle and at the end of a value file, and after a stop in a table's end, `FORMAT`, `PARITY`, `GENERATION` and `CURRENT`.
 The node kept running and kept its folder, and `verify` passed. No physical disk was tried. There each try may take seconds, and hold up the node's other reads and syncs.
 
-A fault that fails one file's reads for over a second while others work, and then passes, counts as damage. With one replica, those values are then lost.
+The mark goes by the table, and is up to a few seconds behind. If the same keys' sectors fail on all replicas at once, each gives them up.

@@ -6,10 +6,10 @@
 
 **Cause.** RocksDB recovers by itself only from `ENOSPC`. After any other error it refuses writes until it is opened again.
 
-**Fix.** The listener that takes back a compaction's error at a damaged table does so at a quota too, also for flushes. RocksDB tries a compaction again by itself, and the rows ask for the flush again each second. Reads go on, and the disk counts as full.
-An error in the manifest must stand, so there the node opens its folders again, as soon as there is room. To do only that would have restarted the node at every compaction that does not fit.
+**Fix.** The listener that takes back a compaction's error at a damaged table does so at a quota too, and RocksDB tries it again. The same for flushes [hung the node](passed-quota-hangs-node.md).
+So after any other such error the node opens its folders again, until there is room. To do only that would have restarted the node at every compaction that does not fit.
 
-**Test.** The two quota cases of `FailingDeviceTest` failed without the fix. The script that showed the bug passes.
+**Test.** The quota case of `FailingDeviceTest` failed without the fix. The script that showed the bug passes.
 
 **Cost.** A compaction that does not fit is tried again and again.
 

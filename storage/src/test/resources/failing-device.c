@@ -1,6 +1,7 @@
 // Preloaded, it makes the files under $DEVICE fail as a device does.
 // - A page that begins with "BAD SECTOR" can't be read, nor written in part. Writing all of it heals it.
 // - While the file $DEVICE.away exists, nothing can be read.
+// - While $DEVICE.flaky exists, two reads in three fail, at random.
 // - While $DEVICE.quota exists, no file whose path has that file's text can be written.
 #define _GNU_SOURCE
 #include <errno.h>
@@ -30,6 +31,7 @@ static int fails(int file, off64_t at, size_t count, int writes) {
   const char *device = getenv("DEVICE");
   if (readlink(link, path, sizeof path - 1) < 0 || strncmp(path, device, strlen(device)) || path[strlen(device)] != '/') return 0;
   int error = is_switched_on(writes ? "quota" : "away", path) ? (writes ? EDQUOT : EIO) : 0;
+  if (!writes && is_switched_on("flaky", path) && rand() % 3) error = EIO;
   if (at < 0) at = lseek(file, 0, SEEK_CUR);
   off64_t end = at + count;
   int in = open(link, O_RDONLY);

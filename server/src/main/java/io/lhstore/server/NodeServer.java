@@ -93,7 +93,7 @@ final class NodeServer {
                 server.serve(fits);
             } catch (DamagedException damage) {
                 mend(config.folders().with(damage), damage);
-            } catch (ReopenException | CannotStartYetException e) {
+            } catch (RuntimeException e) {
                 if (!(e instanceof ReopenException || (hasServed && Disk.isLackOfRoom(e)))) {
                     throw e;
                 }

@@ -9,6 +9,7 @@ import io.lhstore.core.io.Log;
 import io.lhstore.core.io.Rows;
 import io.lhstore.storage.log.LogEnd;
 import io.lhstore.storage.log.SegmentedLog;
+import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.UnusableFolderException;
 import io.lhstore.storage.parity.ParityFile;
@@ -147,6 +148,14 @@ public final class DataFolder implements AutoCloseable {
     /** See {@link DamagedData#belongsTo}. */
     public void label(long generation) throws IOException {
         DamagedData.label(lock.folder.resolve(CURRENT), generation);
+    }
+
+    /** Only while other nodes have all its data is any given up for a bad sector. It holds for the next start too. */
+    public void setReplicated(boolean isReplicated) throws IOException {
+        Path mark = lock.folder.resolve(CURRENT, BadSectors.REPLICATED);
+        if (isReplicated ? mark.toFile().createNewFile() : Files.deleteIfExists(mark)) {
+            Disk.sync(lock.folder.resolve(CURRENT));
+        }
     }
 
     /** From now on its tables get parities. Damage to one that has none becomes a hole. */

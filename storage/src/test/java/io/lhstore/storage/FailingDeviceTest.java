@@ -19,14 +19,15 @@ import io.lhstore.storage.os.ReopenException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -69,6 +70,7 @@ class FailingDeviceTest {
             assertThat(node.refused()).isEmpty();
         }),
         A_PARITY_REPAIRS_A_TABLE_AT_A_READ_AND_AT_A_START(node -> {
+            node.restart().setReplicated(false);
             node.write(SMALL);
             node.restart().guardTables();
             node.restart();
@@ -127,7 +129,7 @@ class FailingDeviceTest {
                 Path away = node.switchOn("away", "");
                 assertThatThrownBy(() -> drain(node.rows.export(Range.ALL))).hasMessageContaining("The data was kept");
                 if (bytes == LARGE) {
-                    assertThatThrownBy(node::refused).hasMessageContaining(".values reads nothing");
+                    assertThatThrownBy(node::refused).hasMessageContaining(".values fails to read");
                 }
                 assertThatThrownBy(node::restart).hasMessageContaining("The data was kept");
                 Files.delete(away);
@@ -135,27 +137,39 @@ class FailingDeviceTest {
                 assertThat(node.refused()).isEmpty();
             }
         }),
-        A_FLUSH_WAITS_AT_A_QUOTA(node -> {
-            DataFolder open = node.restart();
-            Path quota = node.switchOn("quota", ".sst");
-            CompletableFuture<Void> flush = CompletableFuture.runAsync(() -> node.write(SMALL));
-            while (!open.log().isOutOfRoom() && !flush.isDone()) {
-                Thread.sleep(10);
+        AN_ONLY_COPY_OUTLASTS_A_SECTOR_THAT_FAILS_FOR_A_WHILE(node -> {
+            node.restart().setReplicated(false);
+            for (int bytes : List.of(SMALL, LARGE)) {
+                node.write(bytes);
+                node.restart();
+                Path file = node.largest(bytes == SMALL ? ".sst" : ".values");
+                byte[] start = Arrays.copyOfRange(Files.readAllBytes(file), 5 * PAGE, 5 * PAGE + 16);
+                spoil(file, 5);
+                assertThatThrownBy(node::refused).hasMessageContaining("the only copy");
+                node.folder.close();
+                // A link outside the device is the way to heal the page without writing all of it.
+                FaultyDisk.overwrite(Files.createLink(Path.of(node.path + "." + bytes), file), 5 * PAGE, start);
+                node.restart();
+                assertThat(node.refused()).isEmpty();
             }
-            assertThat(node.refused()).isEmpty();
-            assertThat(flush).isNotDone();
-            Files.delete(quota);
-            flush.join();
+        }),
+        READS_THAT_FAIL_AT_RANDOM_LOSE_NOTHING(node -> {
+            node.write(LARGE);
             node.restart();
+            Path flaky = node.switchOn("flaky", "");
+            assertThatThrownBy(node::refused).isInstanceOf(UncheckedIOException.class);
+            Files.delete(flaky);
             assertThat(node.refused()).isEmpty();
         }),
-        A_QUOTA_IN_THE_MANIFEST_COSTS_AN_OPENING(node -> {
-            Path quota = node.switchOn("quota", "rows/MANIFEST");
-            assertThatThrownBy(() -> node.write(SMALL)).isInstanceOf(ReopenException.class);
-            Files.delete(quota);
-            node.restart();
-            node.write(SMALL);
-            assertThat(node.refused()).isEmpty();
+        A_QUOTA_COSTS_AN_OPENING(node -> {
+            for (String files : List.of(".sst", "rows/MANIFEST")) {
+                Path quota = node.switchOn("quota", files);
+                assertThatThrownBy(() -> node.write(SMALL)).isInstanceOf(ReopenException.class);
+                Files.delete(quota);
+                node.restart();
+                node.write(SMALL);
+                assertThat(node.refused()).isEmpty();
+            }
         });
 
         private final ThrowingConsumer<OnDevice> steps;
@@ -224,7 +238,9 @@ class FailingDeviceTest {
                 Runtime.getRuntime().halt(1);
             });
             OnDevice node = new OnDevice();
-            node.restart().log().append(batch(1, 100));
+            DataFolder open = node.restart();
+            open.log().append(batch(1, 100));
+            open.setReplicated(true);
             Case.valueOf(arguments[0]).steps.accept(node);
             node.folder.close();
         }

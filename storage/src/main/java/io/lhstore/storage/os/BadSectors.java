@@ -21,15 +21,24 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes ordinary damage of the pages that a device can't read: they count as zeros, which checksums then find. A device
- * that is away for a while gives the same error, and has lost nothing. So a page is lost only if it fails again and again
- * while the device reads others. See journal/bad-sectors.md.
+ * Makes ordinary damage of the pages that a device can't read: they count as zeros, which checksums then find. A page is
+ * lost only if it fails every time while another never does. Even that may pass, so data that exists nowhere else is
+ * never given up for it. See journal/bad-sectors.md.
  */
 public final class BadSectors {
+    /** Gives the page at an offset as it was written, or null if it can't. */
+    public interface Rebuilder {
+        byte @Nullable [] pageAt(long offset) throws IOException;
+    }
+
+    /** An empty file among a folder's contents, while other nodes have all of those too. */
+    public static final String REPLICATED = "REPLICATED";
+
     private static final Logger LOG = LoggerFactory.getLogger(BadSectors.class);
     private static final int PAGE_BYTES = 4096;
-    private static final int ROUNDS = 2;
-    private static final Duration PAUSE = Duration.ofMillis(500);
+    private static final int ROUNDS = 8;
+    private static final int WITNESS_READS = 16;
+    private static final Duration PAUSE = Duration.ofMillis(125);
 
     /** EIO, and what a direct read gives for a fault of the medium and of its own checksum: ENODATA and EILSEQ. */
     private static final List<String> ERRORS = List.of(Libc.describe(5), Libc.describe(61), Libc.describe(84));
@@ -44,8 +53,18 @@ public final class BadSectors {
         return ERRORS.stream().anyMatch(String.valueOf(error)::contains);
     }
 
-    /** As {@link Disk#read}, with zeros for the lost pages. It changes nothing. */
+    /** As {@link Disk#read}, with zeros for the lost pages if other nodes have the data. */
     public static ByteBuffer read(Path path, FileChannel file, long offset, ByteBuffer into) throws IOException {
+        return read(path, file, offset, into, true);
+    }
+
+    /** The same in any folder, for a caller that gives up no data because of the zeros. */
+    public static ByteBuffer peek(Path path, FileChannel file, long offset, ByteBuffer into) throws IOException {
+        return read(path, file, offset, into, false);
+    }
+
+    private static ByteBuffer read(Path path, FileChannel file, long offset, ByteBuffer into, boolean givesUp)
+            throws IOException {
         try {
             return Disk.read(file, offset, into);
         } catch (IOException e) {
@@ -53,6 +72,9 @@ public final class BadSectors {
                 throw e;
             }
             List<Long> lost = lostPages(path, offset, offset + into.limit());
+            if (givesUp && !lost.isEmpty()) {
+                requireOtherCopies(path);
+            }
             into.position(0).limit(Math.clamp(file.size() - offset, 0, into.limit()));
             for (int at = 0, length; at < into.limit(); at += length) {
                 long page = pageOf(offset + at);
@@ -67,11 +89,11 @@ public final class BadSectors {
         }
     }
 
-    /** All of a small file. */
+    /** All of a small file that can be made anew. */
     public static byte[] readAll(Path path) throws IOException {
         try (FileChannel file = FileChannel.open(path)) {
             byte[] bytes = new byte[Math.toIntExact(file.size())];
-            read(path, file, 0, ByteBuffer.wrap(bytes));
+            peek(path, file, 0, ByteBuffer.wrap(bytes));
             return bytes;
         }
     }
@@ -85,28 +107,37 @@ public final class BadSectors {
         } catch (IOException e) {
             // No other writer may clear and fill a page between the finding and the clearing.
             synchronized (BadSectors.class) {
-                writeZeros(path, file, explain(e, path, offset, bytes.limit()));
+                for (long page : explain(e, path, offset, bytes.limit())) {
+                    replace(path, file, page, new byte[PAGE_BYTES]);
+                }
             }
             return Disk.write(file, offset, bytes.rewind());
         }
     }
 
     /**
-     * Writes zeros over the lost pages of a file that does not grow, which makes the device replace them.
+     * Writes over the lost pages of a file that does not grow, which makes the device replace them. Those that can't be
+     * rebuilt become zeros.
      *
      * @return whether it had any
      */
-    public static synchronized boolean clear(Path path) throws IOException {
+    public static synchronized boolean clear(Path path, Rebuilder rebuilder) throws IOException {
         try (FileChannel file = FileChannel.open(path, READ, WRITE)) {
             long size = file.size();
             List<Long> lost = lostPages(path, 0, size);
             if (lost.isEmpty()) {
                 return false;
             }
-            writeZeros(path, file, lost);
+            for (long page : lost) {
+                byte[] rebuilt = rebuilder.pageAt(page);
+                if (rebuilt == null) {
+                    requireOtherCopies(path);
+                }
+                replace(path, file, page, rebuilt == null ? new byte[PAGE_BYTES] : rebuilt);
+            }
             file.truncate(size).force(true);
             if (!failing(path, lost).isEmpty()) {
-                throw new IOException(path + " has a bad sector that its disk does not replace. The data was kept");
+                throw new IOException(path + " has a bad sector that its disk does not replace: replace the disk");
             }
             return true;
         } catch (NoSuchFileException gone) {
@@ -114,21 +145,29 @@ public final class BadSectors {
         }
     }
 
-    /** The lost pages among so many bytes that account for the failure, which is thrown if there are none. */
+    /** For a caller that gives them up: the lost pages among so many bytes that account for the failure, which is thrown if there are none. */
     public static List<Long> explain(IOException failure, Path path, long offset, int bytes) throws IOException {
         List<Long> lost = mayExplain(failure.getMessage()) ? lostPages(path, offset, offset + bytes) : List.of();
         if (lost.isEmpty()) {
             throw failure;
         }
+        requireOtherCopies(path);
         return lost;
     }
 
-    private static void writeZeros(Path path, FileChannel file, List<Long> pages) throws IOException {
+    private static void requireOtherCopies(Path path) throws IOException {
+        if (!Files.exists(path.resolveSibling(REPLICATED))
+                && !Files.exists(path.resolveSibling("..").resolve(REPLICATED))) {
+            throw new IOException(
+                    path + " has a sector that can't be read, and may be the only copy. The data was kept."
+                            + " If that lasts, copy the folder with a tool that writes zeros for bad sectors, such as ddrescue");
+        }
+    }
+
+    private static void replace(Path path, FileChannel file, long page, byte[] bytes) throws IOException {
         // The kernel may hold a page as a part of a larger one, which it would read first.
         CachedPages.drop(path);
-        for (long page : pages) {
-            Disk.write(file, page, ByteBuffer.allocate(PAGE_BYTES));
-        }
+        Disk.write(file, page, ByteBuffer.wrap(bytes));
     }
 
     private static synchronized List<Long> lostPages(Path path, long from, long to) throws IOException {
@@ -145,8 +184,8 @@ public final class BadSectors {
             if (!path.equals(lastBad)) {
                 LockSupport.parkNanos(PAUSE.toNanos());
             }
-            if (!readsOthers(path)) {
-                throw new IOException("The disk of " + path + " reads nothing. The data was kept");
+            if (!readsOthers(path, pages)) {
+                throw new IOException("The disk of " + path + " fails to read. The data was kept");
             }
             pages = failing(path, pages);
         }
@@ -167,22 +206,34 @@ public final class BadSectors {
         return failing;
     }
 
-    /** It opens no empty file, such as the folder's lock, which a closing would release. */
-    private static boolean readsOthers(Path path) {
-        return Stream.of(".", "..")
-                .flatMap(folder ->
-                        Stream.ofNullable(path.resolveSibling(folder).toFile().listFiles(File::isFile)))
-                .flatMap(Stream::of)
-                .filter(other -> other.length() > 0)
-                .anyMatch(other -> {
-                    try {
-                        CachedPages.drop(other.toPath());
-                        fromDevice(other.toPath(), 0);
-                        return true;
-                    } catch (IOException e) {
-                        return false;
-                    }
-                });
+    /** Whether another page of the file can be read many times in a row. If it has just one, that is of another file. */
+    private static boolean readsOthers(Path path, List<Long> suspects) throws IOException {
+        long size = Files.size(path);
+        List<Disk.Write<?>> witnesses = new ArrayList<>();
+        if (size > PAGE_BYTES) {
+            Stream.of(0L, pageOf(size / 2), pageOf(size - 1))
+                    .filter(page -> !suspects.contains(page))
+                    .forEach(page -> witnesses.add(() -> fromDevice(path, page)));
+        } else {
+            Stream.of(".", "..")
+                    .flatMap(folder -> Stream.ofNullable(
+                            path.resolveSibling(folder).toFile().listFiles(File::isFile)))
+                    .flatMap(Stream::of)
+                    // Never the folder's lock, which a closing would release.
+                    .filter(other -> other.length() > 0)
+                    .forEach(other -> witnesses.add(() -> fromDevice(other.toPath(), 0)));
+        }
+        for (Disk.Write<?> witness : witnesses) {
+            int reads = 0;
+            while (reads < WITNESS_READS && !fails(witness)) {
+                reads++;
+            }
+            // One that fails at once may be a bad sector itself.
+            if (reads > 0) {
+                return reads == WITNESS_READS;
+            }
+        }
+        return false;
     }
 
     private static boolean fails(Disk.Write<?> read) throws IOException {
@@ -199,6 +250,8 @@ public final class BadSectors {
 
     /** One page by itself. The kernel's cache reads many together, and fails them together. */
     private static byte[] fromDevice(Path path, long page) throws IOException {
+        // For a file system that has no direct reads.
+        CachedPages.drop(path);
         try (FileChannel file = Disk.openForBlocks(path, Files.getFileStore(path), READ);
                 Arena arena = Arena.ofConfined()) {
             ByteBuffer aligned = arena.allocate(PAGE_BYTES, PAGE_BYTES).asByteBuffer();

@@ -102,7 +102,7 @@ public final class ParityFile {
                     : Parity.repair(bytes, entry.parity, entry.checksum);
             if (piece.isPresent()) {
                 int at = piece.getAsInt();
-                BadSectors.clear(file);
+                BadSectors.clear(file, _ -> null);
                 Disk.write(channel, at, bytes.slice(at, Math.min(Parity.BYTES, entry.length - at)));
                 channel.force(false);
                 LOG.warn("{} was damaged after byte {}, and its parity has repaired it", file, at);

@@ -14,8 +14,10 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +143,29 @@ public final class TableParities {
             return false;
         }
         return hasChanged;
+    }
+
+    /** See {@link BadSectors#clear}. A page that the table's parity gives is never zeros, not even for a moment. */
+    public static boolean clearBadSectors(Path table) throws IOException {
+        TableParities parities = new TableParities(Objects.requireNonNull(table.getParent()));
+        return BadSectors.clear(table, offset -> parities.rebuild(table, offset));
+    }
+
+    private byte @Nullable [] rebuild(Path table, long offset) throws IOException {
+        if (!isWhole(table)) {
+            return null;
+        }
+        int from = (int) (offset % Stripe.BYTES);
+        byte[] bytes = new byte[Stripe.BYTES];
+        try (FileChannel file = FileChannel.open(table)) {
+            Stripe stripe = new Stripe(
+                    bytes,
+                    BadSectors.peek(table, file, offset - from, ByteBuffer.wrap(bytes))
+                            .limit());
+            ByteBuffer guard = ByteBuffer.wrap(BadSectors.readAll(parityOf(table)))
+                    .slice((int) (offset / Stripe.BYTES) * Stripe.GUARD_BYTES, Stripe.GUARD_BYTES);
+            return stripe.repair(guard) ? Arrays.copyOfRange(bytes, from, from + Stripe.PAGE_BYTES) : null;
+        }
     }
 
     private Path parityOf(Path table) {

@@ -1,6 +1,7 @@
 package io.lhstore.storage.rocks;
 
 import io.lhstore.storage.os.BadSectors;
+import io.lhstore.storage.parity.TableParities;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -40,10 +41,10 @@ public final class Damage {
         return String.valueOf(message).contains("While pread") && BadSectors.mayExplain(message);
     }
 
-    /** Whether the message is of a read that has met bad sectors in a table. They are zeros from now on. */
+    /** Whether the message is of a read that has met bad sectors in a table. They can be read from now on. */
     static boolean clearsBadSectors(@Nullable String message, Path folder) throws IOException {
         Path table = tableIn(message, folder);
-        return isFailedRead(message) && table != null && BadSectors.clear(table);
+        return isFailedRead(message) && table != null && TableParities.clearBadSectors(table);
     }
 
     public static boolean isOfUnnamedTable(@Nullable String message) {

@@ -60,7 +60,6 @@ public final class Database {
 
     private static final Logger LOG = LoggerFactory.getLogger(Database.class);
     private static final long REVIEW_MILLIS = 200;
-    private static final int PAUSES_AFTER_FAILED_FLUSH = 5;
 
     /** Another thread may have salvaged the table first, or a read may have failed by chance. */
     private static final int FRUITLESS_SALVAGES = 3;
@@ -137,7 +136,7 @@ public final class Database {
                     families);
         } catch (RocksDBException e) {
             tuning.close();
-            if (!create && isDamage(e)) {
+            if (!create && (Damage.isProvenBy(e) || Damage.clearsBadSectors(e.getMessage(), folder))) {
                 throw damaged(e);
             }
             throw Damage.isLastingDoubt(e)
@@ -304,31 +303,12 @@ public final class Database {
             unsalvaged = e;
         }
         try {
-            repeatFailedFlush();
             room.compactRefusedInPieces();
             room.holdSpareRoom();
             merges.review(jobSizes.mergedLevel0Bytes());
         } catch (RocksDBException | IOException | UncheckedIOException e) {
             // As when RocksDB has taken the same tables. A failure that matters also fails writes.
             LOG.debug("A step of compaction is put off", e);
-        }
-    }
-
-    private void repeatFailedFlush() throws RocksDBException, IOException {
-        if (!failedJobs.takeFailedFlush()) {
-            return;
-        }
-        try {
-            // RocksDB rests for a second after a failure, and the disk counts as full meanwhile.
-            for (int pause = 0; pause < PAUSES_AFTER_FAILED_FLUSH; pause++) {
-                disk.awaitSpace();
-            }
-        } finally {
-            // Also before a closing, which waits for whoever waits for the flush.
-            try (FlushOptions options =
-                    new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true)) {
-                rocks.flush(options, List.of(versions, notes, state));
-            }
         }
     }
 
@@ -480,7 +460,7 @@ public final class Database {
     }
 
     /**
-     * RocksDB drops the subcode when it can't save its options, which is harmless to repeat. A manifest that meets a quota
+     * RocksDB drops the subcode when it can't save its options, which is harmless to repeat. A flush that meets a quota
      * stops RocksDB until it is opened again, so waiting would not end.
      */
     static boolean isDiskFull(RocksDBException e) {
@@ -491,21 +471,17 @@ public final class Database {
     }
 
     public RuntimeException failure(RocksDBException e) {
+        if (Damage.isProvenBy(e)) {
+            return damaged(e);
+        }
         try {
-            if (isDamage(e)) {
-                return damaged(e);
-            }
+            Damage.clearsBadSectors(e.getMessage(), folder);
         } catch (IOException diskFails) {
             return new UncheckedIOException(diskFails.getMessage(), diskFails);
         }
-        // Another thread may have cleared the sector at which a read has failed.
         return Disk.isLackOfRoom(e) || Damage.isFailedRead(e.getMessage())
                 ? new ReopenException(explain(e), e)
                 : new UncheckedIOException(explain(e), new IOException(e));
-    }
-
-    private boolean isDamage(RocksDBException e) throws IOException {
-        return Damage.isProvenBy(e) || Damage.clearsBadSectors(e.getMessage(), folder);
     }
 
     private String explain(RocksDBException e) {

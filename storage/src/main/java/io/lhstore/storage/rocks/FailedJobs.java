@@ -17,18 +17,15 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.rocksdb.DBOptions;
 
 /**
- * The compactions that have met a damaged table, and the flushes and compactions that have met a quota. After one, RocksDB would refuse all writes until it is opened again.
+ * The compactions that have met a damaged table or a quota. After one, RocksDB would refuse all writes until it is opened again.
  * A listener may take the error back, so that the job is only tried again later, but not one of the Java interface.
  */
 final class FailedJobs {
     /** RocksDB's {@code BackgroundErrorReason}. */
     private static final int COMPACTION = 1;
-
-    private static final int UNLOGGED_FLUSH = 5;
 
     /** A listener has a state, a destructor, and ten functions, of which the eighth gets errors. */
     private static final int LISTENER_PARTS = 12;
@@ -45,7 +42,6 @@ final class FailedJobs {
     private final MethodHandle reset =
             NativeLibrary.function("rocksdb_reset_status", FunctionDescriptor.ofVoid(ADDRESS));
     private final Set<String> reports = ConcurrentHashMap.newKeySet();
-    private final AtomicBoolean flushMetQuota = new AtomicBoolean();
 
     /** The listener works for as long as the arena is open. */
     void listenTo(DBOptions options, Arena arena) {
@@ -99,9 +95,8 @@ final class FailedJobs {
             if (reason == COMPACTION && report != null && Damage.namesDamagedTable(report)) {
                 reports.add(report);
                 reset.invokeExact(status);
-            } else if ((reason == COMPACTION || reason == UNLOGGED_FLUSH) && report != null && isQuotaInTable(report)) {
+            } else if (reason == COMPACTION && report != null && isQuotaInTable(report)) {
                 reset.invokeExact(status);
-                flushMetQuota.compareAndSet(false, reason == UNLOGGED_FLUSH);
             }
         } catch (Throwable _) {
             // Anything thrown here would end the process. The error stands, and fails the next write.
@@ -111,11 +106,6 @@ final class FailedJobs {
     /** A table counts only once it is whole. From a full disk RocksDB recovers by itself. */
     private static boolean isQuotaInTable(String report) {
         return report.contains(".sst: " + Disk.OVER_QUOTA);
-    }
-
-    /** Whether a flush has failed since the last call. RocksDB tries only compactions again by itself. */
-    boolean takeFailedFlush() {
-        return flushMetQuota.getAndSet(false);
     }
 
     /** RocksDB's messages since the last call. */

@@ -9,6 +9,7 @@ import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +42,10 @@ public final class LostKeys {
         if (!Disk.exists(file)) {
             return List.of();
         }
-        ByteBuffer in = ByteBuffer.wrap(BadSectors.readAll(file));
+        ByteBuffer in;
+        try (FileChannel channel = FileChannel.open(file)) {
+            in = BadSectors.read(file, channel, 0, ByteBuffer.allocate(Math.toIntExact(channel.size())));
+        }
         if (in.remaining() < Integer.BYTES || in.getInt() != checksum(in.slice())) {
             throw new DamagedException(file.toString(), "fails its checksum");
         }

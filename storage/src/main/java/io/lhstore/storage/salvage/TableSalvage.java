@@ -5,7 +5,6 @@ import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
-import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.parity.TableParities;
 import io.lhstore.storage.rocks.ClosedTables;
@@ -57,7 +56,7 @@ public final class TableSalvage {
     /** For a RocksDB that has refused to open. Returns whether it is worth another try. */
     public static boolean beforeOpening(Path folder, Disk disk, DamagedException refusal) throws IOException {
         if (Damage.isFailedRead(refusal.getMessage())) {
-            // The next try meets the zeros that have replaced the bad sectors.
+            // The next try meets what has replaced the bad sectors.
             return true;
         }
         Path named = Damage.tableIn(refusal.getMessage(), folder);
@@ -73,7 +72,7 @@ public final class TableSalvage {
             if (table == null || table.hasState()) {
                 return false;
             }
-            BadSectors.clear(table.path());
+            TableParities.clearBadSectors(table.path());
             TableSalvage salvage =
                     new TableSalvage(folder, disk, new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0)));
             if (!salvage.parities.repair(table.path()) && !salvage.blankBadBlocks(table, refusal.getMessage())) {
@@ -137,8 +136,9 @@ public final class TableSalvage {
             return false;
         }
         try {
-            if (!BadSectors.clear(path) && Damage.isFailedRead(report)) {
-                return false;
+            boolean hasCleared = TableParities.clearBadSectors(path);
+            if (Damage.isFailedRead(report)) {
+                return hasCleared;
             } else if (table.hasState()) {
                 throw new DamagedException(path.toString(), "is damaged: " + report);
             }
@@ -146,7 +146,7 @@ public final class TableSalvage {
                 return true;
             }
             database.lookups.leaveToRocksDb(path);
-            return blankBadBlocks(table, report) || Damage.isFailedRead(report) || database.rewrite(table);
+            return blankBadBlocks(table, report) || database.rewrite(table);
         } catch (RocksDBException e) {
             throw database.failure(e);
         } catch (IOException e) {
