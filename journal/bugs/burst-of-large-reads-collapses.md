@@ -13,7 +13,18 @@
 **Fix.** A held answer whose forwarder is about to give up is not read again. Once a client seems to wait for over 8 MiB, its coordinator begins its further reads only when they have room.
 Their size is guessed from that client's last answers, and each small answer halves the guess.
 
-With only the first cause fixed, 900 readers still got 88 values, where 12 got 338. With all three they got 632, where 12 got 829. 255 gets still timed out, since that queue is longer than 30 s.
+These runs shared a crowded machine. Some gets must time out, since a queue of 900 is longer than 30 s.
+
+| fixed | values for 12 readers | for 900 | gets that failed |
+|---|--:|--:|--:|
+| the first cause | 338 | 88 | 862 |
+| all three | 829 | 632 | 255 |
+| all three | 539 | 367 | 450 |
+| all three | 383 | 425 | 788 |
+| all three, beside a build and two other clusters | 472 | 175 | 789 |
+
+**Still open.** Nothing knows the sizes until the first answers have come, so all reads of the first wave begin at once. With three nodes and the readers on two cores, that wave took 10 to 20 s to clear, and some buckets lost their leaders meanwhile.
+A window that starts small for each client would cure that. It was not built: reads that wait for locks would fill it. The script stays among the known issues.
 
 **Test.** `HeldAnswersTest` and `AnswerFlowTest.behindABacklogNothingIsReadBeforeItHasRoom`.
 

@@ -10,6 +10,6 @@
 A probe with the number of a neighbouring part would not do: it could be stored in that part's place, or be taken for an offer.
 Both ends also count another copy's progress on the same link as a sign of life.
 
-**Test.** `LatePartsTest.aPartThatWaitsOnASlowLinkIsSentOnce` and `aLostPartIsSentAgain`. On real nodes the refill then took 55 s and 314 MB.
+**Test.** `LatePartsTest.aPartThatWaitsOnASlowLinkIsSentOnce` and `aLostPartIsSentAgain`. On real nodes the refill then took 55 s and 314 MB, and at 10 Mbit/s 262 s and 317 MB.
 
 **Cost.** A part that is really lost is sent again after 1.4 s, in place of 0.7 s.
