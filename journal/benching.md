@@ -25,7 +25,7 @@ A bench has a price: until it ends, losing B or C stops the group even if A is b
 | Only the leader misses A | Never | A could still succeed that leader. The table must call A down. |
 | One of five is away | Never | Four of five ride through restarts already, and would lose their spare. |
 | When to leave | At A's first beat, before it has caught up | In a simulated restart that took 0.2 s, as long as A's proof. But not while one of the pair is unproven, since A may go again. |
-| `--trust-disk` | Never | It would have only the price. |
+| `--trust-disk` | As without | At first never. But it [speaks for one node only](bugs/trusted-node-benches-nobody.md). |
 
 Our first form waited for the table for a dead process too. In a simulated rolling restart that took 5.3 s, where the script allows 5. Now another node's frame that names A as silent will do.
 
@@ -55,7 +55,7 @@ In the simulator one of the pair may die 30 ms after A resumes, which failed bef
 | The table | A bench's steps don't count as a change of members. Otherwise a lost zone would change every placement several times, for all nodes and clients. |
 | Resting | A benched group rests with up to 1 KiB of entries in memory. Dropping them would cost A a snapshot of every idle bucket. Erasure therefore expires resting tails too. |
 | Repair | The leaving entry puts the learner in A's place. Leaving first and then moving would pass through three configurations in which a restart waits for A. |
-| Other moves | One that keeps the pair goes with the leaving entry. One that removes part of it ends the bench first, so a restart in those few round trips still waits. |
+| Other moves | A replacement [keeps the bench](shared-votes.md). A change in the number of votes ends it, so a restart in those few round trips still waits. |
 | Splits, snapshots | The bench is part of the configuration, so a child or a copy begins with it. |
 | Hand-overs | A successor waits until entering or leaving is over. |
 | Leases | Rounds use the same quorum. |

@@ -10,4 +10,4 @@
 
 **Test.** Seed 3023, which failed before. There is no scripted test, so a change in timing can take that cover away.
 
-**Not covered.** A group of only three voters can't give one up, and would still wait.
+**Since then** a learner waits for no sibling, but [shares its vote](../shared-votes.md). By reading, that also covers a group of three voters.

@@ -16,6 +16,5 @@ With only those signs, and only the first fix, 5 seeds of 400 failed.
 With them the random script passed those 400 seeds, and 300 that change the replicas between three and five.
 No test in the suite has the restart within 0.3 s on its own.
 
-**Not covered.** A crash. A move that keeps a dead voter leaves its group without a bench from the promotion until the next bench, and a move between loops until it has ended.
-
-`aMoveThatKeepsADeadVoterOutlastsACrash` shows the first, and is expected to fail. Holding such a move until the dead voter is replaced would close it, but a drain beside a lost zone would then not end.
+**A crash** was not covered by that. A move that kept a dead voter had no bench from the promotion on, and a move between loops could begin none.
+Now [a bench lasts through a move](../shared-votes.md), which also replaced the second and third fix above. `aMoveThatKeepsADeadVoterOutlastsACrash` and `aMoveBetweenLoopsOutlastsACrashBesideADeadNode` were expected failures until then.

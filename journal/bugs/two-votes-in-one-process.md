@@ -10,4 +10,4 @@
 
 **Cost.** With as many processes as replicas, buckets stay on their loops, and added loops get none.
 
-**Not covered.** Several processes on one machine can still have two votes during a move.
+**Since then** such moves are allowed, and [share a vote](../shared-votes.md). So do those within a machine or a zone.

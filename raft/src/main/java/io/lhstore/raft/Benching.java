@@ -1,9 +1,12 @@
 package io.lhstore.raft;
 
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Bench.Phase;
 import io.lhstore.protocol.wire.Configuration;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,34 +52,54 @@ final class Benching {
     }
 
     /**
-     * The entry that leads to these members. Other voters end a bench, and come with the entry that begins to leave it,
-     * so a repair never relies on the voter that it replaces. One of the pair can go, or a vote be shared, only once the group is open.
+     * The entry that leads to these members. A voter that comes to share a vote, or ceases to, joins or leaves the pair with
+     * it, and the bench stays. Other votes end a bench, and come with the entry that begins to leave it, so a repair never
+     * relies on the voter that it replaces. The pair's own votes can change only once the group is open.
      */
     Configuration towards(Configuration wanted) {
         Configuration now = log.configuration();
         if (!now.hasBench()) {
             return wanted;
         }
-        Configuration benched = wanted.toBuilder().setBench(now.getBench()).build();
-        if (wanted.getVotersList().equals(now.getVotersList())) {
-            return benched;
+        List<Integer> pair = now.getBench().getPairList();
+        if (hasSameVotes(now, wanted)) {
+            List<Integer> next = votersOf(wanted, vote -> !Collections.disjoint(vote, pair));
+            return wanted.toBuilder()
+                    .setBench(now.getBench().toBuilder().clearPair().addAllPair(next))
+                    .build();
         }
-        boolean keepsPair = wanted.getVotersList().containsAll(now.getBench().getPairList());
-        return in(Phase.LEAVING, keepsPair && wanted.getSharedVotesCount() == 0 ? benched : now);
+        boolean keepsPair = wanted.getVotersList().containsAll(pair)
+                && pair.stream().allMatch(node -> Votes.sharersOf(node, wanted).equals(Votes.sharersOf(node, now)));
+        return in(
+                Phase.LEAVING,
+                keepsPair ? wanted.toBuilder().setBench(now.getBench()).build() : now);
+    }
+
+    /** Whether they differ in no more than one voter of a shared vote. */
+    private static boolean hasSameVotes(Configuration now, Configuration wanted) {
+        return Votes.of(now).size() == Votes.of(wanted).size()
+                && (now.getVotersList().containsAll(wanted.getVotersList())
+                        || wanted.getVotersList().containsAll(now.getVotersList()));
+    }
+
+    private static List<Integer> votersOf(Configuration configuration, Predicate<List<Integer>> votes) {
+        return Votes.of(configuration).stream()
+                .filter(votes)
+                .flatMap(List::stream)
+                .toList();
     }
 
     /** With more than a bare majority left, restarts stop nothing, and a bench would only make the group frailer. */
     private @Nullable Configuration entering(Configuration now) {
-        if (!members.self.voter
-                || now.getSharedVotesCount() > 0
-                || members.followers().stream().noneMatch(this::isAway)) {
+        if (!members.self.voter || members.followers().stream().noneMatch(this::isAway)) {
             return null;
         }
-        List<Integer> pair = members.voters().stream()
+        List<Integer> present = members.voters().stream()
                 .filter(voter -> !isAway(voter))
                 .map(voter -> voter.node)
                 .toList();
-        if (pair.size() != Quorum.majority(now.getVotersCount())
+        List<Integer> pair = votersOf(now, present::containsAll);
+        if (Votes.count(now, pair::contains) != Quorum.majority(Votes.of(now).size())
                 || !pair.stream().allMatch(this::isReliable)) {
             return null;
         }
@@ -88,7 +111,13 @@ final class Benching {
     /** An emptied one is of no more use than a silent one. One such answer may be a late one, so it must say so for a while. */
     private boolean isAway(Progress replica) {
         boolean emptied = replica.emptiedSince <= replica.heardAt - patienceMillis;
-        return replica != members.self && (emptied || (members.isSilent(replica) && host.isAway(replica.node)));
+        return replica != members.self
+                && (emptied || takesNoEntries(replica) || (members.isSilent(replica) && host.isAway(replica.node)));
+    }
+
+    /** It is of no use, however well it answers. */
+    private boolean takesNoEntries(Progress replica) {
+        return replica != members.self && host.isDeaf(replica.node);
     }
 
     /** One that has died a moment ago still counts as healthy. */
@@ -102,9 +131,12 @@ final class Benching {
 
     /** It need not have caught up: from the moment that it could stand in for one of the pair, the bench is in its way. */
     private boolean isAnyBack() {
-        return members.voters().stream()
-                .filter(voter -> !members.isOfPair(voter) && isPresent(voter.node))
-                .anyMatch(voter -> (voter.reported || voter == members.self) && voter.standing.isIntact());
+        List<Integer> back = members.voters().stream()
+                .filter(voter -> !members.isOfPair(voter) && isPresent(voter.node) && !takesNoEntries(voter))
+                .filter(voter -> (voter.reported || voter == members.self) && voter.standing.isIntact())
+                .map(voter -> voter.node)
+                .toList();
+        return !back.isEmpty() && Votes.count(log.configuration(), back::contains) > 0;
     }
 
     /** The pair can prove one of its own by itself only while it is benched, and whoever is back may go again. */

@@ -76,8 +76,8 @@ public final class Leader {
     }
 
     /**
-     * The new configuration adds or removes at most one voter, or replaces one that {@link #isBenched}. If it lacks one of
-     * the pair, this only ends the bench, and the caller asks again.
+     * The new configuration adds or removes at most one voter, gives one a vote of its own, or replaces one that
+     * {@link #isBenched}. If it changes the pair's votes, this only ends the bench, and the caller asks again.
      */
     public void reconfigure(Configuration configuration) {
         if (!mayReconfigure()) {

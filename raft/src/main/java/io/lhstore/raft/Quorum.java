@@ -31,7 +31,6 @@ final class Quorum {
         Bench bench = configuration.getBench();
         boolean pairIsEnough = bench.getPhase() == Bench.Phase.BENCHED;
         boolean allIntact = true;
-        boolean anyProven = false;
         for (int i = 0; i < bench.getPairCount(); i++) {
             Standing standing = agreement.apply(bench.getPair(i));
             if (standing == Standing.VOID && !host.isGivenUp(bench.getPair(i))) {
@@ -40,9 +39,15 @@ final class Quorum {
             // An empty disk has also forgotten which process is its partner, should two run as that node.
             pairIsEnough &= standing.isIntact() || (standing == Standing.EMPTIED && host.isCaught(bench.getPair(i)));
             allIntact &= standing.isIntact();
-            anyProven |= standing == Standing.PROVEN;
         }
-        return (pairIsEnough && (allIntact || anyProven)) || isOrdinary(configuration, agreement);
+        return (pairIsEnough && (allIntact || hasProvenVote(configuration, agreement)))
+                || isOrdinary(configuration, agreement);
+    }
+
+    /** One proven voter of a shared vote is not enough: the rest of the pair may have gone on without it. */
+    static boolean hasProvenVote(Configuration configuration, IntFunction<Standing> agreement) {
+        List<Integer> pair = configuration.getBench().getPairList();
+        return Votes.count(configuration, node -> pair.contains(node) && agreement.apply(node) == Standing.PROVEN) > 0;
     }
 
     static boolean isOrdinary(Configuration configuration, IntFunction<Standing> agreement) {

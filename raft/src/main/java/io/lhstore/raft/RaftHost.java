@@ -53,6 +53,11 @@ public interface RaftHost {
         return false;
     }
 
+    /** Whether that node counts as down since no large packet reaches it, so that it should be benched. */
+    default boolean isDeaf(int node) {
+        return false;
+    }
+
     /** Whether that node will never answer again from the disk that it had, so that no pair need wait for it. */
     default boolean isGivenUp(int node) {
         return false;

@@ -4,7 +4,6 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.client.admin.Status;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
@@ -27,7 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node is away for long enough to be benched, and then something happens to the others. */
-class BenchFaultsTest extends Script {
+class BenchFaultsTest extends BenchScript {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void allOthersLosePowerBesideADeadNode(int loops) {
@@ -125,7 +124,7 @@ class BenchFaultsTest extends Script {
         others.getFirst().start();
     }
 
-    @KnownIssue("the groups without a leader")
+    @Test
     void aMoveBetweenLoopsOutlastsACrashBesideADeadNode() {
         List<Host> others = besideAMoveBetweenLoops();
         others.getFirst().kill();
@@ -444,7 +443,7 @@ class BenchFaultsTest extends Script {
         dead.start();
     }
 
-    @KnownIssue("a majority serves")
+    @Test
     void aMoveThatKeepsADeadVoterOutlastsACrash() {
         controlNodes = 3;
         start(5, 1);
@@ -477,14 +476,6 @@ class BenchFaultsTest extends Script {
         benched.start();
 
         assertAMajorityServesWithout(dead);
-    }
-
-    private void assertAMajorityServesWithout(Host dead) {
-        CompletableFuture<String> read = read(client(), "k/");
-        boolean served = world.runUntil(read::isDone, 20 * SECOND);
-        dead.start();
-        assertThat(await(read)).isEqualTo("kept");
-        assertThat(served).as("a majority serves").isTrue();
     }
 
     /** The benched node's clock stands still, so it goes on thinking that it leads, and has a lease. */
@@ -543,34 +534,5 @@ class BenchFaultsTest extends Script {
                 .toList();
         assertThat(voters).allMatch(host -> in(host.self().getZone(), voters).size() <= 2);
         cluster.hosts().forEach(Host::start);
-    }
-
-    private static List<Host> in(String zone, List<Host> hosts) {
-        return hosts.stream().filter(host -> host.self().getZone().equals(zone)).toList();
-    }
-
-    private Host bench(Host host) {
-        host.kill();
-        eventually("its groups have benched it", () -> status().exposed() == 0);
-        return host;
-    }
-
-    private void stop(Host host) {
-        host.terminate();
-        eventually("it has stopped", () -> !host.isUp());
-    }
-
-    private static void restart(List<Host> hosts) {
-        hosts.forEach(Host::crash);
-        hosts.forEach(Host::start);
-    }
-
-    private Configuration configuration(int group) {
-        return replica(leader(group), group).orElseThrow().getConfiguration();
-    }
-
-    private Status status() {
-        return Status.of(
-                cluster.layout, cluster.running().stream().map(Host::inspect).toList());
     }
 }

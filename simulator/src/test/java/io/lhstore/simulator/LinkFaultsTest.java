@@ -245,7 +245,7 @@ class LinkFaultsTest extends Script {
         assertThat(cluster.layout.replicas(Groups.CONTROL)).hasSize(3);
     }
 
-    private static Wires.Tap narrowTo(Host deaf) {
+    static Wires.Tap narrowTo(Host deaf) {
         return (from, to, frame) -> to.equals(deaf.port()) && frame.getSerializedSize() > 1500
                 ? frame.toBuilder()
                         .clearRaft()

@@ -135,7 +135,13 @@ public final class Transport {
         }
         String message = Objects.requireNonNullElse(
                 failure.getMessage(), failure.getClass().getSimpleName());
-        return message.contains("Connection refused") ? "connection refused: is a node running there?" : message;
+        return isRefusal(failure) ? "connection refused: is a node running there?" : message;
+    }
+
+    /** Whether a machine has answered that nothing listens there. Only the text tells, where Linux's number is in any language. */
+    public static boolean isRefusal(Throwable failure) {
+        String message = String.valueOf(failure.getMessage());
+        return message.contains("Connection refused") || message.contains("error(-111)");
     }
 
     public static String remoteAddress(Channel channel) {

@@ -194,13 +194,20 @@ public final class Node {
         }
     }
 
-    /** The connection to that process was reset or refused. It is only a hint, so a false one does no harm. */
-    public void lost(String address) {
+    /**
+     * That process can't be reached. It is only a hint, so a false one loses nothing.
+     *
+     * @param refused whether a call was turned away, and did not just get no answer
+     */
+    public void lost(String address, boolean refused) {
         for (Member member : context.layout.members()) {
             int node = member.getId();
             boolean known = context.peers.isGone(node) && context.peers.isSuspect(node, context.now());
             if (Loops.process(member).equals(address) && node != context.self()) {
                 router.lose(node);
+                if (refused) {
+                    context.peers.noteRefusal(node);
+                }
                 if (!known) {
                     replicas.lose(node);
                 }
@@ -305,7 +312,7 @@ public final class Node {
     }
 
     private void receiveFromPeer(int from, Frame frame) {
-        context.peers.heard(frame, context.now());
+        context.peers.heard(frame, context.siblings.ids().contains(from), context.now());
         directory.lag.heard(from, frame.getTableVersion());
         admission.heard(frame);
         frame.getRaftList().forEach(message -> {

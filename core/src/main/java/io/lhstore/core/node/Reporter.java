@@ -114,8 +114,8 @@ final class Reporter {
 
     private void sendToLeader(Report report) {
         int leader = directory.leaderOf(Groups.CONTROL);
-        // Its own padding crosses no network, which matters once its replicas fall behind.
-        if (leader == context.self() && report.getWantsPadding() && replicas.isSettling()) {
+        // Its own padding crosses no network, which matters once its replicas fall behind or lose their leader.
+        if (leader == context.self() && report.getWantsPadding() && (control() == null || replicas.isSettling())) {
             deliver(hearing.nextWitness(), report);
             report = report.toBuilder().clearWantsPadding().build();
         }
@@ -337,6 +337,7 @@ final class Reporter {
         }
         sweeper.report(report);
         hearing.addTo(report);
+        context.peers.setSelfDeaf(report.getDeaf());
         return report.build();
     }
 

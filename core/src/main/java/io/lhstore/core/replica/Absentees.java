@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Bench.Phase;
@@ -37,7 +38,7 @@ final class Absentees {
 
     /** A voter's clean stop is the last chance for a bench, so it cuts the wait short. */
     boolean isAway(int node, Configuration group) {
-        if (!benchesAnybody() || beats.isBeating(node)) {
+        if (beats.isBeating(node)) {
             return false;
         }
         boolean lastChance =
@@ -46,9 +47,14 @@ final class Absentees {
         long downMillis = context.settings.get(Setting.DOWN_MILLIS);
         // If only this node's link to it is cut, it can still take this node's place. So somebody else must miss it
         // too.
-        return context.peers.isGone(node)
-                ? (lastChance || silence >= downMillis) && (isDown(node) || context.peers.isMissedElsewhere(node))
+        return context.peers.isKnownGone(node)
+                ? (lastChance || silence >= downMillis)
+                        && (isDown(node) || context.peers.isMissedElsewhere(node, context.now()))
                 : silence >= (lastChance ? 1 : SILENCE) * downMillis && isDown(node);
+    }
+
+    boolean isDeaf(int node) {
+        return beats.isDeaf(node) && isDown(node);
     }
 
     /**
@@ -59,21 +65,14 @@ final class Absentees {
         long patience = context.settings.get(Setting.DOWN_MILLIS) + 3 * context.settings.get(Setting.ELECTION_MILLIS);
         Raft raft = replica.raft();
         Configuration group = raft.configuration();
-        if (!benchesAnybody()
-                || context.now() - leavingSince > patience
+        if (context.now() - leavingSince > patience
                 || replica.machine() == null
                 || !group.getVotersList().contains(context.self())) {
             return false;
         }
-        int running = 0;
-        int heard = 0;
+        int running = Votes.count(group, node -> node == context.self() || (beats.isBeating(node) && !hasEnded(node)));
+        int heard = Votes.count(group, node -> node == context.self() || beats.heardAt(node) > leavingSince);
         List<List<Integer>> votes = Votes.of(group);
-        for (List<Integer> siblings : votes) {
-            int voter = siblings.getFirst();
-            boolean self = siblings.contains(context.self());
-            running += self || (beats.isBeating(voter) && !hasEnded(voter)) ? 1 : 0;
-            heard += self || beats.heardAt(voter) > leavingSince ? 1 : 0;
-        }
         int majority = votes.size() / 2 + 1;
         if (running < majority || majority == votes.size() || !mayCommit(raft)) {
             return false;
@@ -82,14 +81,8 @@ final class Absentees {
         return raft.appliedPoint().getConfiguration().getBench().getPhase() != wanted;
     }
 
-    /**
-     * A move's next step would end the bench that a stopping voter needs for its return. But a move between siblings must
-     * end before a bench can begin.
-     */
+    /** A move's next step could end the bench that a stopping voter needs for its return. */
     boolean holdsMoves(Configuration group) {
-        if (group.getSharedVotesCount() > 0) {
-            return false;
-        }
         for (int i = 0; i < group.getVotersCount(); i++) {
             int voter = group.getVoters(i);
             boolean isOfPair = group.getBench().getPairList().contains(voter);
@@ -125,15 +118,15 @@ final class Absentees {
         return context.peers.isGone(node) && !context.peers.isLeaving(node);
     }
 
-    /** Where all disks are trusted, no restart stops a group, and a bench has only its price. */
-    private boolean benchesAnybody() {
-        return !context.settings.isOn(Setting.TRUST_DISK);
-    }
-
     private boolean isDown(int node) {
         Member member = context.layout.member(node);
-        return member != null
-                && (member.getState() != Member.State.UP || member.getImpairment() == Impairment.DISK_STUCK);
+        if (member == null) {
+            return false;
+        }
+        boolean isTold = member.getState() == Member.State.DRAINING
+                && context.layout.featureLevel() >= FeatureLevel.SILENT_DRAINS;
+        return (isTold ? member.getSilent() : member.getState() != Member.State.UP)
+                || member.getImpairment() == Impairment.DISK_STUCK;
     }
 
     /** An operator says that it is lost for good. That holds until it is heard again. */

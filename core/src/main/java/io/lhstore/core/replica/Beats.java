@@ -46,6 +46,10 @@ final class Beats {
         long sentAt;
         boolean beating;
         boolean givenUp;
+        /** Its last beat said that no more may come. */
+        boolean parting;
+
+        long deafSince = Long.MAX_VALUE;
     }
 
     private final Context context;
@@ -94,6 +98,8 @@ final class Beats {
             partner.lateAt = context.now();
         }
         partner.givenUp = false;
+        partner.parting = heard.getParting();
+        partner.deafSince = heard.getDeaf() ? Math.min(partner.deafSince, context.now()) : Long.MAX_VALUE;
         partner.boot = boot;
         partner.wallMillis = heard.getIndex();
         partner.agreedMillis = heard.getAgreedMillis();
@@ -126,6 +132,12 @@ final class Beats {
         return partner != null && partner.beating;
     }
 
+    /** A node that was cut off also says so for a moment. */
+    boolean isDeaf(int node) {
+        Partner partner = partners.get(node);
+        return partner != null && partner.deafSince <= partner.heardAt - context.settings.get(Setting.DOWN_MILLIS);
+    }
+
     /** The partners that have been given up for silent, until the table has had time to tell everybody. */
     List<Integer> newlySilent() {
         return newlySilent;
@@ -143,6 +155,7 @@ final class Beats {
                 .setIndex(context.clock.wall())
                 .setAgreedMillis(context.clock.isAgreed() ? context.clock.timeOfDay() : 0)
                 .setSentAt(context.now())
+                .setDeaf(context.peers.isSelfDeaf())
                 .setSyncMillis((int) context.pace.syncMillis());
         // A candidate waits for this node's vote only while the beats go on.
         long sharedMillis = 2 * tuning.restMillis() + context.pace.diskAllowance();
@@ -151,7 +164,10 @@ final class Beats {
             if (sends && context.now() - partner.sharedAt < sharedMillis) {
                 long echo =
                         partner.beating && partner.sentAt > 0 ? partner.sentAt + context.now() - partner.heardAt : 0;
-                context.outbox.send(entry.getIntKey(), timed.setEcho(echo).build());
+                boolean parting = context.now() - partner.sharedAt > sharedMillis - tuning.restMillis() / 2;
+                context.outbox.send(
+                        entry.getIntKey(),
+                        timed.setEcho(echo).setParting(parting).build());
             }
         }
         compareClocks();
@@ -226,6 +242,7 @@ final class Beats {
     private boolean isNewlySilent(Partner partner) {
         long silence = context.now() - partner.heardAt;
         return partner.sharedAt > partner.heardAt
+                && !partner.parting
                 && (partner.givenUp || silence >= tuning.electionMillis())
                 && silence < 2 * context.settings.get(Setting.DOWN_MILLIS);
     }

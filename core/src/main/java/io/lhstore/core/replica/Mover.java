@@ -13,11 +13,9 @@ import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
-import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Placement;
-import io.lhstore.protocol.wire.SharedVote;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
@@ -209,57 +207,47 @@ final class Mover {
         List<Integer> voters = replica.raft().configuration().getVotersList();
         List<Integer> learners = replica.raft().configuration().getLearnersList();
         List<Integer> missing = without(wanted, voters);
+        Seating seating = seating(replica, leader, placement);
+        Optional<Configuration> parted = seating.before().getSharedVotesCount() == 0
+                ? Optional.empty()
+                : seating.parted().filter(next -> Votes.areMajority(next, leader::isHealthy));
         if (!missing.equals(learners)) {
-            reconfigure(replica, leader, placement, voters, missing);
-        } else if ((!missing.isEmpty() || voters.size() > wanted.size())
+            reconfigure(replica, leader, placement, seating.of(voters), missing);
+        } else if ((!missing.isEmpty() || voters.size() > wanted.size() || parted.isPresent())
                 && replicas.absentees.needsBench(replica.raft().configuration(), leader)) {
             return;
+        } else if (parted.isPresent()) {
+            reconfigure(replica, leader, placement, parted.get(), missing);
         } else if (!missing.isEmpty()) {
-            missing.stream().filter(leader::isHealthy).findFirst().ifPresent(caughtUp -> {
-                List<Integer> promoted = new ArrayList<>(voters);
-                promoted.add(caughtUp);
-                without(voters, wanted).stream()
-                        .filter(voter -> leader.isBenched(voter) && !hasUnbornChild(replica))
-                        .filter(voter -> voter != context.self())
-                        .findFirst()
-                        .ifPresent(promoted::remove);
-                reconfigure(replica, leader, placement, promoted, without(missing, promoted));
-            });
+            missing.stream()
+                    .filter(node -> leader.isHealthy(node) && !context.peers.isGone(node))
+                    .findFirst()
+                    .ifPresent(caughtUp -> {
+                        List<Integer> promoted = new ArrayList<>(voters);
+                        promoted.add(caughtUp);
+                        without(voters, wanted).stream()
+                                .filter(voter -> leader.isBenched(voter) && !hasUnbornChild(replica))
+                                .filter(voter -> voter != context.self())
+                                .findFirst()
+                                .ifPresent(promoted::remove);
+                        reconfigure(replica, leader, placement, seating.of(promoted), without(missing, promoted));
+                    });
         } else if (voters.size() > wanted.size()) {
             shrink(replica, leader, placement, wanted);
         } else if (isSplitOrdered(replica, placement)) {
             split(replica);
         } else {
             int preferred = mayTakeOver(wanted.getFirst(), placement) ? wanted.getFirst() : context.self();
-            // Every transaction waits for the oracle's hand-over, which takes some seven syncs in a row.
-            boolean stalls = replica.group() == Groups.ORACLE
-                    && placement.getTargetCount() == 0
-                    && replica.raft().allowanceMillis() > electionMillis();
+            // The group's requests wait for its hand-over, which takes some seven syncs in a row.
+            boolean stalls = placement.getTargetCount() == 0 && replica.raft().allowanceMillis() > electionMillis();
             if (preferred != context.self() && !stalls && leader.isHealthy(preferred) && isReady(preferred, replica)) {
                 handOver(replica, leader, placement, preferred);
             }
         }
     }
 
-    /**
-     * No process gets two votes, or its loss would cost the majority. So a new voter shares its siblings' vote. The others
-     * share as they did, whatever this node's table says.
-     */
-    private List<SharedVote> sharedVotes(Configuration before, List<Integer> voters) {
-        List<List<Integer>> votes = new ArrayList<>();
-        Votes.of(before).forEach(vote -> votes.add(new ArrayList<>(vote)));
-        votes.forEach(vote -> vote.retainAll(voters));
-        for (int added : without(voters, before.getVotersList())) {
-            int process = Loops.nodeOf(added, context.layout);
-            votes.stream()
-                    .filter(vote -> vote.stream().anyMatch(voter -> Loops.nodeOf(voter, context.layout) == process))
-                    .findFirst()
-                    .ifPresent(vote -> vote.add(added));
-        }
-        return votes.stream()
-                .filter(vote -> vote.size() > 1)
-                .map(vote -> SharedVote.newBuilder().addAllVoters(vote).build())
-                .toList();
+    private Seating seating(Replica replica, Leader leader, Placement placement) {
+        return new Seating(replica.raft().configuration(), wanted(placement), context.layout, leader::isHealthy);
     }
 
     /** Groups in use leave a fit node one at a time, so that the successor can say when it has enough to do. */
@@ -283,27 +271,17 @@ final class Mover {
             int leaving = Collections.min(
                     others, Comparator.comparing(leader::isHealthy).thenComparingLong(leader::lastSignOf));
             List<Integer> rest = without(voters, List.of(leaving));
-            if (hasHealthyMajority(leader, rest) && !mayNeedItsRows(replica, leader, rest)) {
-                reconfigure(replica, leader, placement, rest, List.of());
+            Configuration next = seating(replica, leader, placement).of(rest);
+            if (Votes.areMajority(next, leader::isHealthy) && !mayNeedItsRows(replica, leader, rest)) {
+                reconfigure(replica, leader, placement, next, List.of());
             }
         } else {
-            int successor = successor(voters, wanted);
+            // The table's choice, since a request that followed two hand-overs would need a third forward.
+            int successor = wanted.getFirst();
             if (leader.isHealthy(successor)) {
                 handOver(replica, leader, placement, successor);
             }
         }
-    }
-
-    /**
-     * The table's choice, since a request that followed two hand-overs would need a third forward. But a voter that is
-     * stopping can't wait for one that is gone.
-     */
-    private int successor(List<Integer> voters, List<Integer> wanted) {
-        boolean hurried = voters.stream().anyMatch(context.peers::isLeaving);
-        return wanted.stream()
-                .filter(node -> !hurried || !context.peers.isGone(node))
-                .findFirst()
-                .orElse(wanted.getFirst());
     }
 
     /** The voter that leaves may have the last sound copy. That is worth a reading if few stay, or one of them is no help. */
@@ -358,7 +336,7 @@ final class Mover {
         Configuration configuration = replica.raft().configuration();
         if (configuration.getEpoch() < placement.getVersion()) {
             // Else a successor with an older table would hand the group straight back.
-            reconfigure(replica, leader, placement, configuration.getVotersList(), List.of());
+            reconfigure(replica, leader, placement, configuration, List.of());
         }
         if (!awaitsViewBarrier(placement) && isRested(replica)) {
             transfer(replica, leader, successor);
@@ -391,12 +369,13 @@ final class Mover {
     }
 
     private void reconfigure(
-            Replica replica, Leader leader, Placement placement, List<Integer> voters, List<Integer> learners) {
+            Replica replica, Leader leader, Placement placement, Configuration votes, List<Integer> learners) {
+        List<Integer> voters = votes.getVotersList();
         context.count(Counter.CONFIGURATION_CHANGES);
         replica.note(Kind.MOVES, () -> "setting the voters to " + voters + " and the learners to " + learners);
         leader.reconfigure(Configuration.newBuilder()
                 .addAllVoters(voters)
-                .addAllSharedVotes(sharedVotes(replica.raft().configuration(), voters))
+                .addAllSharedVotes(votes.getSharedVotesList())
                 .addAllLearners(learners)
                 .setEpoch(placement.getVersion())
                 .build());

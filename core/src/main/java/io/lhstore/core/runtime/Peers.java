@@ -22,7 +22,7 @@ public final class Peers {
         SILENT,
         /** It says that its process is about to end. */
         LEAVING,
-        /** Its connection was reset, or it fell silent while leaving. */
+        /** Its connection was lost, or it fell silent while leaving. */
         ENDED,
         /** It has been strained ever since it ended: a new process, whose answers queue behind its catching up. */
         RETURNING
@@ -34,6 +34,9 @@ public final class Peers {
         long heardAt;
         long missedAt;
         long strainedUntil;
+
+        /** It has said goodbye, or calls are turned away. A connection is also lost if the network fails. */
+        boolean knownGone;
 
         boolean deletionsWait;
         boolean diskAtFloor;
@@ -47,6 +50,7 @@ public final class Peers {
     private final Int2ObjectMap<Peer> peers = new Int2ObjectOpenHashMap<>();
     private final IntSet full = new IntOpenHashSet();
     private long oldestView;
+    private boolean selfDeaf;
 
     /** No live node routes under an older table than this. */
     public long oldestView() {
@@ -57,7 +61,17 @@ public final class Peers {
         oldestView = Math.max(oldestView, version);
     }
 
-    public void heard(Frame frame, long now) {
+    /** Whether no large packet of the others reaches this node. */
+    public boolean isSelfDeaf() {
+        return selfDeaf;
+    }
+
+    public void setSelfDeaf(boolean deaf) {
+        selfDeaf = deaf;
+    }
+
+    /** A sibling has the same connections, and so is no witness of a silence */
+    public void heard(Frame frame, boolean fromSibling, long now) {
         int node = frame.getFrom();
         Peer peer = peer(node);
         peer.heardAt = now;
@@ -65,7 +79,9 @@ public final class Peers {
         peer.deletionsWait = frame.getDeletionsWait();
         peer.diskAtFloor = frame.getDiskAtFloor();
         for (int i = 0; i < frame.getSilentCount(); i++) {
-            peer(frame.getSilent(i)).missedAt = now;
+            if (!fromSibling) {
+                peer(frame.getSilent(i)).missedAt = now;
+            }
             noteSilence(frame.getSilent(i), now);
         }
         if (frame.getStrained()) {
@@ -73,6 +89,7 @@ public final class Peers {
         }
         if (peer.state != State.ENDED || now - peer.since >= LAST_WORDS_MILLIS) {
             boolean returning = frame.getStrained() && (peer.state == State.ENDED || peer.state == State.RETURNING);
+            peer.knownGone = frame.getLeaving();
             peer.enter(frame.getLeaving() ? State.LEAVING : returning ? State.RETURNING : State.PRESENT, now);
         }
         if (frame.getDiskFull()) {
@@ -86,9 +103,9 @@ public final class Peers {
         return peer(node).heardAt;
     }
 
-    /** Whether another node has called it silent since it was last heard here. */
-    public boolean isMissedElsewhere(int node) {
-        return peer(node).missedAt > heardAt(node);
+    /** Whether another process has lately called it silent, and it has not been heard here since. */
+    public boolean isMissedElsewhere(int node, long now) {
+        return peer(node).missedAt > Math.max(heardAt(node), now - MEMORY_MILLIS);
     }
 
     /** It did not answer: try others first for a while. */
@@ -112,6 +129,16 @@ public final class Peers {
     /** As {@link #suspect}, for a node whose process seems to have ended. */
     public void suspectDead(int node, long now) {
         peer(node).enter(State.ENDED, now);
+    }
+
+    /** Its machine answers, and turns calls away. */
+    public void noteRefusal(int node) {
+        peer(node).knownGone = true;
+    }
+
+    /** As {@link #isGone}, on evidence that no silence gives. */
+    public boolean isKnownGone(int node) {
+        return peer(node).knownGone;
     }
 
     /** Of this node itself. */

@@ -14,8 +14,8 @@ class PeersTest {
         peers.suspect(1, 1000);
         peers.suspectDead(2, 1000);
 
-        peers.heard(Frame.newBuilder().setFrom(1).build(), 1010);
-        peers.heard(Frame.newBuilder().setFrom(2).build(), 1010);
+        peers.heard(Frame.newBuilder().setFrom(1).build(), false, 1010);
+        peers.heard(Frame.newBuilder().setFrom(2).build(), false, 1010);
 
         assertThat(peers.isSuspect(1, 1010)).isFalse();
         assertThat(peers.isSuspect(2, 1010)).isTrue();

@@ -16,6 +16,9 @@ public final class FeatureLevel {
     /** The lowest that another program must support to be worked with. All of it is in use, whatever a stored table says. */
     public static final int OLDEST = 5;
 
+    /** From here on, the table says whether a draining node is down. */
+    public static final int SILENT_DRAINS = 6;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

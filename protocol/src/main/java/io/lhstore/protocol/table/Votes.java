@@ -6,7 +6,7 @@ import io.lhstore.protocol.wire.SharedVote;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** A group has one vote for each voter, except that {@link Loops} of one process share theirs. */
+/** A group has one vote for each voter, except that a newcomer shares that of the voter which it replaces. */
 public final class Votes {
     private Votes() {}
 
@@ -37,7 +37,13 @@ public final class Votes {
 
     /** Whether the voters that pass the test have most of the votes. */
     public static boolean areMajority(Configuration configuration, Predicate<Integer> test) {
-        List<List<Integer>> votes = of(configuration);
-        return votes.stream().filter(vote -> vote.stream().allMatch(test)).count() > votes.size() / 2;
+        return count(configuration, test) > of(configuration).size() / 2;
+    }
+
+    /** The votes whose voters all pass the test. */
+    public static int count(Configuration configuration, Predicate<Integer> test) {
+        return (int) of(configuration).stream()
+                .filter(vote -> vote.stream().allMatch(test))
+                .count();
     }
 }

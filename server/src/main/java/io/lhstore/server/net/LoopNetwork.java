@@ -10,7 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +31,7 @@ public final class LoopNetwork implements Network {
     private final Arrivals forSiblings;
     private final Resends.Reader resends;
     private final Map<EventLoop, List<Departure>> departures = new HashMap<>();
-    private Consumer<String> peerLost = address -> {};
+    private BiConsumer<String, Boolean> peerLost = (_, _) -> {};
     private volatile boolean member;
     private List<String> revoked = List.of();
 
@@ -44,8 +44,11 @@ public final class LoopNetwork implements Network {
         resends = sockets.resends.new Reader(index == 0);
     }
 
-    /** The second is told the address of a process whose last connection has closed, or that could not be reached */
-    public void receiveWith(ObjLongConsumer<Frame> receiver, Consumer<String> peerLost) {
+    /**
+     * The second is told the address of a process whose last connection has closed, or that could not be reached, and
+     * whether a call was turned away.
+     */
+    public void receiveWith(ObjLongConsumer<Frame> receiver, BiConsumer<String, Boolean> peerLost) {
         inbox.receiveWith(receiver);
         this.peerLost = peerLost;
     }
@@ -182,11 +185,11 @@ public final class LoopNetwork implements Network {
         inbox.loop.later(() -> inbox.loop.guard(() -> {}));
     }
 
-    void lost(String process) {
+    void lost(String process, boolean refused) {
         if (inbox.loop.inEventLoop()) {
-            peerLost.accept(process);
+            peerLost.accept(process, refused);
         } else {
-            inbox.loop.later(() -> inbox.loop.guard(() -> peerLost.accept(process)));
+            inbox.loop.later(() -> inbox.loop.guard(() -> peerLost.accept(process, refused)));
         }
     }
 }

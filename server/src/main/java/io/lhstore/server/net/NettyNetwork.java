@@ -24,7 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
@@ -189,15 +188,15 @@ public final class NettyNetwork {
         return config.spacesWrites() ? Transport.link(channel, write) : new FlushPolicy.Link(write, 0);
     }
 
-    /** The callback gets null if the node cannot be reached. */
-    void dial(String address, Consumer<@Nullable Connection> ended) {
+    /** The callback gets null if the node cannot be reached, and whether the call was refused. */
+    void dial(String address, BiConsumer<@Nullable Connection, Boolean> ended) {
         Address target;
         try {
             target = Address.parse(address);
         } catch (IllegalArgumentException e) {
             // Addresses arrive in frames, so a bad one is the sender's fault and must not stop this node.
             traffic.refused(address, String.valueOf(e.getMessage()));
-            ended.accept(null);
+            ended.accept(null, false);
             return;
         }
         // TLS accepts only a node's certificate from the listening side.
@@ -208,10 +207,10 @@ public final class NettyNetwork {
                     if (dial.isSuccess()) {
                         connection.joinPeer();
                         connection.write(Frame.newBuilder().setCaller(self).build());
-                        ended.accept(connection);
+                        ended.accept(connection, false);
                     } else {
                         LOG.debug("cannot reach {}", address, dial.cause());
-                        ended.accept(null);
+                        ended.accept(null, Transport.isRefusal(dial.cause()));
                     }
                 })));
     }
@@ -302,10 +301,10 @@ public final class NettyNetwork {
     }
 
     /** In a later task, since a connection may close while the node is sending on it. */
-    void checkOn(Peer peer, String address) {
+    void checkOn(Peer peer, String address, boolean refused) {
         loop.later(() -> loop.guard(() -> {
             if (!peer.isConnected()) {
-                loops.forEach(each -> each.lost(address));
+                loops.forEach(each -> each.lost(address, refused));
             }
         }));
     }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Peer {
     private static final long REDIAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** A proxy takes a call for a process that has ended, and hangs up at once. No timeout is as short as this. */
+    private static final long HANG_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final String address;
     private final boolean prefersDialed;
     private final NettyNetwork network;
@@ -60,7 +63,7 @@ final class Peer {
             earlier.close();
         }
         accepted = connection;
-        connection.whenClosed(this::check);
+        connection.whenClosed(() -> check(false));
         sendWaiting();
     }
 
@@ -78,17 +81,18 @@ final class Peer {
         return !dialing && !isConnected();
     }
 
-    private void check() {
-        network.checkOn(this, address);
+    private void check(boolean refused) {
+        network.checkOn(this, address, refused);
     }
 
-    private void dialEnded(@Nullable Connection connection) {
+    private void dialEnded(@Nullable Connection connection, boolean refused) {
         dialing = false;
         dialed = connection;
         if (connection == null) {
-            check();
+            check(refused);
         } else {
-            connection.whenClosed(this::check);
+            long openedAt = System.nanoTime();
+            connection.whenClosed(() -> check(System.nanoTime() - openedAt < HANG_UP_NANOS));
         }
         sendWaiting();
     }

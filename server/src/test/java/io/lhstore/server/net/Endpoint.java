@@ -37,6 +37,9 @@ final class Endpoint implements AutoCloseable {
 
     final BlockingQueue<String> lost = new LinkedBlockingQueue<>();
 
+    /** For each of those, whether a call was turned away. */
+    final BlockingQueue<Boolean> refusals = new LinkedBlockingQueue<>();
+
     Endpoint(Tls tls) throws IOException {
         this(freeAddress(), tls, 100);
     }
@@ -57,7 +60,7 @@ final class Endpoint implements AutoCloseable {
                 .forEach(index -> on(index, own -> {
                             loops.get(index).endTurnsWith(own::flush, nanos -> {});
                             own.setMember(true);
-                            own.receiveWith((frame, connection) -> receive(index, frame, connection), lost::add);
+                            own.receiveWith((frame, connection) -> receive(index, frame, connection), this::lose);
                         })
                         .syncUninterruptibly());
         loop.submit(() -> network.listen((http, _) -> http.close()))
@@ -74,6 +77,11 @@ final class Endpoint implements AutoCloseable {
         try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             return new Address("127.0.0.1", socket.getLocalPort());
         }
+    }
+
+    private void lose(String process, boolean refused) {
+        lost.add(process);
+        refusals.add(refused);
     }
 
     private void receive(int index, Frame frame, long connection) {

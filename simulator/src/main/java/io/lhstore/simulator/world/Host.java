@@ -382,7 +382,7 @@ public final class Host implements Wires.Endpoint {
     public void reset(String address) {
         Boot receiver = boot;
         if (receiver != null && !isSiblingAt(address)) {
-            receiver.loop.submit(() -> receiver.node.lost(Loops.process(address)));
+            receiver.loop.submit(() -> receiver.node.lost(Loops.process(address), true));
         }
     }
 

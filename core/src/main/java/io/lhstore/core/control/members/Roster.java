@@ -2,6 +2,7 @@ package io.lhstore.core.control.members;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
@@ -49,7 +50,8 @@ public final class Roster {
         downMillis = settings.get(Setting.DOWN_MILLIS);
         for (Member member : members) {
             boolean lostInSilence = member.getLost() && member.getImpairment() == Impairment.UNIMPAIRED;
-            long silence = member.getState() == Member.State.DOWN || lostInSilence ? downMillis : 0;
+            long silence =
+                    member.getState() == Member.State.DOWN || member.getSilent() || lostInSilence ? downMillis : 0;
             NodeLoad host = add(member);
             host.heardAt = -silence;
             host.soundAt = -(member.getLost() ? downMillis + repairMillis() : silence);
@@ -209,6 +211,10 @@ public final class Roster {
             } else if (host.member.getLeaving() && !host.removed()) {
                 setState(host, host.live ? Member.State.DRAINING : Member.State.DOWN);
             }
+            boolean silent = !host.live && host.member.getState() == Member.State.DRAINING;
+            if (silent != host.member.getSilent() && !host.removed() && featureLevel() >= FeatureLevel.SILENT_DRAINS) {
+                edit(host, host.member.toBuilder().setSilent(silent).build());
+            }
         }
     }
 
@@ -304,6 +310,7 @@ public final class Roster {
 
     private static String describe(Member member) {
         return member.getState()
+                + (member.getSilent() ? ", and silent" : "")
                 + (member.getImpairment() == Impairment.UNIMPAIRED ? "" : ", " + member.getImpairment())
                 + (member.getLost() ? ", and its replicas are rebuilt elsewhere" : "");
     }

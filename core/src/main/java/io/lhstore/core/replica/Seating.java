@@ -1,0 +1,111 @@
+package io.lhstore.core.replica;
+
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.table.Votes;
+import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.SharedVote;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.NullMarked;
+
+/**
+ * Who shares a vote on a group's way to the wanted voters. A newcomer shares that of the voter which it replaces. With one
+ * of its own, the two would have half of four votes, and they are often in one zone, on one machine or in one process.
+ */
+@NullMarked
+record Seating(Configuration before, List<Integer> wanted, Layout layout, Predicate<Integer> isHealthy) {
+    private enum Nearness {
+        APART,
+        ZONE,
+        MACHINE,
+        PROCESS
+    }
+
+    /** For voters of which at most one is new. The others share as they did, whatever this node's table says. */
+    Configuration of(List<Integer> voters) {
+        List<List<Integer>> votes = votesAmong(voters);
+        for (int voter : voters) {
+            if (!before.getVotersList().contains(voter)) {
+                voteFor(voter, votes).ifPresent(vote -> vote.add(voter));
+            }
+        }
+        return configuration(voters, votes);
+    }
+
+    /** A move that was given another target may keep two voters of one vote. One of them then gets its own. */
+    Optional<Configuration> parted() {
+        for (List<Integer> vote : Votes.of(before)) {
+            List<Integer> staying = vote.stream().filter(wanted::contains).toList();
+            for (int voter : staying) {
+                if (staying.size() > 1 && wanted.size() % 2 == 1 && nearness(voter, vote) != Nearness.PROCESS) {
+                    List<List<Integer>> votes = votesAmong(before.getVotersList());
+                    votes.forEach(each -> each.removeAll(List.of(voter)));
+                    return Optional.of(configuration(before.getVotersList(), votes));
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<List<Integer>> voteFor(int newcomer, List<List<Integer>> votes) {
+        return votes.stream()
+                .filter(vote -> nearness(newcomer, vote) == Nearness.PROCESS
+                        || (votes.size() % 2 == 1 && Collections.disjoint(vote, wanted)))
+                .max(Comparator.comparing((List<Integer> vote) -> nearness(newcomer, vote))
+                        .thenComparing(this::nearnessOfNewcomers, Comparator.reverseOrder())
+                        .thenComparing(vote -> !vote.stream().allMatch(isHealthy)));
+    }
+
+    /** A vote is left to a later newcomer that is nearer to it. */
+    private Nearness nearnessOfNewcomers(List<Integer> vote) {
+        return wanted.stream()
+                .filter(node -> !before.getVotersList().contains(node))
+                .map(node -> nearness(node, vote))
+                .max(Comparator.naturalOrder())
+                .orElse(Nearness.APART);
+    }
+
+    private Nearness nearness(int node, List<Integer> vote) {
+        return vote.stream()
+                .filter(voter -> voter != node)
+                .map(voter -> nearness(node, voter))
+                .max(Comparator.naturalOrder())
+                .orElse(Nearness.APART);
+    }
+
+    private Nearness nearness(int node, int voter) {
+        Member one = layout.member(node);
+        Member other = layout.member(voter);
+        if (Loops.nodeOf(node, layout) == Loops.nodeOf(voter, layout)) {
+            return Nearness.PROCESS;
+        }
+        if (one == null || other == null || !one.getZone().equals(other.getZone())) {
+            return Nearness.APART;
+        }
+        return one.getMachine().equals(other.getMachine()) ? Nearness.MACHINE : Nearness.ZONE;
+    }
+
+    private List<List<Integer>> votesAmong(List<Integer> voters) {
+        List<List<Integer>> votes = new ArrayList<>();
+        Votes.of(before).forEach(vote -> votes.add(new ArrayList<>(vote)));
+        votes.forEach(vote -> vote.retainAll(voters));
+        votes.removeIf(List::isEmpty);
+        return votes;
+    }
+
+    private static Configuration configuration(List<Integer> voters, List<List<Integer>> votes) {
+        return Configuration.newBuilder()
+                .addAllVoters(voters)
+                .addAllSharedVotes(votes.stream()
+                        .filter(vote -> vote.size() > 1)
+                        .map(vote -> SharedVote.newBuilder().addAllVoters(vote).build())
+                        .toList())
+                .build();
+    }
+}

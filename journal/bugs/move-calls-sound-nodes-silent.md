@@ -1,0 +1,11 @@
+# A move made nodes call sound ones silent
+
+**Found by** a model tester, on real processes, in 0.5.0.
+
+**How it showed.** With no fault, 61 requests were refused for a third forward during drains.
+
+**Cause.** A node ends its beats to one with which it shares no group any more. If that one shared it for longer, it told everybody that the first was silent, and requests went round a sound leader.
+
+**Fix.** The last second's beats say that they are about to end.
+
+**Test.** `BenchEvidenceTest.nodesThatShareNoGroupAnyMoreDoNotCallEachOtherSilent` saw four nodes accused without the fix. The tester's script is a race, so its pass proves little.
