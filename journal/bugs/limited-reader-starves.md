@@ -1,11 +1,12 @@
-# A limited client's serializable transaction starved on a key that it could only read
+# A limited client's serializable transaction starves on a key that it may only read (open)
 
 **Found by** a model tester. With `--read page: --write score:`, a transaction of 0.3 s failed after 60 tries.
 
-**Cause.** A turn keeps writers away, so nodes gave a mere reader none, and told it that it had one.
+**Cause.** A turn keeps writers away, so nodes give a mere reader none, and tell it that it has one.
 
-**Fix.** A certificate that may write anything gets turns on all that it may read. One that may write nothing never conflicts, and still gets none.
+**Tried, and undone.** Turns on all readable rows, for any certificate that may write something. The transaction then committed at its fourth try.
+But such a certificate could stop the writers of rows that it may only read, and the right to read must change nothing. That is worse than the bug.
 
-**Test.** `RightsTest.onlyOneThatMayWriteSomethingTakesTurnsOnWhatItReads`. It failed without the fix, and replaces the test of the old rule.
+No commit can be sure of unchanged reads unless their writers wait, so the two rules exclude each other. It would take a right of its own, which the rows' owner grants.
 
-**Cost.** This widens a right: such a client can now make the writers of rows that it only reads wait. No commit can be sure of unchanged reads without that. A client that does so on purpose was already outside what the manual covers.
+**Test.** `known-issues/leads/limited-reader-starves.sh`, expected to fail.

@@ -32,7 +32,7 @@ public final class RequestGuard {
         if (allows(operation, request)) {
             return null;
         }
-        // A turn is only advice, so one that may not queue goes on without.
+        // A turn keeps writers away, so a mere reader takes none. It is only advice, and the transaction goes on.
         boolean isTurn = operation == Operation.TURN || operation == Operation.RENEW_TURN;
         if (isTurn && rights.mayRead(request.getKey())) {
             return Response.newBuilder();
@@ -57,8 +57,7 @@ public final class RequestGuard {
                         && rights.mayWrite(request.getPrewrite().getPrimary());
             // A check may roll back. Nodes ask about the locks that a client meets, so it needs no right to their
             // primaries.
-            case ASK_ROOM, COMMIT, ROLLBACK, CHECK, RENEW -> rights.mayWrite(key);
-            case TURN, RENEW_TURN -> mayQueue(key);
+            case TURN, RENEW_TURN, ASK_ROOM, COMMIT, ROLLBACK, CHECK, RENEW -> rights.mayWrite(key);
             case PUT_PAGE -> rights.mayWrite(request.getKey());
             case COORDINATE, COORDINATE_COMMIT -> allows(request.getCoordinate());
             case TAKE_WORK, ENLIST ->
@@ -68,11 +67,6 @@ public final class RequestGuard {
             case USE_FEED -> mayUse(request.getAdmin().getFeed());
             default -> false;
         };
-    }
-
-    /** A serializable commit needs turns on its reads, or starves. They keep writers away, so one that can't commit gets none. */
-    private boolean mayQueue(ByteString key) {
-        return rights.mayRead(key) && !rights.write().isEmpty();
     }
 
     /** A record of additions names other rows, and only in a listing can {@link AnswerGuard} tell that it is one. */
@@ -194,27 +188,27 @@ public final class RequestGuard {
             confined.getCoordinateBuilder()
                     .getReadBuilder()
                     .clearTurns()
-                    .addAllTurns(allowedTurns(order.getRead().getTurnsList()));
+                    .addAllTurns(writable(order.getRead().getTurnsList()));
         } else if (order.hasCommit()) {
             confined.getCoordinateBuilder()
                     .getCommitBuilder()
                     .clearReadTurns()
-                    .addAllReadTurns(allowedTurns(order.getCommit().getReadTurnsList()));
+                    .addAllReadTurns(writable(order.getCommit().getReadTurnsList()));
         } else if (order.hasRenew()) {
             confined.getCoordinateBuilder()
                     .getRenewBuilder()
                     .clearTurns()
-                    .addAllTurns(allowedTurns(order.getRenew().getTurnsList()));
+                    .addAllTurns(writable(order.getRenew().getTurnsList()));
         } else {
             confined.getCoordinateBuilder()
                     .getReleaseBuilder()
                     .clearTurns()
-                    .addAllTurns(allowedTurns(order.getRelease().getTurnsList()));
+                    .addAllTurns(writable(order.getRelease().getTurnsList()));
         }
         return confined.build();
     }
 
-    private List<KeyName> allowedTurns(List<KeyName> keys) {
-        return keys.stream().filter(key -> mayQueue(Coordinator.keyOf(key))).toList();
+    private List<KeyName> writable(List<KeyName> keys) {
+        return keys.stream().filter(this::mayWrite).toList();
     }
 }

@@ -63,8 +63,8 @@ class RightsTest {
             case PUT_PAGE -> passFor(WRITE, "key: KEY put_page {}");
             case SCAN -> scans("scan");
             case CHANGES -> scans("changes");
-            case TURN -> passFor(READ, "key: KEY turn {}", "key: KEY turn { release: true }");
-            case RENEW_TURN -> passFor(READ, "key: KEY renew { turn: true }");
+            case TURN -> passFor(WRITE, "key: KEY turn {}", "key: KEY turn { release: true }");
+            case RENEW_TURN -> passFor(WRITE, "key: KEY renew { turn: true }");
             case ASK_ROOM -> passFor(WRITE, "key: KEY ask_room {}");
             case PREWRITE ->
                 passFor(
@@ -234,16 +234,13 @@ class RightsTest {
     }
 
     @Test
-    void onlyOneThatMayWriteSomethingTakesTurnsOnWhatItReads() {
-        RequestGuard reader = new RequestGuard(new Rights("reader", RIGHTS.read(), List.of()));
-        for (String turn : List.of("key: KEY turn {}", "key: KEY renew { turn: true }")) {
-            assertThat(reader.answer(request(turn, "page:1")).getCode()).isEqualTo(Response.Code.OK);
-        }
+    void aReaderIsToldThatItHasATurnAndKeepsNobodyWaiting() {
+        assertThat(requests.answer(request("key: KEY turn {}", "page:1")).getCode())
+                .isEqualTo(Response.Code.OK);
         for (String step : List.of("read { turns", "renew { turns", "release { turns", "commit { read_turns")) {
-            String turns = "coordinate { " + step + ": [%s] } }";
-            Request asked = request(turns.formatted("{ row: ROW }"), "page:1");
-            assertThat(requests.confined(asked).getCoordinate()).isEqualTo(asked.getCoordinate());
-            assertThat(reader.confined(asked).getCoordinate())
+            String turns = "coordinate { " + step + ": [{ encoded: OWN } %s] } }";
+            assertThat(requests.confined(request(turns.formatted(", { row: ROW }"), "page:1"))
+                            .getCoordinate())
                     .isEqualTo(request(turns.formatted(""), "").getCoordinate());
         }
     }
