@@ -13,7 +13,7 @@ One transaction may now hold 8,192 turns, of which 4,096 may come this way. Pyth
 
 **Test.** `SerializableFaultsTest.aSlowReaderOfManyBusyRowsDoesNotStarve`, and its twin in `test_ranges.py`. Both failed without the fix. `aSlowReaderOfOneBusyKeyHoldsUpNobodyOnItsOthers` guards the other side.
 
-**Cost.** Writers of what it reads wait for its last run. Two such transactions that share a read run one after the other.
+**Cost.** Writers of what it reads wait for its last run. Readers [share their turns](readers-of-a-setting-queue.md), so all this waits for feature level 6.
 
 **Options that lost,** by reasoning:
 

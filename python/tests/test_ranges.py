@@ -2,6 +2,7 @@
 
 import itertools
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -142,3 +143,20 @@ def test_a_slow_reader_of_many_busy_rows_takes_the_turns_of_all(store, row, list
 
     store.transact(total, serializable=True)
     assert held[3:] == [len(rows) + 1]
+
+
+def test_readers_hold_a_turn_together(store, row):
+    both = threading.Barrier(2, timeout=60)
+
+    def copy(tx, name):
+        tx.put(row + name, "", tx.get(row) or b"")
+        if tx._attempt._turns.held - {((row + name).encode(), b"")}:
+            both.wait()
+            return
+        if both.wait() == 0:
+            store.transact(lambda other: other.put(row, "", b""))
+        both.wait()
+
+    with ThreadPoolExecutor(2) as pool:
+        list(pool.map(lambda name: store.transact(lambda tx: copy(tx, name), serializable=True), "ab"))
+    assert not both.broken

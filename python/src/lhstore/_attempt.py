@@ -265,6 +265,7 @@ class Attempt:
             doomed = [key for key in self._contended if key in values and turns.want(key, self._start)]
             if doomed:
                 turns.want_all_if_costly(values, self._start)
+                turns.share_unwritten(values)
                 self.new_turn = True
                 raise ConflictError(f"others are queueing to write {doomed[0]}")
             held = turns.held & values.keys()
@@ -311,6 +312,8 @@ class Attempt:
             changed = response.coordinated.read_turn
             self.new_turn = turns.want_for_read((changed.row, changed.column), self._reads.turns(), self._start)
             self.new_turn |= turns.want_all_if_costly(values, self._start)
+        if turns:
+            turns.share_unwritten(values)
         raise failure(response)
 
     async def _bound_of_commit(self, deadline: float) -> int:
@@ -374,7 +377,7 @@ class Attempt:
         if turns and turns.wanted:
             request.coordinate.ticket = turns.ticket
             for row, column in turns.wanted:
-                request.coordinate.read.turns.add(row=row, column=column)
+                request.coordinate.read.turns.add(row=row, column=column, shared=(row, column) in turns.shared)
             turns.held = set(turns.wanted)
             response = await self._ask_for_start(request, deadline)
             # The node asked for the start only once it had the turns.

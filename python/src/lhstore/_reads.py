@@ -11,7 +11,7 @@ from lhstore._writes import MOST_KEYS
 #: A node checks a span in one go, so none is much longer than a page.
 _SPAN_KEYS = 4096
 #: A turn on this column counts for its whole row.
-_WHOLE_ROW = b"\xfflhrow\xff"
+WHOLE_ROW = b"\xfflhrow\xff"
 
 
 class Trail:
@@ -51,7 +51,7 @@ class Reads:
 
     def turns(self) -> set[Key]:
         """Those that keep all writers away from these reads."""
-        return self.keys | {(trail.row, _WHOLE_ROW) for trail in self.trails}
+        return self.keys | {(trail.row, WHOLE_ROW) for trail in self.trails}
 
     def guarded_by(self, turns: Collection[Key]) -> set[Key]:
         """The turns that may keep writers away from these reads."""

@@ -8,6 +8,7 @@ from collections.abc import Collection
 from lhstore._encoding import Key
 from lhstore._net._cluster import Cluster
 from lhstore._notices import OBSERVERS_ROW
+from lhstore._reads import WHOLE_ROW
 from lhstore._schema import Request
 
 _MOST_KEYS = 8192
@@ -31,6 +32,8 @@ class Turns:
     def __init__(self, cluster: Cluster, is_run: bool = False) -> None:
         """An observer's run has a deadline of its own, so its function's time does not count against the timeout."""
         self.wanted: set[Key] = set()
+        #: Those of them where it only reads. Readers don't wait for each other.
+        self.shared: set[Key] = set()
         self.held: set[Key] = set()
         #: The start of the first attempt. The oldest goes first, so nobody starves.
         self.ticket = 0
@@ -69,7 +72,9 @@ class Turns:
         if len(self._changed) <= _FREE_CHANGED_READS and not is_last_chance:
             return False
         is_new = self.want(changed, start)
-        if len(all_read) <= _MOST_READ and (is_last_chance or (is_another and self._ran_seconds >= _COSTLY_SECONDS)):
+        # Older nodes share no turn, so all readers of one unchanging key would queue for it.
+        may_take_all = self._cluster.level >= 6 and len(all_read) <= _MOST_READ
+        if may_take_all and (is_last_chance or (is_another and self._ran_seconds >= _COSTLY_SECONDS)):
             is_new |= self._want_all(all_read, start)
         return is_new
 
@@ -85,6 +90,9 @@ class Turns:
         for key in keys:
             self.want(key, start)
         return len(self.wanted) > before
+
+    def share_unwritten(self, written: Collection[Key]) -> None:
+        self.shared = self.wanted - {turn for key in written for turn in (key, (key[0], WHOLE_ROW))}
 
     def run(self) -> None:
         """The attempt has its snapshot, and its turns."""

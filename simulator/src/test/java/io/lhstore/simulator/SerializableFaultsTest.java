@@ -248,6 +248,27 @@ class SerializableFaultsTest extends Script {
                 .isEqualTo(4);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void starvingReadersDoNotQueueForEachOtherButAWriterWaitsForThem(boolean listed) {
+        start(3, 2);
+        List<CompletableFuture<Long>> readers = IntStream.range(0, 20)
+                .mapToObj(i -> slowReader(List.of("a/", "b/", "c/", "setting/"), listed, 2000, new AtomicInteger()))
+                .toList();
+        seconds(1);
+        for (String key : List.of("a/", "b/", "c/")) {
+            put(key, "changed");
+            seconds(2);
+        }
+        long written = await(on(
+                someone,
+                () -> new Worker(someone, false)
+                        .transact(
+                                (self, txn) -> txn.start().thenAccept(start -> txn.write("setting/", "v" + start)),
+                                true)));
+        assertThat(readers).allMatch(reader -> await(reader) < written);
+    }
+
     private CompletableFuture<Long> slowReader(List<String> keys, boolean listed, int millis, AtomicInteger runs) {
         Client reader = client();
         return on(
@@ -261,7 +282,7 @@ class SerializableFaultsTest extends Script {
                                                     .map(key -> read(txn, key, listed))
                                                     .toArray(CompletableFuture[]::new))
                                             .thenCompose(read -> self.sleep(millis * MILLI))
-                                            .thenRun(() -> txn.write("total/", "slow" + runs));
+                                            .thenRun(() -> txn.write("total" + reader.name() + "/", "slow" + runs));
                                 },
                                 true));
     }

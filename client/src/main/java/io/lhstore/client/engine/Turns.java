@@ -12,6 +12,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,12 +40,16 @@ public final class Turns {
     private static final int FIRST_ALLOWANCE_BYTES = 64 << 10;
 
     private static final int MOST_WRITTEN = 1024;
+    private static final int SHARING_LEVEL = 6;
 
     /** The rows of four of the largest indexes. */
     private static final int MOST_READ = 4096;
 
     private final Engine engine;
     private final NavigableSet<ByteString> wanted = new TreeSet<>(Keys.ORDER);
+
+    /** Those of them where it only reads. Readers don't wait for each other. */
+    private final Set<ByteString> shared = new HashSet<>();
 
     /** With the grant of each. */
     private final Map<ByteString, Long> held = new LinkedHashMap<>();
@@ -90,7 +95,8 @@ public final class Turns {
 
     boolean wantAllRead(List<RowSpan> reads, long start) {
         List<ByteString> keys = reads.stream().map(RowSpan::turn).distinct().toList();
-        return keys.size() <= MOST_READ && wantAll(keys, start);
+        // Older nodes share no turn, so all readers of one unchanging key would queue for it.
+        return engine.featureLevel() >= SHARING_LEVEL && keys.size() <= MOST_READ && wantAll(keys, start);
     }
 
     private boolean wantAll(Collection<ByteString> keys, long start) {
@@ -105,6 +111,22 @@ public final class Turns {
             any |= want(key, start);
         }
         return any;
+    }
+
+    public void share(ByteString key) {
+        shared.add(key);
+    }
+
+    /** By what the last attempt wrote. */
+    void shareUnwritten(Writes writes) {
+        shared.clear();
+        for (ByteString key : wanted) {
+            ByteString row = RowSpan.isRowTurn(key) ? RowSpan.rowOf(key) : null;
+            ByteString next = writes.view().ceilingKey(row == null ? key : row);
+            if (next == null || !(row == null ? next.equals(key) : next.startsWith(row))) {
+                share(key);
+            }
+        }
     }
 
     /** What a prewrite of this key shows. */
@@ -310,6 +332,6 @@ public final class Turns {
         return Calls.request(key, ticket)
                 .setUrgent(awaited)
                 .setClient(client)
-                .setTurn(Request.Turn.newBuilder().setRelease(release));
+                .setTurn(Request.Turn.newBuilder().setRelease(release).setShared(shared.contains(key)));
     }
 }

@@ -443,6 +443,9 @@ public final class Txn {
             newTurn |= turns.wantAllWritten(
                     written == null ? Set.of() : written.view().keySet(), start.timestamp());
         }
+        if (written != null) {
+            turns.shareUnwritten(written);
+        }
         return attempts.next(newTurn, failure);
     }
 

@@ -222,7 +222,13 @@ public final class EngineCoordinator implements Coordinator {
         }
         Turns turns = new Turns(engine);
         turns.client = step.client;
-        keys(order.getRead().getTurnsList()).forEach(key -> turns.want(key, order.getTicket()));
+        for (KeyName name : order.getRead().getTurnsList()) {
+            ByteString key = Coordinator.keyOf(name);
+            turns.want(key, order.getTicket());
+            if (name.getShared()) {
+                turns.share(key);
+            }
+        }
         return turns.acquire(deadline)
                 .thenCompose(spare -> atStart(step, spare, deadline, get))
                 .whenComplete((found, failure) -> {

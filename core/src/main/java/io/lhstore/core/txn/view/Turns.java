@@ -25,10 +25,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Turns {
     /** @param grantMet the last grant before the call arrived */
-    private record Waiter(Call call, long grantMet) {}
+    private record Waiter(Call call, long grantMet) {
+        boolean shares() {
+            return call.request().getTurn().getShared();
+        }
+    }
 
     static final class Queue {
         private final NavigableMap<Long, Waiter> waiting = new TreeMap<>();
+
+        /** The tickets that share the turn, and when each expires. There is no holder beside them. */
+        private final NavigableMap<Long, Long> readers = new TreeMap<>();
+
         private long holder;
         private ByteString holdersTag = ByteString.EMPTY;
         private long expiresAt;
@@ -37,6 +45,10 @@ public final class Turns {
 
         /** Set only while the lock of that grant's holder is being committed. */
         private long spare;
+
+        boolean isHeldByOlder(long ticket) {
+            return (holder != 0 && holder < ticket) || readers.lowerKey(ticket) != null;
+        }
     }
 
     private final Context context;
@@ -66,6 +78,7 @@ public final class Turns {
         if (queue.holder == ticket) {
             queue.holder = 0;
         }
+        queue.readers.remove(ticket);
         Waiter superseded = queue.waiting.remove(ticket);
         if (superseded != null
                 && superseded.call.request().getId() != call.request().getId()) {
@@ -99,9 +112,11 @@ public final class Turns {
     /** One that holds other turns waits only at the head of a queue, and only for a younger holder. */
     private static void refuseIfYielding(Queue queue, long ticket) {
         Waiter waiter = queue.waiting.get(ticket);
-        if (waiter != null
-                && waiter.call.request().getTurn().getYielding()
-                && (queue.waiting.firstKey() < ticket || (queue.holder != 0 && queue.holder < ticket))) {
+        if (waiter == null || !waiter.call.request().getTurn().getYielding()) {
+            return;
+        }
+        boolean joinsReaders = waiter.shares() && queue.holder == 0;
+        if (queue.waiting.firstKey() < ticket || (!joinsReaders && queue.isHeldByOlder(ticket))) {
             queue.waiting.remove(ticket);
             waiter.call.reply(Code.CONFLICT);
         }
@@ -113,6 +128,8 @@ public final class Turns {
                 && cell.turns != null
                 && cell.turns.holder == call.request().getTimestamp()) {
             cell.turns.expiresAt = context.now() + turnMillis();
+        } else if (cell != null && cell.turns != null) {
+            cell.turns.readers.replace(call.request().getTimestamp(), context.now() + turnMillis());
         }
         call.reply(Code.OK);
     }
@@ -122,7 +139,7 @@ public final class Turns {
      * holder: if it didn't, transactions that all outlast their turns would refuse each other for ever.
      */
     public static boolean excludes(Cell cell, long ticket) {
-        return cell.turns != null && cell.turns.holder != 0 && (ticket == 0 || ticket > cell.turns.holder);
+        return cell.turns != null && cell.turns.isHeldByOlder(ticket == 0 ? Long.MAX_VALUE : ticket);
     }
 
     /** The same for a turn on the key's whole row, which a serializable transaction takes if its listings keep changing. */
@@ -141,7 +158,8 @@ public final class Turns {
     }
 
     public static boolean isContended(Cell cell) {
-        return cell.turns != null && (cell.turns.holder != 0 || !cell.turns.waiting.isEmpty());
+        return cell.turns != null
+                && (cell.turns.holder != 0 || !cell.turns.readers.isEmpty() || !cell.turns.waiting.isEmpty());
     }
 
     /**
@@ -176,6 +194,9 @@ public final class Turns {
         if (queue != null && queue.holder != 0 && cell.lock == null && context.now() > queue.expiresAt) {
             context.count(Counter.TURNS_EXPIRED);
             unlocked(cell);
+        } else if (queue != null && queue.readers.values().removeIf(until -> context.now() > until)) {
+            context.count(Counter.TURNS_EXPIRED);
+            grant(cell, queue);
         }
         if (isContended(cell)) {
             return false;
@@ -188,23 +209,31 @@ public final class Turns {
 
     private void grant(Cell cell, Queue queue) {
         while (queue.holder == 0 && cell.lock == null && !queue.waiting.isEmpty()) {
-            Waiter next = queue.waiting.pollFirstEntry().getValue();
+            long ticket = queue.waiting.firstKey();
+            Waiter next = queue.waiting.firstEntry().getValue();
+            if (!next.call.isAnswered() && !next.shares() && !queue.readers.isEmpty()) {
+                return;
+            }
+            queue.waiting.remove(ticket);
             if (!next.call.isAnswered()) {
-                queue.holder = next.call.request().getTimestamp();
                 queue.holdersTag = next.call.request().getClient();
-                queue.expiresAt = context.now() + turnMillis();
                 context.count(Counter.TURNS);
-                long start = next.grantMet == queue.grant ? 0 : queue.spare;
-                queue.grant = context.random.nextLong() | 1;
+                Response.Builder granted = Response.newBuilder().setContended(!queue.waiting.isEmpty());
+                if (next.shares()) {
+                    queue.readers.put(ticket, context.now() + turnMillis());
+                } else {
+                    queue.holder = ticket;
+                    queue.expiresAt = context.now() + turnMillis();
+                    granted.setTimestamp(next.grantMet == queue.grant ? 0 : queue.spare);
+                    queue.grant = context.random.nextLong() | 1;
+                    granted.setGrant(queue.grant);
+                }
 
                 if (RowSpan.isRowTurn(cell.key)) {
                     RowSpan row = new RowSpan(RowSpan.rowOf(cell.key), ByteString.EMPTY);
                     grantRow(next.call, Span.of(row), cells.lastLockNumber());
                 } else {
-                    next.call.reply(Response.newBuilder()
-                            .setTimestamp(start)
-                            .setGrant(queue.grant)
-                            .setContended(!queue.waiting.isEmpty()));
+                    next.call.reply(granted);
                 }
             }
         }
