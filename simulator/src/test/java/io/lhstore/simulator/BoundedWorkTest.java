@@ -26,7 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches among many locks, and reads that take longer than a node holds a request. */
 class BoundedWorkTest extends Script {
-    private static final int SLICE_KEYS = 10;
+    /** Fewer than a page of the simulated rows has, so that a slice ends first. */
+    private static final int SLICE_KEYS = 5;
+
     private static final ByteString ROW = Recorded.encode("log/");
     private static final List<String> COLUMNS =
             IntStream.range(1000, 1300).mapToObj(i -> "log/" + i).toList();
