@@ -89,6 +89,13 @@ class DamagedPointsTest {
     }
 
     @Test
+    void soIsOneThatHasLostAnotherFile() throws IOException {
+        Files.delete(folderOf(fullCopies().getFirst()).resolve("manifest.json"));
+
+        await().atMost(PATIENCE).until(() -> fullCopies().size() > 1);
+    }
+
+    @Test
     void soIsANewestPointThatCannotBeOpened() throws IOException {
         job.start(url, Duration.ofHours(1), null);
         long now = store.timestamp();

@@ -176,8 +176,7 @@ public record Contents(
             if (fields.length < 2 || !fields[0].matches("\\p{XDigit}{64}")) {
                 throw new DamagedBackupException(archive, SUMS, "does not match the manifest");
             } else if (!files.contains(fields[1]) || fields[1].contains("/")) {
-                throw new IllegalArgumentException(
-                        "the backup is incomplete: " + archive + "/" + fields[1] + " is missing");
+                throw new DamagedBackupException(archive, fields[1], "is missing");
             }
             sums.put(fields[1], fields[0].toLowerCase(Locale.ROOT));
         }
