@@ -1,6 +1,7 @@
 package io.lhstore.protocol.table;
 
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.ArrayList;
@@ -28,6 +29,16 @@ public final class StandbySnapshots {
             from = gap.getFrom() <= timestamp ? gap.getTo() : from;
         }
         return timestamp >= from && timestamp <= plan.getWhole().getTimestamp();
+    }
+
+    /** Those that it has and that are held, in order. */
+    public static List<Long> held(StandbyPlan plan, List<NamedHold> holds) {
+        return holds.stream()
+                .map(NamedHold::getTimestamp)
+                .filter(held -> has(plan, held))
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Whether that one was held at a promotion, and nothing else has raised a bucket's horizon. */

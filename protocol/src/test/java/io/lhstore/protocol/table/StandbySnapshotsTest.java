@@ -2,8 +2,11 @@ package io.lhstore.protocol.table;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.StandbyPlan;
+import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class StandbySnapshotsTest {
@@ -44,5 +47,17 @@ class StandbySnapshotsTest {
 
     private LongStream shown() {
         return LongStream.rangeClosed(1, 50).filter(any -> StandbySnapshots.has(plan.build(), any));
+    }
+
+    @Test
+    void aHeldSnapshotFromBeforeTheListIsKeptToo() {
+        StandbyPlan.Builder plan = StandbyPlan.newBuilder().setOldest(5);
+        plan.getWholeBuilder().setTimestamp(20);
+        StandbySnapshots.addWhole(plan, 0, any -> false);
+        List<NamedHold> holds = Stream.of(20, 3, 10)
+                .map(timestamp -> NamedHold.newBuilder().setTimestamp(timestamp).build())
+                .toList();
+
+        assertThat(StandbySnapshots.held(plan.build(), holds)).containsExactly(10L, 20L);
     }
 }

@@ -12,6 +12,7 @@ import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.RefillCommits;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.table.StandbySnapshots;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -290,9 +291,7 @@ final class RestorePhases implements JobKind {
     }
 
     private List<Long> heldSnapshots(ClusterJob.Builder job) {
-        return job.getRestore().getStandby().getListedList().stream()
-                .filter(snapshot -> layout.holds().stream().anyMatch(hold -> hold.getTimestamp() == snapshot))
-                .toList();
+        return StandbySnapshots.held(job.getRestore().getStandby(), layout.holds());
     }
 
     private void beginLoading(ClusterJob.Builder job, Consumer<Question> ask) {
