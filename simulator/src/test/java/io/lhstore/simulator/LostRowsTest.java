@@ -20,6 +20,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What is open about damage that no current replica is free of. */
 class LostRowsTest extends SweepScript {
@@ -112,6 +114,34 @@ class LostRowsTest extends SweepScript {
         long before = timestamp();
         store("new", keys("site", 30));
         assertItGoesBeyond(Span::of, task(Action.REWIND).setTo(before));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REWIND", "DELETE"})
+    void aSweepTakesWhatWasWrittenIntoALostStretch(Action action) {
+        start(3, 1);
+        List<String> keys = keys("site", 30).stream()
+                .sorted(Comparator.comparing(Recorded::encode, Keys.ORDER))
+                .toList();
+        List<String> sound = keys.subList(1, keys.size());
+        store("lost", keys);
+        awaitRest();
+        seconds(1);
+        RowChange hole = new RowChange.Hole(Span.of(Range.ALL), timestamp());
+        cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(hole)));
+        seconds(20);
+        store("good", sound);
+        long before = timestamp();
+        store("bad", keys);
+
+        boolean rewinds = action == Action.REWIND;
+        ClusterJob end =
+                reach(submit(task(action).setTo(rewinds ? before : 0)), now -> now.getState() != State.RUNNING);
+        List<String> swept = values(sound);
+
+        giveUp(Range.ALL);
+        assertThat(end.getFailure()).contains("no replica has a sound copy");
+        assertThat(swept).containsOnly(rewinds ? "good" : ABSENT);
     }
 
     private void assertItGoesBeyond(Function<ByteString, Span> lostAround, SweepTask.Builder task) {

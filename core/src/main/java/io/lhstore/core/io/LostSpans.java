@@ -19,6 +19,12 @@ public record LostSpans(List<Span> spans) {
 
     /** A page that ends before the first lost span which it needs. If it begins in one, it is empty and leads past that. */
     public Rows.Page readAround(Rows.Query query, Function<Rows.Query, Rows.Page> read, Consumer<Span> skipped) {
+        return readAround(query, Holes.NONE, read, skipped);
+    }
+
+    /** The same, but within those holes the page has the keys that were written after the damage. */
+    public Rows.Page readAround(
+            Rows.Query query, Holes holes, Function<Rows.Query, Rows.Page> read, Consumer<Span> skipped) {
         for (Rows.Query asked = query; ; ) {
             try {
                 Rows.Page page = read.apply(asked);
@@ -32,9 +38,20 @@ public record LostSpans(List<Span> spans) {
                     continue;
                 }
                 skipped.accept(new Span(hole.key(), beyond));
+                Rows.Page newer = new Rows.Page(List.of(), null);
+                RowChange.Hole met = holes.at(hole.key());
+                if (met != null && !met.span().isOneKey()) {
+                    beyond = met.span().endingAt(beyond).to();
+                    newer = read.apply(query.changedSince(Math.max(query.since(), met.through() + 1))
+                            .endingAt(beyond));
+                }
                 boolean goesOn = beyond.startsWith(query.prefix())
                         && Long.compareUnsigned(Keys.position(beyond), query.lastPosition()) <= 0;
-                return new Rows.Page(List.of(), goesOn ? beyond : null);
+                return new Rows.Page(
+                        newer.versions().stream()
+                                .filter(version -> query.takes(version.commit(), version.value() == null))
+                                .toList(),
+                        newer.resume() == null && goesOn ? beyond : newer.resume());
             }
         }
     }

@@ -102,6 +102,22 @@ public interface Rows {
                     since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, wanted, key, backwards);
         }
 
+        public Query changedSince(long timestamp) {
+            return new Query(
+                    timestamp,
+                    until,
+                    before,
+                    from,
+                    prefix,
+                    lastPosition,
+                    limit,
+                    bytes,
+                    keysOnly,
+                    wanted,
+                    end,
+                    backwards);
+        }
+
         /** Whether a key belongs in the page, given its newest version below {@link #before}. */
         public boolean takes(long commit, boolean isDeletion) {
             return (since == 0 ? !isDeletion : commit >= since) && (until == 0 || commit < until);

@@ -340,7 +340,8 @@ final class Pass {
         public void skipped(KeyGap lost) {
             Span span = Span.of(new Range(lost.getFirst(), lost.getLast()));
             if (!SweepPlans.isRule(plan.getTask())) {
-                report.setFailure("no replica has a sound copy of some of " + KeyText.of(span));
+                report.setFailure("it passed over the keys of which no replica has a sound copy, such as some of "
+                        + KeyText.of(span));
             }
         }
 

@@ -254,17 +254,22 @@ public final class Scans {
                 request.getScan().getEnd(),
                 request.getScan().getBackwards());
         Response.Builder response = Response.newBuilder();
+        Consumer<Span> gap = lost -> response.addGapsBuilder()
+                .setFirst(lost.positions().first())
+                .setLast(lost.positions().last());
         Rows.Page page = skipped.readAround(
                 query,
+                rows.holes(),
                 asked -> {
                     Rows.Page found = Sweeping.changes(rows, valueless, asked);
                     return changes.getFilter().getUndo()
-                            ? Undoing.of(found, rows, changes.getSince(), bytes, hidden)
+                            ? Undoing.of(found, rows, changes.getSince(), bytes, hidden, hole -> {
+                                var _ = skipped.metBy(hole);
+                                gap.accept(Span.of(hole.key()));
+                            })
                             : found;
                 },
-                lost -> response.addGapsBuilder()
-                        .setFirst(lost.positions().first())
-                        .setLast(lost.positions().last()));
+                gap);
         ByteString resume = end != null && isBefore(end, page.resume()) ? end : page.resume();
         for (Version version : page.versions()) {
             if (!changes.getFilter().getUndo() && hidden.test(version)) {
