@@ -23,7 +23,7 @@ By reading, nodes of 0.5.0 already understand such configurations, so this has n
 
 The design study's model of the bench got shared votes and these steps. It found the three losses above within 15,000 random runs each.
 With the final rule it found none in 16 million runs, with three or five voters and old and emptied disks, nor in a search of 63 million states that starts on the bench. It has one shared vote at a time.
-`MoveVotesFaultsTest`, `SeatingTest` and `SharedVoteTest` have the scripted cases.
+`MoveVotesFaultsTest`, `VoteSharingTest` and `SharedVoteTest` have the scripted cases.
 
 ## What is left
 

@@ -207,12 +207,12 @@ final class Mover {
         List<Integer> voters = replica.raft().configuration().getVotersList();
         List<Integer> learners = replica.raft().configuration().getLearnersList();
         List<Integer> missing = without(wanted, voters);
-        Seating seating = seating(replica, leader, placement);
-        Optional<Configuration> parted = seating.before().getSharedVotesCount() == 0
+        VoteSharing sharing = sharing(replica, leader, placement);
+        Optional<Configuration> parted = sharing.before().getSharedVotesCount() == 0
                 ? Optional.empty()
-                : seating.parted().filter(next -> Votes.areMajority(next, leader::isHealthy));
+                : sharing.parted().filter(next -> Votes.areMajority(next, leader::isHealthy));
         if (!missing.equals(learners)) {
-            reconfigure(replica, leader, placement, seating.of(voters), missing);
+            reconfigure(replica, leader, placement, sharing.of(voters), missing);
         } else if ((!missing.isEmpty() || voters.size() > wanted.size() || parted.isPresent())
                 && replicas.absentees.needsBench(replica.raft().configuration(), leader)) {
             return;
@@ -230,7 +230,7 @@ final class Mover {
                                 .filter(voter -> voter != context.self())
                                 .findFirst()
                                 .ifPresent(promoted::remove);
-                        reconfigure(replica, leader, placement, seating.of(promoted), without(missing, promoted));
+                        reconfigure(replica, leader, placement, sharing.of(promoted), without(missing, promoted));
                     });
         } else if (voters.size() > wanted.size()) {
             shrink(replica, leader, placement, wanted);
@@ -246,8 +246,8 @@ final class Mover {
         }
     }
 
-    private Seating seating(Replica replica, Leader leader, Placement placement) {
-        return new Seating(replica.raft().configuration(), wanted(placement), context.layout, leader::isHealthy);
+    private VoteSharing sharing(Replica replica, Leader leader, Placement placement) {
+        return new VoteSharing(replica.raft().configuration(), wanted(placement), context.layout, leader::isHealthy);
     }
 
     /** Groups in use leave a fit node one at a time, so that the successor can say when it has enough to do. */
@@ -271,7 +271,7 @@ final class Mover {
             int leaving = Collections.min(
                     others, Comparator.comparing(leader::isHealthy).thenComparingLong(leader::lastSignOf));
             List<Integer> rest = without(voters, List.of(leaving));
-            Configuration next = seating(replica, leader, placement).of(rest);
+            Configuration next = sharing(replica, leader, placement).of(rest);
             if (Votes.areMajority(next, leader::isHealthy) && !mayNeedItsRows(replica, leader, rest)) {
                 reconfigure(replica, leader, placement, next, List.of());
             }

@@ -11,13 +11,13 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Nodes 1 and 4 are on one machine, as are 2 and 5, and 3 and 6. */
-class SeatingTest {
+class VoteSharingTest {
     private static final Configuration HOME =
             Configuration.newBuilder().addAllVoters(List.of(1, 2, 3)).build();
 
     private final Layout layout = new Layout();
 
-    SeatingTest() {
+    VoteSharingTest() {
         Table.Builder table = Table.newBuilder().setVersion(1);
         for (int id = 1; id <= 7; id++) {
             table.addMembers(Member.newBuilder()
@@ -55,7 +55,7 @@ class SeatingTest {
         assertThat(Votes.of(towards(moving, 1, 3, 7).parted().orElseThrow())).hasSize(4);
     }
 
-    private Seating towards(Configuration before, Integer... wanted) {
-        return new Seating(before, List.of(wanted), layout, _ -> true);
+    private VoteSharing towards(Configuration before, Integer... wanted) {
+        return new VoteSharing(before, List.of(wanted), layout, _ -> true);
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.NullMarked;
  * of its own, the two would have half of four votes, and they are often in one zone, on one machine or in one process.
  */
 @NullMarked
-record Seating(Configuration before, List<Integer> wanted, Layout layout, Predicate<Integer> isHealthy) {
+record VoteSharing(Configuration before, List<Integer> wanted, Layout layout, Predicate<Integer> isHealthy) {
     private enum Nearness {
         APART,
         ZONE,
