@@ -8,4 +8,4 @@
 
 **Fix.** The last second's beats say that they are about to end.
 
-**Test.** `BenchEvidenceTest.nodesThatShareNoGroupAnyMoreDoNotCallEachOtherSilent` saw four nodes accused without the fix. The tester's script is a race, so its pass proves little.
+**Test.** `BenchEvidenceTest.nodesThatShareNoGroupAnyMoreDoNotCallEachOtherSilent` saw four nodes accused without the fix. The tester's script gave no verdict in its one run since, as a node counted as down or slow on the busy machine. So it is not shown that no third forward is left, and that stays a known issue.
