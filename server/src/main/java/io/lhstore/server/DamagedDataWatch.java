@@ -16,8 +16,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes {@link DamagedData} once the cluster has all that it held. It has a thread of its own, since all the node's
- * others may be waiting for the room that this gives back.
+ * Deletes {@link DamagedData} once the cluster has all that it held, and notes in the folder whether others have its data.
+ * It has a thread of its own, since all the node's others may be waiting for the room that this gives back.
  */
 final class DamagedDataWatch implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DamagedDataWatch.class);
@@ -38,11 +38,15 @@ final class DamagedDataWatch implements AutoCloseable {
     }
 
     /** It never waits. Nothing is queued either, since what the node knew a while ago may no longer hold. */
-    void review(Refill refill) {
+    void review(Refill refill, boolean isReplicated) {
         if (isBusy.compareAndSet(false, true)) {
             thread.execute(() -> {
                 try {
-                    reviewNow(refill);
+                    try {
+                        reviewNow(refill);
+                    } finally {
+                        folder.setReplicated(isReplicated);
+                    }
                     hasFailed = false;
                 } catch (IOException e) {
                     if (!hasFailed) {

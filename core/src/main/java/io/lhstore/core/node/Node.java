@@ -284,6 +284,18 @@ public final class Node {
         return inspection.describe(what);
     }
 
+    /** Whether each group that the table has here is also on a node that it calls up. */
+    public boolean isReplicated() {
+        return isMember()
+                && replicas.all().stream()
+                        .map(replica -> context.layout.placement(replica.group()))
+                        .allMatch(placement -> placement == null
+                                || placement.getReplicasList().stream()
+                                        .filter(id -> id != context.self())
+                                        .map(context.layout::member)
+                                        .anyMatch(other -> other != null && other.getState() == Member.State.UP));
+    }
+
     public Refill refill() {
         boolean isMember = membership.isMember();
         return new Refill(
