@@ -43,11 +43,11 @@ import java.util.List;
  * out at {@link #flush}. After any exception it must not be used again.
  */
 public final class Node {
-    private final Context context;
+    final Context context;
     private final OracleWatch oracleWatch;
     private final BucketServices bucketServices;
     private final Dispatcher dispatcher;
-    private final Replicas replicas;
+    final Replicas replicas;
     private final Admission admission;
     private final Directory directory;
     private final Router router;
