@@ -10,4 +10,4 @@
 
 **Test.** `KeptDeletionsTest.aPageOfAnOldSnapshotEndsAfterSoManySearchesOfHistories`. On a real node, the slowest read after 600 rounds of writes then took 1.5 s.
 
-**Cost.** Up to ten times as many round trips where nearly all keys are newer than the snapshot.
+**Cost.** Up to ten times as many round trips where nearly all keys have been written several times since the snapshot.

@@ -73,7 +73,17 @@ class BoundedWorkTest extends Script {
         lockAll();
 
         assertThat(await(list(snapshot, false, 1))).containsExactly(Map.entry("log/0", "first"));
-        assertThat(passed()).isBetween(1L, (long) SLICE_KEYS);
+        assertThat(passed()).isBetween(1L, 16L * SLICE_KEYS);
+    }
+
+    @Test
+    void aListingEndsInOnePageThoughAppendsAreUnderWay() {
+        Request.Builder listing =
+                request("log/", timestamp()).setScan(Request.Scan.newBuilder().setPrefix(ROW));
+        long start = timestamp();
+        COLUMNS.subList(0, 10 * SLICE_KEYS).forEach(column -> send(prewrite(column, start, COLUMNS.getFirst(), "v")));
+
+        assertThat(send(listing).getResume()).isEmpty();
     }
 
     @ParameterizedTest

@@ -212,6 +212,9 @@ class KeptDeletionsTest {
         long snapshot = ++clock;
         writeAll(0, 3000, i -> version(item(i), snapshot + 1, "newer"));
         rows.flush();
+        assertThat(rows.scan(ROW, ROW, -1, snapshot, 10, 1 << 20).resume()).isNull();
+        writeAll(0, 3000, i -> version(item(i), snapshot + 3, "newest"));
+        rows.flush();
 
         assertThat(rows.scan(ROW, ROW, -1, snapshot, 10, 1 << 20)).isEqualTo(new Rows.Page(List.of(), item(1000)));
     }

@@ -27,13 +27,16 @@ import org.jspecify.annotations.NullMarked;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Waits until no lock is in one page's way, and the rows show the page's snapshot. A listing's page ends with its first
- * slice of the leader's memory, so it costs little however many locks its row has.
+ * Waits until no lock is in one page's way, and the rows show the page's snapshot. A listing's page ends with the first
+ * slice of the leader's memory for which it waits, or else after a few, so it costs little however many locks its row has.
  */
 @NullMarked
 final class PageLocks {
     /** A lock that has lasted this long has its primary in a bucket without a quorum, or a very slow owner. */
     private static final int UNDECIDED_MILLIS = 10_000;
+
+    /** With fewer, a listing could pass new keys more slowly than they are appended, and never end. */
+    private static final int SLICES_PER_LISTING = 16;
 
     /**
      * What may be read.
@@ -55,6 +58,7 @@ final class PageLocks {
 
     private final Set<ByteString> undecided = new TreeSet<>(Keys.ORDER);
     private Batch newest = Batch.PAST;
+    private int slicesLeft = SLICES_PER_LISTING;
 
     /** The call must have left its read mark. */
     PageLocks(Context context, Cells cells, Call call, Consumer<Cleared> then) {
@@ -86,7 +90,7 @@ final class PageLocks {
         cells.search(span, request.getScan().getBackwards(), call, slice -> {
             if (!isClear(slice)) {
                 return false;
-            } else if (slice.rest() != null && !listing) {
+            } else if (slice.rest() != null && (!listing || --slicesLeft > 0)) {
                 return true;
             }
             Cleared cleared = without(slice.rest());
@@ -142,6 +146,7 @@ final class PageLocks {
             call.reply(Response.Code.RETRY, String.valueOf(locked.describeLock(context.now())));
             return false;
         }
+        slicesLeft = 0;
         Cell awaited = locked;
         Span rest = slice.sought();
         cells.afterUnlock(

@@ -29,7 +29,7 @@ import org.rocksdb.RocksDBException;
 public final class Scans {
     private static final int KEYS_PER_PAGE = 10_000;
 
-    /** A key that is newer than the snapshot takes a search of its history, with up to dozens of lookups. */
+    /** A key with several versions above the snapshot takes a search of its history, with up to dozens of lookups. */
     private static final int SEARCHES_PER_PAGE = 1000;
 
     /** More would make the reads of transactions queue behind them. */
@@ -199,8 +199,10 @@ public final class Scans {
             }
             boolean wanted = query.wanted().test(key);
             Stored newest = !wanted ? null : isStaged ? reader.newest(key) : new Stored(key, stored.value());
-            Stored version = reader.around(newest, query.before()).before();
-            searches += newest != null && newest.commit() >= query.before() ? 1 : 0;
+            VersionReader.Around around = reader.around(newest, query.before());
+            Stored version = around.before();
+            Stored next = around.after();
+            searches += newest != null && next != null && next.commit() < newest.commit() ? 1 : 0;
             if (run != null) {
                 run.pass(key, wanted && liveUntil(newest) < query.before());
             }
