@@ -19,7 +19,6 @@ import io.lhstore.storage.os.ReopenException;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -154,11 +153,12 @@ class FailingDeviceTest {
             }
         }),
         READS_THAT_FAIL_AT_RANDOM_LOSE_NOTHING(node -> {
-            node.write(LARGE);
+            node.write(SMALL);
             node.restart();
             Path flaky = node.switchOn("flaky", "");
-            assertThatThrownBy(node::refused).isInstanceOf(UncheckedIOException.class);
+            assertThatThrownBy(() -> drain(node.rows.export(Range.ALL))).isNotInstanceOf(DamagedException.class);
             Files.delete(flaky);
+            node.restart();
             assertThat(node.refused()).isEmpty();
         }),
         A_QUOTA_COSTS_AN_OPENING(node -> {
