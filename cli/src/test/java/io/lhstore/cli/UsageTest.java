@@ -61,7 +61,7 @@ class UsageTest {
     void aClusterThatDoesNotAnswerIsExitCode3() {
         cli.run("get", "a", "--timeout", "500ms").fails(3);
         cli.piped("{\"row\":\"a\",\"value\":\"b\"}", "import", "-", "--timeout", "500ms")
-                .fails(3, "before line 1 was imported");
+                .fails(3, "nothing was imported");
     }
 
     @Test
