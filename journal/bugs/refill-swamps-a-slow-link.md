@@ -13,3 +13,6 @@ Both ends also count another copy's progress on the same link as a sign of life.
 **Test.** `LatePartsTest.aPartThatWaitsOnASlowLinkIsSentOnce` and `aLostPartIsSentAgain`. On real nodes the refill then took 55 s and 314 MB, and at 10 Mbit/s 262 s and 317 MB.
 
 **Cost.** A part that is really lost is sent again after 1.4 s, in place of 0.7 s.
+
+**Still open.** A model tester of this fix found that one part which takes over about 3.5 s counts as silence, since its probe waits behind it. So values of 8 MB are never copied over 20 Mbit/s, as in 0.5.0.
+Both ends need a patience that grows. The script `slow-refill.sh` shows it.
