@@ -25,9 +25,12 @@ The design study's model of the bench got shared votes and these steps. It found
 With the final rule it found none in 16 million runs, with three or five voters and old and emptied disks, nor in a search of 63 million states that starts on the bench. It has one shared vote at a time.
 `MoveVotesFaultsTest`, `VoteSharingTest` and `SharedVoteTest` have the scripted cases.
 
+At first the advice of `status` still counted voters. In one random run of 400 it then said "electing a leader" of a group that needed `node trust`. It now counts votes.
+That group was growing, and a shared vote had kept it at four. So a group first gets all its new votes.
+
 ## What is left
 
 - A change in the number of replicas passes through an even number of votes, and ends a bench. So does a move that comes to keep both sharers. Three could become five through two shared votes that are parted at once. That was not built or modelled.
 - Beside a benched node, the newcomer is one of the pair. If it is lost for good, the bucket waits as for any of the pair.
-- `status` counts voters and not votes, so it can misjudge a group that is in that step.
+- How many nodes may still fail, `status` counts by voters and not votes, so it can be off during that step.
 - While a vote is shared, entries and rounds go to all voters at once. Speed was not measured.

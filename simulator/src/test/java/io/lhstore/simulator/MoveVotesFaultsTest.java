@@ -1,6 +1,7 @@
 package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.MILLI;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -10,6 +11,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,27 @@ class MoveVotesFaultsTest extends BenchScript {
                 });
 
         assertAMajorityServesWithout(dead);
+    }
+
+    @Test
+    void statusAdvisesTrustIfAnotherRestartsAsThatZoneIsLost() {
+        zones = 3;
+        start(6, 1);
+        put("k/", "kept");
+        Host outgoing = followers(0).getFirst();
+        Host restarting = followers(0).getLast();
+        Hold<RaftMessage> promotion = holdStep(step -> step.getVotersCount() == 4);
+        drain(outgoing);
+        until("the learner is promoted", promotion::hasCaught);
+        List<Host> zone = in(outgoing.self().getZone(), cluster.hosts());
+        zone.forEach(Host::crash);
+        restart(List.of(restarting));
+        promotion.stopCatching();
+        seconds(5);
+
+        List<String> problems = status().problems();
+        zone.forEach(Host::start);
+        assertThat(problems).anyMatch(problem -> problem.contains("bucket 0") && problem.contains("node trust"));
     }
 
     @KnownIssue("a majority serves")

@@ -56,7 +56,9 @@ record VoteSharing(Configuration before, List<Integer> wanted, Layout layout, Pr
     private Optional<List<Integer>> voteFor(int newcomer, List<List<Integer>> votes) {
         return votes.stream()
                 .filter(vote -> nearness(newcomer, vote) == Nearness.PROCESS
-                        || (votes.size() % 2 == 1 && Collections.disjoint(vote, wanted)))
+                        || (votes.size() % 2 == 1
+                                && votes.size() >= wanted.size()
+                                && Collections.disjoint(vote, wanted)))
                 .max(Comparator.comparing((List<Integer> vote) -> nearness(newcomer, vote))
                         .thenComparing(this::nearnessOfNewcomers, Comparator.reverseOrder())
                         .thenComparing(vote -> !vote.stream().allMatch(isHealthy)));

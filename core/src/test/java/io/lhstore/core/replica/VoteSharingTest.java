@@ -47,6 +47,12 @@ class VoteSharingTest {
     }
 
     @Test
+    void aGroupThatGrowsGetsItsNewVotesFirst() {
+        assertThat(Votes.of(towards(HOME, 1, 2, 4, 5, 7).of(List.of(1, 2, 3, 7))))
+                .hasSize(4);
+    }
+
+    @Test
     void sharersArePartedOnlyIfBothAreToStay() {
         Configuration moving = towards(HOME, 1, 2, 7).of(List.of(1, 2, 3, 7));
 

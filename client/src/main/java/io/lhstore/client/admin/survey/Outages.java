@@ -2,6 +2,7 @@ package io.lhstore.client.admin.survey;
 
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Member;
@@ -13,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
 /** Says why groups have no leader, and gathers the nodes about which they wait for an operator's word. */
@@ -55,11 +57,12 @@ public final class Outages {
 
     public String whyNoLeader(int group, Configuration configuration, List<Integer> down, List<Integer> unproven) {
         List<Integer> voters = configuration.getVotersList();
-        int majority = voters.size() / 2 + 1;
-        int up = voters.size() - down.size();
+        int majority = Votes.of(configuration).size() / 2 + 1;
+        ToIntFunction<List<Integer>> upWithout =
+                others -> Votes.count(configuration, id -> !down.contains(id) && !others.contains(id));
         List<Integer> emptied =
                 voters.stream().filter(id -> replicas.isEmptied(group, id)).toList();
-        if (voters.size() - emptied.size() < majority) {
+        if (!Votes.areMajority(configuration, id -> !emptied.contains(id))) {
             majorityLost = true;
             return "a majority is lost, since " + replicas.nodes(emptied)
                     + " came back empty. It waits rather than serve"
@@ -69,7 +72,7 @@ public final class Outages {
         if (down.stream().anyMatch(late::contains)) {
             return "no node that answered is the leader. It may be one that did not answer in time.";
         }
-        if (up < majority) {
+        if (upWithout.applyAsInt(List.of()) < majority) {
             return "unavailable, with a majority of the replicas down. Start " + replicas.nodes(down) + "." + IF_GONE;
         }
         List<Integer> blank = voters.stream()
@@ -81,7 +84,7 @@ public final class Outages {
                 .filter(id -> down.contains(id) && !isRemoved(id))
                 .sorted()
                 .toList();
-        if (!absent.isEmpty() && up - blank.size() >= majority) {
+        if (!absent.isEmpty() && upWithout.applyAsInt(blank) >= majority) {
             needed.addAll(absent);
             if (!lost.containsAll(absent)) {
                 return awaitPair(absent);
@@ -114,7 +117,10 @@ public final class Outages {
                     + replicas.nodes(doubted) + " restarted, and a restarted disk could be an old copy that lacks"
                     + " commits too. If one is, stop its node and see `lhstore recover`. Only" + trust(doubted);
         }
-        if (mayElect || up - emptied.size() > majority || down.isEmpty() || (blank.isEmpty() && doubted.isEmpty())) {
+        if (mayElect
+                || upWithout.applyAsInt(emptied) > majority
+                || down.isEmpty()
+                || (blank.isEmpty() && doubted.isEmpty())) {
             List<Integer> copying =
                     voters.stream().filter(id -> replicas.isCopying(group, id)).toList();
             return (copying.isEmpty()
@@ -122,7 +128,7 @@ public final class Outages {
                             : "waiting for a snapshot to reach " + replicas.nodes(copying))
                     + ". If this lasts, check the disks and the network between the nodes.";
         }
-        if (up - blank.size() < majority || doubted.isEmpty()) {
+        if (upWithout.applyAsInt(blank) < majority || doubted.isEmpty()) {
             refillWaits |= !emptied.isEmpty();
             return "waiting under the restart rule: " + replicas.nodes(blank)
                     + " came back empty or needs a snapshot, so "
@@ -161,12 +167,13 @@ public final class Outages {
         List<Integer> pair = configuration.getBench().getPairList();
         boolean pairSuffices = configuration.getBench().getPhase() == Bench.Phase.BENCHED
                 && pair.stream().allMatch(id -> intact.contains(id) || isCaught(id))
-                && (intact.containsAll(pair) || pair.stream().anyMatch(proven::contains));
-        int majority = voters.size() / 2 + 1;
+                && (intact.containsAll(pair)
+                        || Votes.count(configuration, id -> pair.contains(id) && proven.contains(id)) > 0);
+        int majority = Votes.of(configuration).size() / 2 + 1;
         return pairSuffices
-                || proven.size() >= majority
+                || Votes.areMajority(configuration, proven::contains)
                 || (!layout.areTooFew(group, voters.size())
-                        && (intact.size() > majority || intact.size() == voters.size()));
+                        && (Votes.count(configuration, intact::contains) > majority || intact.size() == voters.size()));
     }
 
     private String trust(List<Integer> doubted) {
