@@ -15,4 +15,14 @@ The host was busy during the first pair. All crawls held their rate, and no answ
 
 By the medians, an import takes 2.5 times as long. That is the price of [deleting its own commit protocol](bugs/import-undoes-later-commit.md). At this rate the crawl shows no difference. Its highest rate was not searched for.
 
-**Not timed:** queues and indexes, backward listings, `backup --since`, `import --finish`, a standby's lag, and recoveries that repeat many deletions.
+The same, after the fixes of crashes and hangs:
+
+| | 0.5.0 | 0d9df31c |
+|---|---|---|
+| `import`, seconds | 9.9, 4.1, 4.4 | 12.6, 11.3, 13.2 |
+| `crawl`, p50 in ms | 4.9, 4.5, 4.3 | 4.3, 4.5, 4.7 |
+| `crawl`, p99 in ms | 17.0, 12.0, 11.4 | 11.3, 12.0, 12.7 |
+
+Here an import takes 2.9 times as long, and the crawl again shows no difference. The two series ran on different machines, so they don't tell whether these fixes added to the import's cost.
+
+**Not timed:** moves, slow serializable transactions, queues and indexes, backward listings, `backup --since`, `import --finish`, a standby's lag, and recoveries that repeat many deletions.
