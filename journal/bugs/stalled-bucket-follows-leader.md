@@ -19,11 +19,12 @@ Of equal copies, the plan takes the leader's, and then a voter's. To let a follo
 A second sound voter of five that is elected after the plan stalled it too, and running `recover` again did not help. Such a leader has committed nothing, and now makes the host campaign once that has its whole log.
 An ordinary hand-over waits for a commit, so it would not do.
 
-**Still open:** a learner that is strictly ahead is the host, and a voter is elected after the plan. A learner can't campaign, and no other node may be told to rebuild. Stopping the leader for a few seconds ends the stall.
+A learner that is strictly ahead may be the host too. It can't campaign, and no other node may be told to rebuild. So the leader steps down into the next term, and tells the learner of that term.
+The learner then follows nobody, and rebuilds before the next election. If it misses that moment, the next leader does the same. To step down in silence would not do: the node's beats stand in for a leader's word.
 
 ## Test
 
-`LossesTest` chose the learner without the fix, and the seed failed. `StalledBucketTest` has the voter's case, which fails without its fix, and the learner's, which is expected to fail.
+`LossesTest` chose the learner without the fix, and the seed failed. `StalledBucketTest` has the voter's case and the learner's. Each fails without its fix.
 
 ## Cost
 

@@ -208,11 +208,20 @@ public final class Leader {
         finishHandOver();
     }
 
-    /** A leader that has committed nothing serves nobody, so it need not wait for a commit to make that voter campaign. */
+    /**
+     * A leader that has committed nothing serves nobody, so it need not wait for a commit to make that node campaign. A
+     * learner can't, so both then enter a term that has no leader.
+     */
     public void makeWayFor(int node) {
         Progress progress = members.progress(node);
-        if (!isCurrent() && progress != null && progress.voter && progress.match.any == log.last()) {
+        if (isCurrent() || progress == null || progress.match.any != log.last()) {
+            return;
+        }
+        if (progress.voter) {
             sendTakeOver(progress);
+        } else {
+            raft.adopt(raft.term() + 1);
+            raft.sendAfterSync(node, raft.message(Kind.NEWER_TERM));
         }
     }
 

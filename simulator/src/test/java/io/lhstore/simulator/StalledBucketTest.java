@@ -3,7 +3,6 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.admin.Recovery;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
@@ -66,7 +65,7 @@ class StalledBucketTest extends Script {
         assertThat(get(KEY)).isEqualTo("kept");
     }
 
-    @KnownIssue("the recovery goes on")
+    @Test
     void soDoesOneWhoseSurvivorIsALearner() {
         Host learner = addNode();
         Hold<RaftMessage> acks =
@@ -87,17 +86,12 @@ class StalledBucketTest extends Script {
         assertThat(survivorOf(plan)).isSameAs(learner);
         Hold<RaftMessage> outvoted = holdOfChild(StalledBucketTest::isVote).to(learner.port());
         votes.stopCatching();
-        Host rival = awaitRivalOf(learner);
+        awaitRivalOf(learner);
         outvoted.stopCatching();
 
-        boolean wentOn = getsPastSealing(plan);
-        rival.crash();
-        seconds(5);
-        rival.start();
+        assertThat(getsPastSealing(plan)).as("the recovery goes on").isTrue();
         rescuer.await(plan);
         assertThat(get(KEY)).isEqualTo("kept");
-
-        assertThat(wentOn).as("the recovery goes on").isTrue();
     }
 
     private Host addNode() {
@@ -133,11 +127,10 @@ class StalledBucketTest extends Script {
         return cluster.host(plan.losses().getLast().survivor());
     }
 
-    private Host awaitRivalOf(Host survivor) {
+    private void awaitRivalOf(Host survivor) {
         List<Integer> rivals =
                 sound.stream().filter(voter -> voter != survivor).map(this::id).toList();
         eventually("it follows another", () -> rivals.contains(leaderKnownTo(survivor)));
-        return cluster.host(leaderKnownTo(survivor));
     }
 
     private static int leaderKnownTo(Host host) {

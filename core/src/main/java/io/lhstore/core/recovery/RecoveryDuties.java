@@ -21,7 +21,6 @@ import io.lhstore.protocol.wire.RecoveryReport;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.StrandedTransaction;
-import io.lhstore.raft.Leader;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -122,7 +121,7 @@ public final class RecoveryDuties {
             case SEALING -> {
                 // Any later, and its ancestor's rebuilding could give it back a majority that has not been sealed.
                 rebuilder.rebuildBuckets(LostGroup::getStalled);
-                plan.getGroupsList().stream().filter(LostGroup::getStalled).forEach(this::makeWayForHost);
+                plan.getGroupsList().stream().filter(LostGroup::getStalled).forEach(rebuilder::makeWayForHost);
                 rebuilder.lostBuckets().forEach(lost -> findings.done.add(Range.of(lost.getGroup(), lost.getLevel())));
                 forEachLed(locks::seal);
             }
@@ -133,18 +132,6 @@ public final class RecoveryDuties {
             case SEARCHING -> search();
             case SETTLING -> forEachLed((bucket, service) -> locks.settle(bucket, service, findings));
             case DONE, UNRECOGNIZED -> {}
-        }
-    }
-
-    /** A stalled bucket may have elected this node since the plan, and its host rebuilds nothing while it follows a leader. */
-    private void makeWayForHost(LostGroup stalled) {
-        Replica replica = replicas.find(stalled.getGroup());
-        if (replica == null || stalled.getHost() == context.self()) {
-            return;
-        }
-        Leader leader = replica.raft().leading();
-        if (leader != null && replica.raft().lastIndex() < plan.getFirstIndex()) {
-            leader.makeWayFor(stalled.getHost());
         }
     }
 

@@ -80,6 +80,19 @@ public final class Rebuilder {
                         || 2 * voters.stream().filter(leader::isHealthy).count() > voters.size());
     }
 
+    /** A stalled bucket may have elected this node since the plan, and its host rebuilds nothing while it follows a leader. */
+    public void makeWayForHost(LostGroup stalled) {
+        Replica replica = replicas.find(stalled.getGroup());
+        if (replica == null || stalled.getHost() == context.self()) {
+            return;
+        }
+        Leader leader = replica.raft().leading();
+        if (leader != null && replica.raft().lastIndex() < first) {
+            leader.makeWayFor(stalled.getHost());
+            replica.advance();
+        }
+    }
+
     /** Without those whose survivor no longer has what the operator was shown, as after the loss of this disk too. */
     public List<LostGroup> lostBuckets() {
         Map<Integer, LostGroup> buckets = new TreeMap<>();
