@@ -11,11 +11,12 @@ Clearing the mark at every release lost: it would open a bucket that had lost it
 
 **Test.** `RestoreFaultsTest.aRestoreThatIsAbandonedAfterARecoveryLeavesAnEmptyClusterThatServes` and `soItDoesIfTheControlGroupWasLostToo` fail without the fix. `aRangeThatHadLostItsDataAwaitsItAfterAWholeRestoreIsStartedOverAndAbandoned` guards the other side.
 
-**Still open.** In two cases the bucket stays closed until `recover --open-empty`, since it can't tell that it had no keys:
+**A bucket without a survivor** has no step that says whether it served. So from feature level 6, the restore's record in the table keeps that a round found every bucket empty and none lost. `soItDoesIfTheBucketHadNoSurvivor` fails without that.
+If another range had lost its data before the restore, or the bucket is lost before its first closing, nothing is recorded, and it stays closed.
 
-- The restore is abandoned before it has closed all buckets again. A rebuilt control group may have forgotten that the restore had opened, and only that closing shows it. `soItDoesBeforeTheRestoreHasClosedTheBucketsAgain` is expected to fail.
-- The bucket had no survivor, so nothing says whether it had lost its data before the restore. `soItDoesIfTheBucketHadNoSurvivor` is expected to fail.
+**Still open.** If the restore is abandoned before it has closed all buckets again, a rebuilt bucket stays closed until `recover --open-empty`. A rebuilt control group may have forgotten that the restore had opened, and only that closing shows it.
+`soItDoesBeforeTheRestoreHasClosedTheBucketsAgain` is expected to fail. A fix would finish the closing before it undoes the restore, which takes another phase.
 
 The tester also saw once that a refill's count includes the keys that it leaves out for a later `delete`. The loader counts what it sends. That is unchanged.
 
-**Cost.** Two bytes in a step.
+**Cost.** Two bytes in a step, and two in the table.

@@ -431,7 +431,7 @@ class RestoreFaultsTest extends Script {
         assertServesNothingButNewKeys();
     }
 
-    @KnownIssue("the bucket serves")
+    @Test
     void soItDoesIfTheBucketHadNoSurvivor() {
         controlNodes = 3;
         replicas = 1;

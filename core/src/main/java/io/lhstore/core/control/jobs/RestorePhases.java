@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes a restore to its next phase once every bucket of its ranges has reported the step of the present one. */
 final class RestorePhases implements JobKind {
     private static final String REBUILT = "a bucket was recovered during the restore";
+    private static final int FOUND_EMPTY_LEVEL = 6;
 
     private final Layout layout;
     private final ObserverCatalog catalog;
@@ -48,6 +49,7 @@ final class RestorePhases implements JobKind {
         final RangeSet stepped = new RangeSet();
         final RangeSet settled = new RangeSet();
         final Set<Kind> kinds = EnumSet.noneOf(Kind.class);
+        boolean allServed = true;
         boolean asking;
         boolean oracleShowsNone;
         long timestamp;
@@ -68,6 +70,7 @@ final class RestorePhases implements JobKind {
         if (fact.hasRestore() && fact.getRestore().getRound() == hearing.round && Groups.isBucket(fact.getGroup())) {
             Kind kind = fact.getRestore().getKind();
             hearing.kinds.add(kind);
+            hearing.allServed &= fact.getRestore().getServed();
             standby.hear(fact.getGroup(), fact.getRestore(), Range.of(fact.getGroup(), fact.getLevel()));
             if (kind != Kind.CLOSED && !fact.getRestore().hasCopy()) {
                 hearing.settled.add(Range.of(fact.getGroup(), fact.getLevel()));
@@ -85,7 +88,8 @@ final class RestorePhases implements JobKind {
 
     @Override
     public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
-        RestorePlan.Builder plan = job.getRestoreBuilder().clearPhase().clearTimestamp();
+        RestorePlan.Builder plan =
+                job.getRestoreBuilder().clearPhase().clearTimestamp().clearFoundEmpty();
         if (plan.hasStandby() && catalog.observers().getObserversCount() > 0) {
             return "a standby gets its observers from the source: drop this cluster's own first";
         } else if (plan.hasStandby()) {
@@ -303,6 +307,8 @@ final class RestorePhases implements JobKind {
         plan.setTimestamp(hearing.timestamp).setPhase(plan.getUrl().isEmpty() ? Phase.OPENING : Phase.LOADING);
         if (plan.hasStandby()) {
             plan.getStandbyBuilder().setRecovery(RecoveryPlans.id(layout.recovery()));
+        } else if (hearing.allServed && layout.featureLevel() >= FOUND_EMPTY_LEVEL) {
+            plan.setFoundEmpty(true);
         }
         plan.getObserversList().forEach(catalog::define);
     }

@@ -113,6 +113,10 @@ public final class Restoring {
 
     /** Whether it is a whole restore, and the bucket had all its data when that began. */
     private boolean hasServedUntil(ClusterJob job) {
+        if (job.getRestore().getFoundEmpty()) {
+            // One that was rebuilt without a survivor has no step that says so.
+            return true;
+        }
         RestoreStep last = availability.step();
         return Restorations.isWhole(job.getRestore())
                 && (last.getRound() < job.getId() ? !availability.isClosed() : last.getServed() && !last.getLost());
