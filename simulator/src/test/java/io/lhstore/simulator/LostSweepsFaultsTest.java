@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
@@ -322,6 +323,31 @@ class LostSweepsFaultsTest extends LostSweepsScript {
         eventually(
                 "they leave the disks",
                 () -> KEYS.stream().map(Recorded::encode).allMatch(deleted::contains));
+    }
+
+    @Test
+    void aRepeatedDeletionGoesBeyondALostStretchAndEndsOnlyWhenThatIsBack() {
+        Hold<Request> starts = loseBucketAfter(() -> end(submit(task(Action.DELETE))));
+        seconds(10);
+        ClusterJob repeat = order(JobOrder.newBuilder()).getLast();
+        List<ByteString> keys =
+                KEYS.stream().map(Recorded::encode).sorted(Keys.ORDER).toList();
+        Span lost = Span.of(Span.of(keys.getFirst()).positions());
+        List<Host> holders =
+                cluster.layout.replicas(0).stream().map(cluster::host).toList();
+        RowChange mend = new RowChange.Mend(lost, leader(0).disk().rows().everything(lost.positions()));
+        holders.forEach(host -> host.disk().rows().rot(lost, 1));
+        Set<ByteString> deleted = watchDeletions();
+        starts.release();
+        seconds(30);
+
+        assertThat(deleted).containsAll(keys.subList(1, keys.size())).doesNotContain(keys.getFirst());
+        assertThat(reach(repeat, _ -> true).getState()).isEqualTo(State.RUNNING);
+
+        holders.forEach(host -> host.disk().rows().write(0, List.of(mend)));
+        assertThat(end(repeat).getProgress().getKeys()).isEqualTo(keys.size());
+        eventually("the last key leaves the disks", () -> deleted.contains(keys.getFirst()));
+        assertThat(values(KEYS)).containsOnly(ABSENT);
     }
 
     @Test

@@ -240,6 +240,8 @@ final class Pass {
                 : null;
     }
 
+    private record Bookmark(ByteString cursor, long keys) {}
+
     /** As a rule, a whole bucket. */
     private final class Part implements SweepStep {
         final int bucket;
@@ -252,6 +254,15 @@ final class Pass {
         long keys;
         boolean told;
         long restsUntil;
+
+        /**
+         * Where a repeated deletion first passed over lost keys. They may yet be mended, and it hides them only until it
+         * ends. So it does the rest, and then goes back to wait for them.
+         */
+        @Nullable
+        Bookmark firstLoss;
+
+        boolean wentBack;
 
         Part(int bucket, Range range) {
             this.bucket = bucket;
@@ -290,6 +301,11 @@ final class Pass {
         }
 
         @Override
+        public boolean skipsLost() {
+            return !wentBack;
+        }
+
+        @Override
         public ByteString from() {
             return cursor;
         }
@@ -308,6 +324,11 @@ final class Pass {
         public void succeeded(int more, long counted, @Nullable ByteString resume) {
             cursor = resume == null ? ByteString.EMPTY : resume;
             keys += counted;
+            if (isDone() && firstLoss != null && !wentBack) {
+                wentBack = true;
+                cursor = firstLoss.cursor();
+                keys = firstLoss.keys();
+            }
             report.setKeys(report.getKeys() + more);
             context.counters.add(Counter.SWEPT_KEYS, plan.getTask().getDryRun() ? 0 : more);
             mostKeys = Math.min(2 * mostKeys, MOST_KEYS);
@@ -339,7 +360,9 @@ final class Pass {
         @Override
         public void skipped(KeyGap lost) {
             Span span = Span.of(new Range(lost.getFirst(), lost.getLast()));
-            if (!SweepPlans.isRule(plan.getTask())) {
+            if (plan.getTask().getAgain()) {
+                firstLoss = firstLoss != null ? firstLoss : new Bookmark(cursor, keys);
+            } else if (!SweepPlans.isRule(plan.getTask())) {
                 report.setFailure("it passed over the keys of which no replica has a sound copy, such as some of "
                         + KeyText.of(span));
             }

@@ -18,6 +18,9 @@ public interface SweepStep {
     /** Whether it leaves the keys whose locks have long been undecided. */
     boolean skipsUndecided();
 
+    /** Whether it leaves the keys that no replica has, or else waits for them. */
+    boolean skipsLost();
+
     ByteString from();
 
     long lastPosition();

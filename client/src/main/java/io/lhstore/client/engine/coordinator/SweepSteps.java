@@ -158,8 +158,7 @@ final class SweepSteps {
                     .setUnhidden(task.getAgain() || deletesRefills);
             if (plan.getTallied()) {
                 scan.getFilterBuilder().setJob(step.job()).setPass(plan.getTimestamp());
-                // A deletion that is repeated hides its keys only until it ends.
-                scan.getFilterBuilder().setSkipLost(!task.getAgain());
+                scan.getFilterBuilder().setSkipLost(step.skipsLost());
             }
         }
 
