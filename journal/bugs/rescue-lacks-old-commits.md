@@ -10,4 +10,4 @@
 
 **Cost.** A flush a minute on a lightly loaded node under a hold, as without one.
 
-**Still open.** The last minute is only in the log, whose entries mean nothing without the locks in the checkpoint. One of those two is usually what was damaged, and no replay has been tried.
+**Later,** the rescue came to [replay the log](rescue-lacks-last-minute.md) too.

@@ -4,8 +4,10 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.node.LastChanges;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.LogRescue;
 import io.lhstore.storage.Rescue;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,11 +28,19 @@ public final class RescuedKeys {
      * @param losses gets a sentence for each part that is unreadable, and each reason to doubt the rest
      */
     public static long read(Path folder, Range range, Writer writer, Consumer<String> losses) throws IOException {
+        LastChanges last =
+                LogRescue.read(folder, range, gap -> losses.accept(gap + ": the last minute's commits may be missing"));
         var reader = new Rescue.Reader() {
             long newest;
 
             @Override
             public void read(Version version) throws IOException {
+                if (!last.replace(version.key())) {
+                    write(version);
+                }
+            }
+
+            void write(Version version) throws IOException {
                 if (KeyKind.of(version.key()) == KeyKind.USER) {
                     newest = Math.max(newest, version.commit());
                     writer.write(Key.decode(version.key()), ValueCodec.unpack(Objects.requireNonNull(version.value())));
@@ -39,7 +49,9 @@ public final class RescuedKeys {
 
             @Override
             public void lostValue(ByteString key) {
-                losses.accept("the value of " + Key.decode(key) + " is unreadable");
+                if (!last.replace(key)) {
+                    losses.accept("the value of " + Key.decode(key) + " is unreadable");
+                }
             }
 
             @Override
@@ -53,6 +65,14 @@ public final class RescuedKeys {
             }
         };
         Rescue.read(folder, range, reader);
+        for (Version version : last.values()) {
+            reader.write(version);
+        }
+        last.holes().forEach(hole -> reader.lostKeys(hole.span().positions()));
+        last.unsettled()
+                .filter(key -> KeyKind.of(key) == KeyKind.USER)
+                .forEach(key ->
+                        losses.accept("the last write of " + Key.decode(key) + " is left out, but may have committed"));
         return reader.newest;
     }
 }

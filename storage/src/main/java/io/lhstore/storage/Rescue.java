@@ -23,7 +23,6 @@ import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.salvage.LostKeys;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -96,12 +95,10 @@ public final class Rescue {
         }
         try {
             // A start that met the cut has written a new list, so that only the log still tells.
-            ByteBuffer progress = versions.read(State.PROGRESS);
             Path log = contents.resolve(DataFolder.LOG);
             if (format != null
                     && Disk.exists(log)
-                    && SegmentedLog.hasDroppedAfter(
-                            progress.hasRemaining() ? progress.getLong() : 0, log, format.salt())) {
+                    && SegmentedLog.hasDroppedAfter(versions.sequence(), log, format.salt())) {
                 reader.doubt("the tables are older than the start of the log");
             }
         } catch (RocksDBException | IOException e) {

@@ -62,11 +62,11 @@ import org.rocksdb.RocksDBException;
 final class RocksRows implements Rows, AutoCloseable {
     static final String INDEX = "rows";
     static final String VALUES = "values";
-    private static final String CHECKPOINTS = "checkpoints";
+    static final String CHECKPOINTS = "checkpoints";
 
     private static final Duration LONGEST_WRITE = Duration.ofSeconds(60);
 
-    /** A {@link Rescue} reads only the tables, and a hold stops the flushes that the safe point asks for. */
+    /** A {@link Rescue} may find only the tables sound, and a hold stops the flushes that the safe point asks for. */
     private static final long LONGEST_UNFLUSHED_MILLIS = 60_000;
 
     private final Disk disk;

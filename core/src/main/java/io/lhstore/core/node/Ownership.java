@@ -15,6 +15,9 @@ import java.util.Set;
 
 /** Whose the data folder is. Under any other id, a node would delete the replicas that the table has elsewhere. */
 final class Ownership {
+    /** In place of an address, for a node that only replays a folder. */
+    static final String ANYBODY = "anybody";
+
     private final String address;
     private final Context context;
     private Owner owner = Owner.getDefaultInstance();
@@ -86,7 +89,7 @@ final class Ownership {
         if (member == null) {
             throw belongsToAnother();
         }
-        if (!member.getAddress().equals(address)) {
+        if (!member.getAddress().equals(address) && !address.equals(ANYBODY)) {
             throw belongsTo(member);
         }
         return member.getId();

@@ -27,14 +27,58 @@ public final class LogEnd implements AutoCloseable {
     private static final int SLOTS = 2;
     private static final int COPIES_AT = SLOTS * LogFrame.BLOCK;
 
-    private final Path file;
+    /** What the file says before anything is written to it. */
+    record Found(Path file, long salt, long marked, long copied, int newestSlot) {
+        static Found in(Path file, long salt) throws IOException {
+            if (!Disk.exists(file) || Files.size(file) < SLOTS * LogFrame.BLOCK) {
+                throw new DamagedException(file.toString(), "is missing or cut short");
+            }
+            long marked = -1;
+            long copied = 0;
+            int newestSlot = 0;
+            try (SegmentReader in = new SegmentReader(file, salt)) {
+                for (int slot = 0; slot < SLOTS; slot++) {
+                    LogFrame next = in.frameAt((long) slot * LogFrame.BLOCK);
+                    if (next != null && next.sequence() - 1 > marked) {
+                        marked = next.sequence() - 1;
+                        newestSlot = slot;
+                    }
+                    LogFrame copy = in.frameAt(placeOfCopy(slot));
+                    copied = Math.max(copied, copy == null ? 0 : copy.sequence());
+                }
+            }
+            if (marked < 0) {
+                throw new DamagedException(file.toString(), "is unreadable");
+            }
+            return new Found(file, salt, marked, copied, newestSlot);
+        }
+
+        /** The last batch that is known to have been durable. A copy is begun only after the batch before is. */
+        long durable() {
+            return Math.max(marked, copied - 1);
+        }
+
+        /** The last batch that is known to have been begun. */
+        long begun() {
+            return Math.max(marked, copied);
+        }
+
+        /** A copy that a mark has passed may be of a torn batch, whose sequence another has taken. */
+        @Nullable
+        LogBatch copyOf(long sequence) throws IOException {
+            try (SegmentReader in = new SegmentReader(file, salt)) {
+                return sequence > marked ? in.batchAt(placeOfCopy(sequence), sequence) : null;
+            }
+        }
+    }
+
+    final Found found;
     private final long salt;
     private final Disk disk;
     private final FileChannel channel;
     private final RidingFile copies;
     private final MemorySegment block = Arena.ofAuto().allocate(LogFrame.BLOCK, LogFrame.BLOCK);
-    private long marked = -1;
-    private long copied;
+    private long marked;
     private int newestSlot;
 
     /** Durably marks that nothing is known to have been acknowledged. */
@@ -57,48 +101,17 @@ public final class LogEnd implements AutoCloseable {
     }
 
     LogEnd(Path file, Path segments, long salt, Disk disk) throws IOException {
-        this.file = file;
         this.salt = salt;
         this.disk = disk;
-        if (!Disk.exists(file) || Files.size(file) < SLOTS * LogFrame.BLOCK) {
-            throw new DamagedException(file.toString(), "is missing or cut short");
+        if (Disk.exists(file)) {
+            // The last process may have died between a write and its sync.
+            Disk.sync(file);
         }
-        // The last process may have died between a write and its sync.
-        Disk.sync(file);
-        try (SegmentReader in = new SegmentReader(file, salt)) {
-            for (int slot = 0; slot < SLOTS; slot++) {
-                LogFrame next = in.frameAt((long) slot * LogFrame.BLOCK);
-                if (next != null && next.sequence() - 1 > marked) {
-                    marked = next.sequence() - 1;
-                    newestSlot = slot;
-                }
-                LogFrame copy = in.frameAt(placeOfCopy(slot));
-                copied = Math.max(copied, copy == null ? 0 : copy.sequence());
-            }
-        }
-        if (marked < 0) {
-            throw new DamagedException(file.toString(), "is unreadable");
-        }
+        found = Found.in(file, salt);
+        marked = found.marked;
+        newestSlot = found.newestSlot;
         channel = disk.openForBlocks(file);
         copies = new RidingFile(file, segments, disk);
-    }
-
-    /** At a start: the last batch that is known to have been durable. A copy is begun only after the batch before is. */
-    long durable() {
-        return Math.max(marked, copied - 1);
-    }
-
-    /** At a start: the last batch that is known to have been begun. */
-    long begun() {
-        return Math.max(marked, copied);
-    }
-
-    /** A copy that a mark has passed may be of a torn batch, whose sequence another has taken. */
-    @Nullable
-    LogBatch copyOf(long sequence) throws IOException {
-        try (SegmentReader in = new SegmentReader(file, salt)) {
-            return sequence > marked ? in.batchAt(placeOfCopy(sequence), sequence) : null;
-        }
     }
 
     /** Before the frame is written to its segment. */

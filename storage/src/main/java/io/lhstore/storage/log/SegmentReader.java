@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the frames of one segment file, trusting none of its bytes. */
@@ -73,13 +75,19 @@ final class SegmentReader implements AutoCloseable {
 
     /** The highest sequence in any intact header from this offset on, or 0. */
     long highestSequenceFrom(long offset) throws IOException {
-        long highest = 0;
-        for (long at = offset, size = channel.size(); at < size; ) {
+        LongAccumulator highest = new LongAccumulator(Math::max, 0);
+        forEachHeaderFrom(offset, (frame, _) -> highest.accumulate(frame.sequence()));
+        return highest.get();
+    }
+
+    /** Gives each intact one with its offset. */
+    void forEachHeaderFrom(long offset, ObjLongConsumer<LogFrame> reader) throws IOException {
+        for (long at = offset, size = channel.size(); at < size; at += LogFrame.BLOCK) {
             LogFrame frame = frameAt(at);
-            highest = Math.max(highest, frame == null ? 0 : frame.sequence());
-            at += LogFrame.BLOCK;
+            if (frame != null) {
+                reader.accept(frame, at);
+            }
         }
-        return highest;
     }
 
     /** Shorter than asked at the end of the file. */

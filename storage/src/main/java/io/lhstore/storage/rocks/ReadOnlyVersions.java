@@ -42,6 +42,12 @@ public final class ReadOnlyVersions implements AutoCloseable {
         return ByteBuffer.wrap(value == null ? new byte[0] : value);
     }
 
+    /** The log batch that the tables have reached, or 0. */
+    public long sequence() throws RocksDBException {
+        ByteBuffer progress = read(State.PROGRESS);
+        return progress.hasRemaining() ? progress.getLong() : 0;
+    }
+
     @Override
     public void close() {
         rocks.close();

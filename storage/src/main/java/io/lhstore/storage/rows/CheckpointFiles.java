@@ -169,17 +169,22 @@ public final class CheckpointFiles {
         if (!name.hasRemaining()) {
             return State.CHECKPOINT.read(database, arena);
         }
-        Path path = path(name.getLong());
-        ByteBuffer bytes = arena.allocate(name.getInt()).asByteBuffer();
         try {
-            if (!Disk.exists(path)) {
-                throw new DamagedException(path.toString(), "is missing");
-            }
-            try (FileChannel file = FileChannel.open(path)) {
-                BadSectors.read(path, file, 0, bytes);
-            }
+            return readFile(folder, name, arena);
         } catch (IOException e) {
             throw failure(e);
+        }
+    }
+
+    /** The checkpoint that this value of {@link State#CHECKPOINT_FILE} names. */
+    public static ByteBuffer readFile(Path folder, ByteBuffer name, Arena arena) throws IOException {
+        Path path = path(folder, name.getLong());
+        ByteBuffer bytes = arena.allocate(name.getInt()).asByteBuffer();
+        if (!Disk.exists(path)) {
+            throw new DamagedException(path.toString(), "is missing");
+        }
+        try (FileChannel file = FileChannel.open(path)) {
+            BadSectors.read(path, file, 0, bytes);
         }
         CRC32C checksum = new CRC32C();
         checksum.update(bytes.duplicate());
@@ -195,6 +200,10 @@ public final class CheckpointFiles {
     }
 
     private Path path(long checkpoint) {
+        return path(folder, checkpoint);
+    }
+
+    private static Path path(Path folder, long checkpoint) {
         return folder.resolve(checkpoint + ".checkpoint");
     }
 
