@@ -50,6 +50,7 @@ class RescueCommandTest {
                         .nodes(replicas)
                         .replicas(replicas)
                         .buckets(1)
+                        .retention(Duration.ofHours(1))
                         .set(Map.of("checkpoint-bytes", "1MiB")));
         Cli cli = new Cli(folder, cluster.addresses());
         cli.piped("put a old\nput b old\ncommit\n", "txn").ok();
