@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
@@ -28,7 +29,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A node's share in backups and restores. Each errand has a thread, for as long as somebody keeps asking about it. */
-public final class NodeErrands {
+public final class NodeErrands implements AutoCloseable {
     /** Each holds up to 20 MiB. */
     private static final int MOST_PARTS = 6;
 
@@ -46,6 +47,11 @@ public final class NodeErrands {
 
     /** By their timeout in milliseconds. That of 0 has the default one, and stays open. */
     private final Map<Long, Store> stores = new ConcurrentHashMap<>();
+
+    /** No store is opened after the closing has taken this. */
+    private final Object connecting = new Object();
+
+    private volatile boolean closed;
 
     /** @param client describes a client of this node's cluster */
     public NodeErrands(String address, Supplier<Store.Builder> client, ThreadFactory threads) {
@@ -95,10 +101,14 @@ public final class NodeErrands {
                                             job.hasContinuous()
                                                     ? new ContinuousWork(store(), crew, threads, marksSeen)
                                                     : new RestoreWork(crew)),
-                                    _ -> {})
+                                    _ -> requireOpen())
                             .run();
                 } catch (StoreException e) {
                     // The control group can't be reached. This node is told again if it is still the one.
+                } catch (IllegalStateException e) {
+                    if (!closed) {
+                        throw e;
+                    }
                 }
             });
             thread.start();
@@ -124,6 +134,26 @@ public final class NodeErrands {
         });
     }
 
+    /** Ends all work, which the cluster takes as it would a crash. It waits for none, since a place may hang. */
+    @Override
+    public synchronized void close() {
+        closed = true;
+        errands.values().forEach(Running::abandon);
+        threads.newThread(this::closeStores).start();
+    }
+
+    private void closeStores() {
+        synchronized (connecting) {
+            stores.values().forEach(Store::close);
+        }
+    }
+
+    private void requireOpen() {
+        if (closed) {
+            throw new CancellationException();
+        }
+    }
+
     private static boolean isPart(Errand errand) {
         return errand.hasSave() || errand.hasRead() || errand.hasMerge();
     }
@@ -133,9 +163,12 @@ public final class NodeErrands {
     }
 
     private Store store(long timeoutMillis) {
-        return stores.computeIfAbsent(
-                timeoutMillis,
-                millis -> (millis == 0 ? client.get() : client.get().timeout(Duration.ofMillis(millis))).connect());
+        synchronized (connecting) {
+            requireOpen();
+            return stores.computeIfAbsent(
+                    timeoutMillis,
+                    millis -> (millis == 0 ? client.get() : client.get().timeout(Duration.ofMillis(millis))).connect());
+        }
     }
 
     private final class Running implements Runnable {

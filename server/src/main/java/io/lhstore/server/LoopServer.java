@@ -41,6 +41,8 @@ final class LoopServer implements AutoCloseable {
     private final ThreadWorkers workers;
     private final DamagedDataWatch damagedData;
     private final LiveProcess process;
+    private final NodeErrands errands;
+    private final SourceLink source;
 
     @SuppressWarnings("NullAway.Init") // Set by the first task of the loop.
     private Node node;
@@ -55,6 +57,11 @@ final class LoopServer implements AutoCloseable {
         workers = new ThreadWorkers(loop, config.memory().readThreads(config.loops()), metrics::workTook);
         damagedData = new DamagedDataWatch(folder, config.settings().get(Setting.ERASE_MILLIS));
         process = new LiveProcess(metrics, network, index == 0);
+        errands =
+                new NodeErrands(self.getAddress(), config::client, ThreadPriority.BACKGROUND.threads("lhstore-errand"));
+        source = new SourceLink(
+                task -> loop.later(() -> loop.guard(task)),
+                Thread.ofPlatform().name("lhstore-source").daemon().factory());
     }
 
     /** Builds the node from its folder, and leaves it at that. */
@@ -101,12 +108,7 @@ final class LoopServer implements AutoCloseable {
         });
         loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
 
-        NodeErrands errands =
-                new NodeErrands(self.getAddress(), config::client, ThreadPriority.BACKGROUND.threads("lhstore-errand"));
         loop.scheduleWithFixedDelay(errands::sweep, 1, 1, TimeUnit.SECONDS);
-        SourceLink source = new SourceLink(
-                task -> loop.later(() -> loop.guard(task)),
-                Thread.ofPlatform().name("lhstore-source").daemon().factory());
         loop.scheduleWithFixedDelay(source::sweep, 1, 1, TimeUnit.MINUTES);
         node.surroundWith(new ProcessSurroundings(
                 process, errands, source, damagedData, config.network().tls()));
@@ -158,6 +160,8 @@ final class LoopServer implements AutoCloseable {
     /** Once the loop has ended. It waits for the disk. */
     @Override
     public void close() {
+        errands.close();
+        source.close();
         damagedData.close();
         folder.close();
         workers.close();

@@ -161,6 +161,19 @@ class FailingDeviceTest {
             node.restart();
             assertThat(node.refused()).isEmpty();
         }),
+        FAILED_OPENINGS_DO_NOT_PILE_UP_FILES(node -> {
+            node.write(SMALL);
+            node.folder.close();
+            long before = OnDevice.filesIn(node.path.toFile()).count();
+            Path quota = node.switchOn("quota", "rows/MANIFEST");
+            for (int i = 0; i < 20; i++) {
+                assertThatThrownBy(node::restart).hasMessageContaining("quota");
+            }
+            assertThat(OnDevice.filesIn(node.path.toFile())).hasSizeLessThan((int) before + 5);
+            Files.delete(quota);
+            node.restart();
+            assertThat(node.refused()).isEmpty();
+        }),
         A_QUOTA_COSTS_AN_OPENING(node -> {
             for (String files : List.of(".sst", "rows/MANIFEST")) {
                 Path quota = node.switchOn("quota", files);

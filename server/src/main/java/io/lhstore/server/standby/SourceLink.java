@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's client of the source, which is open only while it is used. All calls and answers are on that loop. */
-public final class SourceLink {
+public final class SourceLink implements AutoCloseable {
     private final Executor loop;
     private final Executor blocking;
     private StandbyPlan.Source source = StandbyPlan.Source.getDefaultInstance();
@@ -47,7 +47,9 @@ public final class SourceLink {
         answered = false;
     }
 
-    private void close() {
+    /** Also from another thread, once the loop has ended. */
+    @Override
+    public void close() {
         if (client != null) {
             var _ = client.thenAcceptAsync(SourceClient::close, blocking);
             client = null;

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -136,6 +137,9 @@ public final class Database {
                     families);
         } catch (RocksDBException e) {
             tuning.close();
+            if (Disk.isLackOfRoom(e)) {
+                deleteEmptyLogs(folder, e);
+            }
             if (!create && (Damage.isProvenBy(e) || Damage.clearsBadSectors(e.getMessage(), folder))) {
                 throw damaged(e);
             }
@@ -167,6 +171,19 @@ public final class Database {
         } catch (RuntimeException e) {
             close(() -> {});
             throw e;
+        }
+    }
+
+    /** Each opening begins a write-ahead log, and only one that succeeds deletes those before. */
+    private static void deleteEmptyLogs(Path folder, RocksDBException failure) {
+        try {
+            for (Path file : Disk.list(folder)) {
+                if (file.toString().endsWith(".log") && Files.size(file) == 0) {
+                    Files.delete(file);
+                }
+            }
+        } catch (IOException e) {
+            failure.addSuppressed(e);
         }
     }
 
