@@ -14,5 +14,4 @@ Both ends also count another copy's progress on the same link as a sign of life.
 
 **Cost.** A part that is really lost is sent again after 1.4 s, in place of 0.7 s.
 
-**Still open.** A model tester of this fix found that one part which takes over about 3.5 s counts as silence, since its probe waits behind it. So values of 8 MB are never copied over 20 Mbit/s, as in 0.5.0.
-Both ends need a patience that grows. The script `slow-refill.sh` shows it.
+**What it left.** One part that took over 3.5 s still counted as silence: see [slow-refill.md](slow-refill.md).

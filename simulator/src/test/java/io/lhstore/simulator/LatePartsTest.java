@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.SnapshotPart;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +50,22 @@ class LatePartsTest extends Script {
     }
 
     @Test
+    void partsThatEachTakeTenSecondsArriveToo() {
+        for (int part = 0; part < 40 && sent.stream().noneMatch(LatePartsTest::endsTheBucket); part++) {
+            AtomicBoolean busy = new AtomicBoolean();
+            Hold<PeerMessage> link = hold(PeerMessage.class, message -> {
+                busy.compareAndSet(false, hasRows(message.getSnapshotPart()));
+                return busy.get() && message.hasSnapshotPart();
+            });
+            seconds(10);
+            link.release();
+        }
+
+        assertThat(sent).filteredOn(LatePartsTest::endsTheBucket).isNotEmpty();
+        awaitRest();
+    }
+
+    @Test
     void aLostPartIsSentAgain() {
         Hold<PeerMessage> loss = hold(PeerMessage.class, message -> hasRows(message.getSnapshotPart()));
         until("a part is lost", loss::hasCaught);
@@ -80,6 +97,10 @@ class LatePartsTest extends Script {
                 .filter(LatePartsTest::hasRows)
                 .map(SnapshotPart::getNumber)
                 .toList();
+    }
+
+    private static boolean endsTheBucket(SnapshotPart part) {
+        return part.getGroup() == 0 && part.getLast();
     }
 
     private static boolean hasRows(SnapshotPart part) {

@@ -95,7 +95,7 @@ public final class Mender implements Mending {
     }
 
     public void receive(int from, MendAnswer answer) {
-        patience.observe(from, answer);
+        patience.observe(from, answer.getId());
         keeper.receive(answer);
         if (fetch != null) {
             fetch.receive(answer);

@@ -356,7 +356,7 @@ public final class Node {
                 case COPY_QUESTION -> mender.receive(from, message.getCopyQuestion());
                 case COPY_ANSWER -> mender.receive(from, message.getCopyAnswer());
                 case SOURCE_CALL -> context.source.receive(from, message.getSourceCall());
-                case SNAPSHOT_ACK -> replicas.receive(message.getSnapshotAck());
+                case SNAPSHOT_ACK -> replicas.receive(from, message.getSnapshotAck());
                 case JOIN, WELCOME, PLEDGE_REQUEST, PLEDGE, KIND_NOT_SET -> {}
             }
         }

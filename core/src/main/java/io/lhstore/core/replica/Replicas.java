@@ -229,8 +229,8 @@ public final class Replicas {
         sender.describe(fact);
     }
 
-    public void receive(SnapshotAck ack) {
-        sender.acknowledged(ack);
+    public void receive(int from, SnapshotAck ack) {
+        sender.acknowledged(from, ack);
     }
 
     /** All groups beat in the same tick, so their heartbeats share one frame for each peer. */

@@ -7,6 +7,7 @@ import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.SnapshotRoom;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
+import io.lhstore.core.runtime.GrowingPatience;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
@@ -28,6 +29,9 @@ import java.util.TreeMap;
 
 /** Installs snapshots. Every step goes through the log, so a crash at any point replays to the same place. */
 final class SnapshotReceiver {
+    /** For so many election periods a sender may be silent at first. */
+    private static final int SILENT_PERIODS = 6;
+
     private static final class Install {
         final int sender;
         final SnapshotPart offer;
@@ -49,6 +53,7 @@ final class SnapshotReceiver {
 
     private final Context context;
     private final Replicas replicas;
+    private final GrowingPatience patience;
     private final Map<Integer, Install> installs = new TreeMap<>();
     private final Queue<Receipt> receipts = new ArrayDeque<>();
     private final Allowance allowance = new Allowance();
@@ -56,6 +61,7 @@ final class SnapshotReceiver {
     SnapshotReceiver(Context context, Replicas replicas) {
         this.context = context;
         this.replicas = replicas;
+        patience = new GrowingPatience(context, SILENT_PERIODS);
     }
 
     /** @param again delivers an offer once more, if it has to wait for a copy of the old rows */
@@ -63,6 +69,7 @@ final class SnapshotReceiver {
         if (part.getChecksum() != RowChunks.checksum(part)) {
             return;
         }
+        patience.observe(from, part.getTransfer());
         Replica replica = replicas.encounter(part.getGroup());
         Install install = installs.get(part.getGroup());
         boolean accepted = true;
@@ -153,8 +160,14 @@ final class SnapshotReceiver {
     void tick() {
         allowance.earn(context.now(), context.copyPace.bytesPerSecond(), 0);
         acknowledge();
-        long silence = 6 * context.settings.get(Setting.ELECTION_MILLIS) + context.pace.answerAllowance();
-        installs.values().removeIf(install -> context.now() - install.heardAt > silence);
+        installs.values().removeIf(install -> {
+            long granted = patience.grant(install.sender);
+            boolean ranOut = context.now() - install.heardAt > granted + context.pace.answerAllowance();
+            if (ranOut) {
+                patience.ranOut(install.offer.getTransfer(), granted);
+            }
+            return ranOut;
+        });
         for (Replica replica : List.copyOf(replicas.active())) {
             if (replica.isInstalling() && !installs.containsKey(replica.group())) {
                 replica.note(Kind.SNAPSHOTS, () -> "dropped a snapshot that was cut short");

@@ -7,6 +7,7 @@ import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.RowFeed;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
+import io.lhstore.core.runtime.GrowingPatience;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams snapshots to replicas that the log can't help, a few at a time and under one rate limit for the node. */
 final class SnapshotSender {
-    /** A copy is given up after so many losses of one part, or election periods with no answer. */
+    /** A copy is given up after so many losses of one part, or election periods with no answer. A slow link earns more. */
     private static final int ATTEMPTS = 5;
 
     /** After so many election periods a copy is slow, and the rest of its rows is read ahead. */
@@ -35,6 +36,7 @@ final class SnapshotSender {
     private final Context context;
     private final int partBytes;
     private final long resendMillis;
+    private final GrowingPatience answers;
     private final List<Transfer> transfers = new ArrayList<>();
 
     /** Offers that were refused make way for others. */
@@ -52,6 +54,7 @@ final class SnapshotSender {
         this.context = context;
         partBytes = context.settings.getInt(Setting.BATCH_BYTES);
         resendMillis = context.settings.get(Setting.ELECTION_MILLIS);
+        answers = new GrowingPatience(context, ATTEMPTS);
     }
 
     void start(Replica replica, int node) {
@@ -123,7 +126,8 @@ final class SnapshotSender {
         fact.setCopyWaits(waiting.keySet().stream().anyMatch(destination -> destination.group == fact.getGroup()));
     }
 
-    void acknowledged(SnapshotAck ack) {
+    void acknowledged(int from, SnapshotAck ack) {
+        answers.observe(from, ack.getTransfer());
         for (Transfer transfer : List.copyOf(transfers)) {
             if (transfer.id == ack.getTransfer()) {
                 heard(transfer.destination.node);
@@ -244,8 +248,13 @@ final class SnapshotSender {
 
         void tick() {
             boolean overdue = unacknowledged != null && context.now() - sentAt > resendMillis;
-            long patience = ATTEMPTS + context.pace.answerAllowance(destination.node) / resendMillis;
-            if (replica.raft().leading() != leader || (overdue && Math.max(attempts, 1 + silentPeriods) >= patience)) {
+            long granted = overdue ? answers.grant(destination.node) : 0;
+            long patience = (granted + context.pace.answerAllowance(destination.node)) / resendMillis;
+            boolean ranOut = overdue && Math.max(attempts, 1 + silentPeriods) >= patience;
+            if (ranOut) {
+                answers.ranOut(id, granted);
+            }
+            if (ranOut || replica.raft().leading() != leader) {
                 note("gave up");
                 end();
             } else if (unacknowledged != null && overdue) {
