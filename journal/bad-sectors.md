@@ -50,4 +50,4 @@ None was built.
 Once each on ext4 and XFS, one node of three ran on a loop device whose sectors were made to fail until written: in a table, in the middle and at the end of a value file, and after a stop in a table's end, `FORMAT`, `PARITY`, `GENERATION` and `CURRENT`.
 The node kept running and kept its folder, and `verify` passed. No physical disk was tried. There each try may take seconds, and hold up the node's other reads and syncs.
 
-The mark goes by the table, and is up to a few seconds behind. If the same keys' sectors fail on all replicas at once, each gives them up.
+The mark goes by the table [and by the groups' leaders](bugs/last-survivor-gives-up-only-copy.md), and is up to a few seconds behind. If the same keys' sectors fail on all replicas at once, each gives them up.

@@ -59,6 +59,7 @@ public final class Node {
     private final Starts starts;
     private final OldCopies oldCopies;
     private final Reporter reporter;
+    private final OtherCopies otherCopies;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
     private final Mender mender;
@@ -99,6 +100,7 @@ public final class Node {
                 (connection, frame) ->
                         environment.network().reply(connection, sign(frame).build()));
         succession = new Succession(context, membership, starts);
+        otherCopies = new OtherCopies(context, replicas);
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(
                 context, environment, replicas, membership, starts, oldCopies, highWater, admission.reserve);
@@ -284,16 +286,9 @@ public final class Node {
         return inspection.describe(what);
     }
 
-    /** Whether each group that the table has here is also on a node that it calls up. */
+    /** See {@link OtherCopies#exist}. */
     public boolean isReplicated() {
-        return isMember()
-                && replicas.all().stream()
-                        .map(replica -> context.layout.placement(replica.group()))
-                        .allMatch(placement -> placement == null
-                                || placement.getReplicasList().stream()
-                                        .filter(id -> id != context.self())
-                                        .map(context.layout::member)
-                                        .anyMatch(other -> other != null && other.getState() == Member.State.UP));
+        return isMember() && otherCopies.exist();
     }
 
     public Refill refill() {

@@ -1,0 +1,11 @@
+# The last survivor gave up the only copy for a failed read
+
+**Found by** a model tester of [the rule that keeps an only copy](../bad-sectors.md#the-only-copy). Two nodes of three were lost. A sector of the third failed for a few seconds, it erased the value, and the key was lost for good.
+
+**Cause.** The rule went by the table. Without a majority nobody is called down, so the others seemed up just when they were gone.
+
+**Fix.** A node also takes its copy for the only one while any of its groups has had no leader for 3 s. That covers others that have come back empty too, which asking the control group would not in a larger cluster.
+
+**Test.** `OnlyCopyTest` failed without the fix.
+
+**Cost.** A node that meets a bad sector while it is cut off, or beside a leaderless group, stops and keeps its data.
