@@ -112,6 +112,11 @@ final class RestoreErrand {
                 .setOwn(contents.cluster()
                         == store.admin().copying().layout().parameters().getCluster())
                 .addAllRanges(errand.getRestore().getRangesList());
+        if (!Restorations.isWhole(plan)
+                && Restorations.repeatsFailed(plan, store.admin().copying().newestLayout())) {
+            // Only a whole restore brings back the observers too.
+            plan.clearRanges();
+        }
         if (Restorations.isWhole(plan)) {
             for (Contents.Observer observer : contents.observers()) {
                 ObserverDefinition.Builder definition =
@@ -168,7 +173,7 @@ final class RestoreErrand {
         if (last != null && last.getCommand() == errand.getId()) {
             // This node has taken over from another, and must not begin again what was abandoned meanwhile.
             return last;
-        } else if (Restorations.isWhole(plan) && !isRunning(last) && hasKeys(store)) {
+        } else if (errand.getRestore().getRangesCount() == 0 && !isRunning(last) && hasKeys(store)) {
             last = restores.newest().orElse(null);
             if (last != null && isRepeatOf(last)) {
                 return last;

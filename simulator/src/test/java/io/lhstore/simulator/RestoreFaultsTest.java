@@ -458,6 +458,33 @@ class RestoreFaultsTest extends Script {
     /** To the survivor, a restore that was under way looks just like one that went on to its end without it. */
     @Test
     void aRestoreThatFailsAfterTheControlGroupWasLostLeavesRebuiltBucketsClosed() {
+        failAfterLossOfControl();
+
+        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
+    }
+
+    @Test
+    void onlyARefillOfAllBucketsFromItsBackupRepeatsIt() {
+        failAfterLossOfControl();
+        Predicate<RestorePlan.Builder> repeats = refill -> Restorations.repeatsFailed(refill, cluster.layout);
+        KeyGap.Builder all = KeyGap.newBuilder().setLast(Range.ALL.last());
+        KeyGap.Builder half = KeyGap.newBuilder().setLast(Range.of(0, 1).last());
+
+        assertThat(repeats)
+                .accepts(PLAN.toBuilder().addRanges(all).setUrl("moved"))
+                .rejects(
+                        PLAN.toBuilder().addRanges(half),
+                        PLAN.toBuilder().addRanges(all).setBackup("other"));
+
+        ClusterJob again = loading();
+        send(load(again, b));
+        assertThat(finish(again).getState()).isEqualTo(State.DONE);
+        assertThat(value(b, timestamp())).isEqualTo("loaded");
+        assertThat(cluster.layout.observers().getObserversCount()).isOne();
+        assertThat(repeats).rejects(PLAN.toBuilder().addRanges(all));
+    }
+
+    private void failAfterLossOfControl() {
         start(3, 2);
         ClusterJob first = loading();
         send(load(first, a));
@@ -470,8 +497,6 @@ class RestoreFaultsTest extends Script {
         rescuer.await(plan);
         reach(now -> now.getState() == State.FAILED);
         awaitRest();
-
-        assertThat(await(ask(leader(0), getAt(a, timestamp()))).getDetail()).contains("lost its data");
     }
 
     private ClusterJob recoverAllWhileLoading(Runnable beforeRecovery) {

@@ -63,6 +63,24 @@ public final class Restorations {
         return job.getRestore().getPhase() == RestorePlan.Phase.OPENING && isWhole(job.getRestore());
     }
 
+    /** Whether a whole restore that failed while it was loading may have ended well in the history that a recovery gave up. */
+    public static boolean mayHaveOpened(ClusterJob job, Layout table) {
+        return isWhole(job.getRestore())
+                && !job.getFailure().isEmpty()
+                && job.getRestore().getTimestamp() != 0
+                && Generations.isReplaced(job.getId(), table.version());
+    }
+
+    /** Whether the refill is of all buckets, from another cluster's backup whose restore {@link #mayHaveOpened}. */
+    public static boolean repeatsFailed(RestorePlanOrBuilder refill, Layout table) {
+        return ranges(refill).equals(List.of(Range.ALL))
+                && !refill.getOwn()
+                && origin(table.jobs()) == null
+                && table.jobs().stream()
+                        .anyMatch(job ->
+                                job.getRestore().getBackup().equals(refill.getBackup()) && mayHaveOpened(job, table));
+    }
+
     public static List<Range> ranges(RestorePlanOrBuilder plan) {
         return isWhole(plan)
                 ? List.of(Range.ALL)

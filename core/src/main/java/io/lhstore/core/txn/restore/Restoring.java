@@ -14,7 +14,6 @@ import io.lhstore.core.txn.view.Lease;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -184,16 +183,9 @@ public final class Restoring {
         };
     }
 
-    /**
-     * Whether a restore that failed while it was loading may have ended well in the history that a recovery gave up. Only
-     * an operator may then decide that the bucket is empty.
-     */
+    /** Only an operator may then decide that the rebuilt bucket is empty. */
     private boolean mayHaveOpened(ClusterJob job) {
-        return Restorations.isWhole(job.getRestore())
-                && !job.getFailure().isEmpty()
-                && job.getRestore().getTimestamp() != 0
-                && bucket.doubt() != 0
-                && Generations.isReplaced(job.getId(), context.layout.version());
+        return bucket.doubt() != 0 && Restorations.mayHaveOpened(job, context.layout);
     }
 
     /** The change of the table that began a promotion has defined the observers. */
