@@ -15,6 +15,8 @@ import java.util.List;
  * is freed before a promotion ends, so each node keeps that much room from the moment of the copying on.
  */
 public final class TakeBack {
+    /** The timestamps and sequence numbers of a version, and of the note that a deletion leaves. */
+    private static final int VERSION_BYTES = 48;
 
     private TakeBack() {}
 
@@ -45,6 +47,6 @@ public final class TakeBack {
     }
 
     static long bytes(int keyBytes, int valueBytes) {
-        return 2L * keyBytes + valueBytes;
+        return 2L * keyBytes + valueBytes + VERSION_BYTES;
     }
 }
