@@ -172,9 +172,11 @@ public final class Combiner {
 
         private void fold(Transaction transaction, Key slot) {
             Map<Key, BigInteger> sums = new LinkedHashMap<>();
+            int keys = 0;
             try {
                 boolean more = dequeue(transaction, slot, sizes.getOrDefault(slot, KEYS_PER_FOLD), sums);
-                taken.put(slot, sums.size());
+                keys = sums.size();
+                taken.put(slot, keys);
                 apply(transaction, sums, listener);
                 transaction.commit();
                 if (!more) {
@@ -184,7 +186,7 @@ public final class Combiner {
                 halve(slot, sums.size());
                 throw e;
             } finally {
-                taken.remove(slot, sums.size());
+                taken.remove(slot, keys);
             }
         }
 
