@@ -201,9 +201,12 @@ the [manual](../README.md#manual) describes the product. A *design study* is a p
 
 ## The fixes of 0.6.0
 
+- [A sector that can't be read is zeros](bad-sectors.md)
 - [What no fix can do](beyond-any-fix.md)
+- [Bounded work](bounded-work.md)
 - [What the fixes of 0.6.0 cost](costs-0.6.0.md)
 - [Mends of any size](mends-of-any-size.md)
 - [Catching old copies of a disk](old-copies.md)
+- [Moves that share a vote](shared-votes.md)
 - [Timestamps and the time of day](time-of-day.md)
 - [What a lost bucket gets back](what-a-lost-bucket-gets-back.md)

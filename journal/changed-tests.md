@@ -372,3 +372,16 @@ It did not read the cases that were only added. Its own repairs had no second re
 Two patches held tests of known issues that CI never ran. The two of sweeps beyond lost keys are now in `LostRowsTest`, and that of a folder's loops in `LoopsTest`, all expected to fail.
 Those of a bad sector and of a class first used on a full heap are scripts in `known-issues/`. The second depends on the collector, so it must not fail the build if it does not show.
 Relayed reads in `HotReadsTest` and a rewind of parked additions in `WholeOrNothingTest` now pass, and are ordinary tests.
+
+## With the fixes of crashes and hangs
+
+A model that wrote none of them read the changes from f033560b to d2c88926. It saw no change to a seed or a checker, and did not check that each deleted script has a successor. It found these less strict.
+
+| test | change | state |
+|---|---|---|
+| Python's expected failure for an index with only named groups | It was deleted, though the gap stays once the number is gone. | **Put back.** |
+| `PointFaultsTest` | A tidy place may have one more file, and the full place first loses its spare catalog. | That file is the fix: a spare that makes room. |
+| `LoopsTest`, eight loops | The expected failure at 512 MiB became a refusal there, and the old assertion at 608 MiB. | The fix is the refusal. |
+| `BoundedWorkTest` | A page may pass 16 times as many keys as in its first version. | [Shorter pages never caught up](bugs/listing-chases-appends.md). |
+| `FailingDeviceTest` | Against its first version, reads need not go on at a quota, random failures leave out value files and may stop the node, and the cases set `REPLICATED` themselves. | It follows [the rework](bugs/flaky-reads-erase-sound-pages.md). The value files are not yet put back. |
+| `RescueCommandTest` | Its wait for keys in the tables is now also ended by the log. | Not yet repaired. |

@@ -564,70 +564,124 @@ The file gives only a likely cause.
 
 ## Found in or after 0.5.0, and not yet grouped
 
+- [A transaction across a purge committed items that nobody could claim](add-across-purge-hides-items.md)
 - [After a promotion, the link agent led new workers to the old site](agent-keeps-old-site.md)
 - [The link agent sent a worker's commits to another cluster](agent-sends-worker-to-other-cluster.md)
+- [A release dies on an older processor](archive-crashes-on-other-processor.md)
+- [An observer's backlog fills a continuous backup's place (open)](backlog-fills-place.md)
 - [`backlog` was 0 after a commit whose run had not begun](backlog-omits-committed-changes.md)
 - [A backward listing gives overwritten values](backward-listing-gives-old-values.md)
 - [A backward listing leaves live columns out](backward-listing-omits-columns.md)
+- [One unreadable sector stops its node](bad-sector-stops-node.md)
+- [A burst of large reads collapsed](burst-of-large-reads-collapses.md)
+- [A standby that caught up dropped the snapshot that it had just shown](catch-up-ends-fresh-snapshots.md)
 - [A restore of a chain's earlier link could not be joined](chain-restore-cannot-be-joined.md)
 - [The changes since a while ago lacked a commit](changes-since-a-while-ago-is-short.md)
 - [`restore --check` passed a backup with a damaged point](check-passes-damaged-points.md)
 - [A claim missed an item that was due now](claim-misses-item-due-now.md)
 - [A claim that had waited returned a lease that was over](claim-returns-ended-lease.md)
+- [A clean restart of a move's target stopped its bucket](clean-restart-of-a-moves-target-stops-bucket.md)
 - [A jump of the clocks ended a feed](clock-jump-ends-feed.md)
 - [A failed run showed a limited certificate another team's row](conflict-of-a-run-names-hidden-row.md)
 - [A key with many markers is never mended](contended-key-is-never-mended.md)
+- [A crowd of listings all timed out](crowd-of-listings-all-time-out.md)
 - [A program dropped the prefixes of a printed cursor](cursor-prefixes-are-dropped.md)
+- [A lagging standby answered `--at AGE` from its last snapshot](cut-standby-answers-for-an-age.md)
+- [A table that is cut short stops its node](cut-table-stops-node.md)
 - [One bit in the newest catalog ended a continuous backup](damaged-catalog-ends-backup.md)
 - [Two kinds of damage got past a continuous backup's new check](damaged-file-ends-points.md)
 - [Restore points were added to a damaged full copy](damaged-full-copy-goes-unnoticed.md)
+- [One loop's damage empties another](damaged-loop-empties-its-sibling.md)
+- [A dead reader's mark never ran out in a full place](dead-reader-keeps-place-full.md)
+- [A bucket with millions of kept deletions could not be copied](deleted-keys-stop-copies.md)
 - [A recovery's period in doubt starts late if all clocks are ahead (open)](doubt-starts-late-if-all-clocks-are-ahead.md)
+- [One cut link got a draining node benched](draining-node-is-benched-over-one-link.md)
+- [A node that stopped rationing dropped the reads that were waiting](ended-ration-drops-python-reads.md)
 - [Erasure after a move stops a node's writes](erasure-after-a-move-blocks-writes.md)
+- [Erasure ended a node whose disk was full](erasure-ends-full-node.md)
 - [An expiry rule hid an index's terms](expiry-rule-hides-index-terms.md)
+- [`DueQueue.extend` threw after it had committed, and the claim was lost](failed-extend-loses-claim.md)
 - [One fast clock ended leases, and made items due](fast-clock-ends-leases.md)
 - [One fast clock misdated restore points](fast-clock-misdates-restore-points.md)
 - [Fast clocks kept a recovery from repeating a deletion](fast-clocks-revive-deleted-keys.md)
 - [A reader with a prefix took another reader's changes](filtered-reader-skips-other-keys.md)
 - [`import --finish` missed parked additions](finish-misses-parked-additions.md)
-- [A standby's first copy stayed in one row's notifications (open)](first-copy-stays-in-one-row.md)
+- [A standby's first copy stayed in one row's notifications](first-copy-stays-in-one-row.md)
+- [Reads that fail at random erase sound pages](flaky-reads-erase-sound-pages.md)
 - [A stopped follower left half a line, and the next one appended to it](follower-tears-its-file.md)
+- [On slow disks, a bucket's return to its preferred leader stalled it](hand-back-stalls-slow-bucket.md)
 - [A few hot values stopped erasure](hot-value-stops-erasure.md)
 - [After a power loss, `import --resume` failed for ever](import-resume-after-power-loss.md)
 - [`import` took base64 that was cut short](import-takes-cut-base64.md)
 - [An import wrote a line again, over a later commit](import-undoes-later-commit.md)
+- [On Java 17, asynchronous calls outlasted their timeout](java-17-async-calls-outlast-timeout.md)
 - [A deletion whose command had been killed took later writes](killed-delete-takes-later-writes.md)
+- [A large answer waited for each paused client](large-answer-waits-for-each-paused-client.md)
+- [The last survivor gave up the only copy for a failed read](last-survivor-gives-up-only-copy.md)
 - [A limited certificate could keep others' locks and tickets alive](limited-client-holds-others-up.md)
+- [A limited client's serializable transaction starves on a key that it may only read (open)](limited-reader-starves.md)
+- [A limited certificate's scan went round for ever in a wide hidden row](limited-scan-never-ends.md)
+- [With a `noexec` temporary folder, systemd never saw the link agent start](link-agent-noexec-tmp.md)
+- [A listing chased a row's appends for ever](listing-chases-appends.md)
+- [Listings beside a large commit stopped the cluster](listings-beside-large-commit-stop-cluster.md)
+- [`backup --since` failed if its check outlasted an open snapshot](long-chain-check-ends-backup.md)
+- [`outcome` said "too old" early for a long transaction](long-transactions-outcome-is-too-old.md)
 - [A sweep gave a short count as exact after a bucket was lost](lost-ledger-counts-short.md)
 - [A mend crawls beside a replica that is behind](mend-crawls-beside-lagging-replica.md)
 - [A mend drops versions that a hold keeps](mend-drops-held-versions.md)
 - [A mend fills the disk for good](mend-fills-disk.md)
 - [A mend of deleted keys fills the heap](mend-of-deleted-keys-fills-heap.md)
+- [One missing file spoiled all later restore points](missing-file-spoils-all-points.md)
+- [A move made nodes call sound ones silent](move-calls-sound-nodes-silent.md)
 - [A replaced authority's certificate went on working through a link agent](old-authority-lives-on-through-agent.md)
 - [An old disk of a small cluster went on serving](old-disk-of-a-small-cluster-serves-on.md)
 - [A dropped feed's follower acknowledged its successor](old-follower-skips-first-copy.md)
 - [A dropped feed's follower skipped a replay](old-follower-skips-replay.md)
+- [An old user stored an index's former number of rows](old-handle-stores-wrong-rows.md)
 - [A lost old version takes a sound newer one with it](old-hole-takes-newer-value.md)
 - [A late `feed ack` skipped a replay](old-readers-ack-skips-replay.md)
+- [A page of an old snapshot never came](old-snapshot-page-never-comes.md)
 - [A copy of a disk from the time of the upgrade was never caught](one-copy-from-upgrade.md)
+- [One cut link got a live node benched](one-cut-link-benches-a-live-node.md)
+- [One dead node counts as most of its zone](one-dead-node-counts-as-its-zone.md)
 - [One old disk and one empty disk lost a commit](one-old-and-one-empty-disk-lose-commits.md)
+- [One caller's stack overflow ended all of a store's snapshots](one-runs-overflow-ends-all-snapshots.md)
+- [Opening a swept queue changed its number of rows](opener-changes-small-queues-rows.md)
 - [On slow disks, the oracle's return to its preferred leader stopped all transactions](oracle-hands-back-on-slow-disks.md)
 - [One team's backlog kept another's worker from its notifications](other-teams-backlog-starves-observer.md)
+- [`lhstore outcome` refused a handle from Python](outcome-refuses-python-handle.md)
 - [Readers of several parts tore each other's lines](part-readers-tear-shared-file.md)
 - [A partial backup gave an observer its dropped namesake's notifications](partial-backup-takes-namesake.md)
+- [A node hangs after its quota is lifted](passed-quota-hangs-node.md)
 - [After a pause the time of day went back, and leases ended early](pause-shortens-leases.md)
 - [A late `backup --continuous` undid a later order, and dropped points](paused-node-drops-restore-points.md)
 - [`revoke` succeeded, and a paused node still served the certificate](paused-node-serves-revoked-certificate.md)
+- [A node does not start where digits are not ASCII](persian-locale-stops-node.md)
 - [A pipe's reader of all keys did not tie its feed](piped-feed-is-never-tied.md)
+- [A feed that was created again took an old follower's cursor](piped-follower-acks-new-feed.md)
 - [A planned switch after restarts lost commits](planned-switch-after-failover-loses-commits.md)
 - [`times.at(times.now())` was refused as in the future](present-is-in-the-future.md)
 - [A promotion dropped the rest of a running backfill](promotion-drops-backfill.md)
+- [A promotion made a held snapshot too old](promotion-ends-held-snapshot.md)
+- [A hold that a standby took under 0.5.0 did not outlast its promotion](promotion-ends-hold-of-old-release.md)
+- [A promotion took the last byte of a disk](promotion-fills-disk.md)
 - [After a promotion, the old source could not list what the standby never got](promotion-forgets-lost-changes.md)
+- [A promotion never passed a lost value](promotion-never-passes-lost-value.md)
+- [A promotion of small keys needed more room than was kept](promotion-outgrows-its-room.md)
 - [A purged queue hid new items](purged-queue-hides-items.md)
+- [Under Python 3.14 and gevent, a blocking call from a coroutine hung](python-3.14-gevent-hangs.md)
+- [A Python reader of a prefix emptied another's feed, if it acknowledged by cursor](python-cursor-acks-other-prefixes.md)
+- [With eager tasks, a Python call hung if its connection failed at once](python-eager-tasks-hang.md)
+- [Python's recipes refused another store's transaction](python-recipes-refuse-other-store.md)
 - [Python refused a cursor that it had written](python-refuses-its-own-cursor.md)
+- [A quota in one of RocksDB's tables stops the node](quota-stops-node.md)
 - [A reader could not open an index whose number of rows had expired](reader-cannot-open-swept-index.md)
 - [A certificate that could only read emptied another team's feed](reader-empties-other-teams-feed.md)
 - [A certificate that could only read ended a standby](reader-stops-standby.md)
-- [`recover`'s list of writes in doubt has two gaps (open)](recover-lists-no-deletion.md)
+- [Serializable readers queued for a key that nobody wrote](readers-of-a-setting-queue.md)
+- [A recheck behind a million deletions never ended](recheck-never-ends.md)
+- [`recover`'s list of writes in doubt had two gaps](recover-lists-no-deletion.md)
+- [`recover` names nodes that `status` does not have](recover-names-nodes-that-do-not-exist.md)
 - [A source that was once recovered refused the snapshot that `promote` printed](recovered-source-refuses-way-back.md)
 - [An abandoned standby left its feed at the source](recovered-standby-leaves-its-feed.md)
 - [A recovered standby served no key of its snapshot](recovered-standby-serves-nothing.md)
@@ -644,21 +698,29 @@ The file gives only a likely cause.
 - [A refill repeated observers' runs, and the report warned only of lost ones](refill-repeats-observer-runs.md)
 - [A refill from another cluster's backup ignored expiry](refill-revives-expired-keys.md)
 - [A refill showed keys that a running deletion had taken](refill-shows-deleted-keys.md)
+- [A refill swamped a slow link](refill-swamps-a-slow-link.md)
 - [A refused `finish` had finished some items](refused-finish-loses-items.md)
 - [A `backup --continuous` that failed took effect](refused-order-drops-points.md)
 - [A refused read spoiled a serializable transaction](refused-read-spoils-transaction.md)
 - [A refused `standby start` hid the promotion before it](refused-start-hides-promotion.md)
 - [Shared reads of a hot key counted for no client](relayed-reads-count-for-nobody.md)
+- [Releasing a hold stopped a queue](released-hold-stops-queue.md)
 - [A worker with a renewed certificate never used its agent again](renewed-worker-never-uses-agent-again.md)
+- [A node that opened its folder again left work and files behind](reopening-leaves-work-behind.md)
 - [The manual's way to finish a restore could take another point](repeated-restore-takes-newest-point.md)
 - [The former disks of refilled nodes lost commits](replaced-disks-return-uncaught.md)
 - [Replicas that have lost different things can't mend each other (partly open)](replicas-lose-different-versions.md)
 - [A rewind that was run again undid itself](rerun-rewind-brings-bad-values-back.md)
 - [`node rescue` printed values that the node had refused as lost](rescue-forgets-holes.md)
+- [`node rescue` printed overwritten and deleted values, and exited with 0](rescue-lacks-last-minute.md)
 - [Under a hold, `node rescue` lacked far more than a minute](rescue-lacks-old-commits.md)
 - [`node rescue` took a cut manifest for whole](rescue-trusts-cut-manifest.md)
+- [A restart beside a full node stops their buckets (open)](restart-beside-full-node-stops-buckets.md)
+- [A full node that restarted was never proven](restarted-full-node-is-never-proven.md)
+- [`restore monday` loaded Sunday's backup](restore-of-later-backup-loads-earlier.md)
 - [A restore without `--to` took an earlier restore's point](restore-takes-forgotten-point.md)
 - [A cluster could not be refilled from the point that it came from](restored-point-cannot-refill.md)
+- [`import --resume`, run as advised, went on from an abandoned import](resume-takes-abandoned-bookmark.md)
 - [A resumed import doubled a combiner's additions](resumed-import-doubles-additions.md)
 - [A resumed import skipped lines that a restore had taken back](resumed-import-skips-after-restore.md)
 - [A restore that went on after a node's death left hash ranges out](resumed-restore-leaves-keys-out.md)
@@ -670,16 +732,29 @@ The file gives only a likely cause.
 - [A rewind to a time undid a commit from before it](rewind-by-time-undoes-earlier-commit.md)
 - [A rewind that brought back no key made a refill forget deletions](rewind-cancels-deletions-in-refill.md)
 - [A rewind that brought back no key made a recovery forget a rule](rewind-cancels-expiry-in-recovery.md)
+- [A rewind skipped sound keys because of one lost old value](rewind-skips-sound-keys.md)
+- [One empty answer from S3 failed a backup](s3-empty-200-fails-backup.md)
+- [`scan` could not go on after a name that looks like an option](scan-cannot-resume-after-dashes.md)
 - [The daily check read the kernel's cache, and not the disk](scrub-reads-page-cache.md)
 - [A second prefix widened a scan](second-prefix-widens-scan.md)
+- [One serializable transaction stopped the cluster](serializable-append-stops-cluster.md)
+- [A serializable transaction that listed a busy index never committed](serializable-index-listing-starves.md)
 - [Fewer replicas keep only the damaged copy](shrink-drops-the-sound-copies.md)
 - [A crash after a shrink took back a mend, and lost the value](shrink-then-crash-forgets-mend.md)
+- [Fewer replicas kept only the damaged copy, if its page was cached](shrink-trusts-page-cache.md)
+- [A silent node was benched after 4 s](silent-node-is-benched-after-4-s.md)
+- [A silent way to S3 at one node stopped all restore points](silent-s3-at-one-node-stops-points.md)
 - [`backup --since` followed a damaged backup](since-trusts-earlier-files.md)
+- [A skipping scan with a short timeout left out sound buckets](skipping-scan-drops-sound-buckets.md)
 - [A node that started with a slow clock misdated restore points](slow-boot-misdates-restore-points.md)
 - [A node that started with a slow clock rewrote past times](slow-boot-rewrites-past-times.md)
-- [A start with a slow clock hides old copies (open)](slow-clock-hides-old-copies.md)
+- [A start with a slow clock hid old copies](slow-clock-hides-old-copies.md)
 - [One slow clock silenced the standby's alert](slow-clock-silences-standby-alert.md)
 - [A mend over a slow link never ends](slow-link-never-mends.md)
+- [A combiner with a slow listener never folded](slow-listener-never-folds.md)
+- [An observer that was slower than the store's timeout never committed on a busy key](slow-observer-starves.md)
+- [A refill of large values over a slow link never ended](slow-refill.md)
+- [A slow serializable transaction never committed if it read many busy keys](slow-serializable-reader-starves.md)
 - [One bit in `rows/CURRENT` emptied a node](spoiled-current-empties-node.md)
 - [A transaction commits from a stale backward listing](stale-backward-listing-commits.md)
 - [A standby's changes lacked the deletions from before its first copy](standby-changes-lack-deletions.md)
@@ -687,11 +762,25 @@ The file gives only a likely cause.
 - [A standby's snapshot went back at a failover of its oracle](standby-snapshot-goes-back.md)
 - [A standby answered for timestamps between its snapshots](standby-snapshot-lacks-commit.md)
 - [`standby start` joined a standby that was being abandoned](start-joins-abandon.md)
+- [A node exits if its name can't be looked up at its start](start-without-name-server-exits.md)
+- [A stuck standby filled its source's disk](stuck-standby-fills-source.md)
+- [A sweep left the keys that were written into a lost stretch](sweep-names-one-of-its-gaps.md)
+- [Sweeps and notifications waited at lost keys](sweep-waits-at-lost-keys.md)
 - [A team could not import its own combiner's queues](team-cannot-import-its-combiner.md)
 - [A team read and deleted another's queued additions](team-deletes-others-additions.md)
+- [A `TestCluster` could not come back from an outage](test-cluster-cannot-end-an-outage.md)
+- [More buckets than memory holds end the nodes](too-many-buckets-end-nodes.md)
+- [A commit on a snapshot that was too old ended as unknown, for good](too-old-commit-is-unknown-for-ever.md)
 - [`transact` returned, and nothing was committed](transact-returns-without-commit.md)
 - [Trust in an old disk lost commits](trust-in-an-old-disk-loses-commits.md)
+- [A node with --trust-disk benched nobody](trusted-node-benches-nobody.md)
 - [Two old disks of three lost commits unnoticed](two-old-disks-lose-commits.md)
+- [One node without the shared folder stopped all restore points](unmounted-node-stops-points.md)
 - [A rewind of other columns made a refill forget a deletion](unrelated-rewind-revives-deleted-keys.md)
 - [A fast clock at the source hid how far behind its standby was](way-back-loses-commits.md)
+- [A second promotion skipped a part of a backfill](way-back-skips-backfill.md)
 - [A wide hole cuts the history of an undamaged key](wide-hole-cuts-undamaged-history.md)
+- [A start on another node's folder gives it more loops](wrong-folder-gains-loops.md)
+- [A node with a wrong MTU was never benched](wrong-mtu-node-is-never-benched.md)
+- [A control node with a wrong MTU stayed up](wrong-mtu-node-is-never-down.md)
+- [The loss of a zone stopped the buckets that moved within it](zone-lost-during-a-move-stops-buckets.md)

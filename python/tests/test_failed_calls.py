@@ -127,3 +127,14 @@ def test_a_renewal_that_did_not_commit_leaves_the_lease_that_did():
     assert asyncio.run(_fresh(1000, "old", stalling)) == "extended"
     with pytest.raises(lhstore.UnavailableError):
         asyncio.run(_fresh(1000, "extended", stalling))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a scan of the whole store could find the groups")
+def test_an_index_whose_number_is_gone_hides_no_named_group(store, row):
+    fill(store, Index(store, row, 64).group("site"), DueQueue(store, row))
+    delete_counts(store, row)
+    try:
+        opened = Index(store, row).group("site")
+    except ValueError:
+        return
+    assert store.transact(lambda tx: len(list(opened.list(tx)))) == 100
