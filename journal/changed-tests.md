@@ -384,4 +384,4 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | `LoopsTest`, eight loops | The expected failure at 512 MiB became a refusal there, and the old assertion at 608 MiB. | The fix is the refusal. |
 | `BoundedWorkTest` | A page may pass 16 times as many keys as in its first version. | [Shorter pages never caught up](bugs/listing-chases-appends.md). |
 | `FailingDeviceTest` | Against its first version, reads need not go on at a quota, random failures leave out value files and may stop the node, and the cases set `REPLICATED` themselves. | It follows [the rework](bugs/flaky-reads-erase-sound-pages.md). The value files are not yet put back. |
-| `RescueCommandTest` | Its wait for keys in the tables is now also ended by the log. | Not yet repaired. |
+| `RescueCommandTest` | Its wait for keys in the tables is now also ended by the log. | The assertions are the same, but this case may no longer read tables. `RescueTest` does. |
