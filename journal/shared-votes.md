@@ -27,10 +27,10 @@ With the final rule it found none in 16 million runs, with three or five voters 
 
 At first the advice of `status` still counted voters. In one random run of 400 it then said "electing a leader" of a group that needed `node trust`. It now counts votes.
 That group was growing, and a shared vote had kept it at four. So a group first gets all its new votes.
+[`node ok-to-stop` and the margins of `status`](bugs/ok-to-stop-ignores-shared-votes.md) had the same mistake.
 
 ## What is left
 
 - A change in the number of replicas passes through an even number of votes, and ends a bench. So does a move that comes to keep both sharers. Three could become five through two shared votes that are parted at once. That was not built or modelled.
 - Beside a benched node, the newcomer is one of the pair. If it is lost for good, the bucket waits as for any of the pair.
-- How many nodes may still fail, `status` counts by voters and not votes, so it can be off during that step.
 - While a vote is shared, entries and rounds go to all voters at once. Speed was not measured.

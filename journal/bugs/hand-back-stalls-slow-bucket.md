@@ -6,7 +6,7 @@
 
 **Cause.** Those two were handed back to their preferred leaders meanwhile, which takes some seven syncs in a row. Only the oracle was spared that.
 
-**Fix.** No group is handed back while it is that slow. A move that the table orders still goes on.
+**Fix.** No group is handed back while it is that slow. A move that the table orders still goes on. That [kept the balancers away](slow-bucket-is-never-handed-back.md), so a bucket's return is now only put off.
 
 **Test.** That one, unchanged.
 

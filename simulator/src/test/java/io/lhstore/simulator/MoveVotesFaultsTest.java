@@ -4,8 +4,10 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Host;
@@ -96,6 +98,24 @@ class MoveVotesFaultsTest extends BenchScript {
         assertThat(problems).anyMatch(problem -> problem.contains("bucket 0") && problem.contains("node trust"));
     }
 
+    @Test
+    void aFifthNodeEndsNoBenchOfTheOracle() {
+        start(4, 1);
+        put("k/", "kept");
+        Host dead = bench(followers(Groups.ORACLE).getFirst());
+        Hold<RaftMessage> promotion = holdStep(Groups.ORACLE, step -> step.getVotersCount() == 4);
+        cluster.add(Member.Role.ANY);
+        world.runUntil(promotion::hasCaught, 5_000 * MILLI);
+        world.run(50 * MILLI);
+        promotion.stopCatching();
+        restart(cluster.running());
+
+        assertAMajorityServesWithout(dead);
+        eventually(
+                "it grows once that node is back",
+                () -> cluster.layout.replicas(Groups.ORACLE).size() == 5);
+    }
+
     @KnownIssue("a majority serves")
     void aZoneIsLostWhileThreeReplicasBecomeFive() {
         zones = 3;
@@ -116,9 +136,13 @@ class MoveVotesFaultsTest extends BenchScript {
     }
 
     private Hold<RaftMessage> holdStep(Predicate<Configuration> test) {
+        return holdStep(0, test);
+    }
+
+    private Hold<RaftMessage> holdStep(int group, Predicate<Configuration> test) {
         return hold(
                 RaftMessage.class,
-                sent -> sent.getGroup() == 0
+                sent -> sent.getGroup() == group
                         && sent.getEntriesList().stream().anyMatch(entry -> test.test(entry.getConfiguration())));
     }
 }

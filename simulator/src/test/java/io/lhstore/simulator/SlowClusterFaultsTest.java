@@ -148,6 +148,20 @@ class SlowClusterFaultsTest extends SweepScript {
         speedUp.run();
     }
 
+    /** Until then the balancers leave it alone, so that a new node would get none of it. */
+    @Test
+    void aBucketReturnsToItsPreferredLeader() {
+        settings = settings.with(Setting.REPAIR_MILLIS, 3_600_000);
+        startSlow(new Slowness(500, 0, NODES));
+        Host preferred = leader(0);
+        preferred.crash();
+        patiently(() -> cluster.leader(0).isPresent() ? null : "it has no leader");
+        preferred.start();
+
+        patiently(() -> cluster.leader(0).filter(preferred::equals).isPresent() ? null : "it is not handed back");
+        speedUp.run();
+    }
+
     @Test
     void aSweepEnds() {
         found(new Slowness(700, 0, NODES));

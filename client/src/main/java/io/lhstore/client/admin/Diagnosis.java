@@ -16,6 +16,7 @@ import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.table.SweepPlans;
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
@@ -200,16 +201,19 @@ final class Diagnosis {
         List<Integer> soundVoters = voters.stream()
                 .filter(id -> !down.contains(id) && !behind.contains(id) && !hasBadDisk(id))
                 .toList();
-        int sound = soundVoters.size();
-        int majority = voters.size() / 2 + 1;
-        boolean tooFew = Groups.isBucket(group) && voters.size() < layout.replicaCount();
+        List<List<Integer>> votes = Votes.of(configuration);
+        List<List<Integer>> soundVotes =
+                votes.stream().filter(soundVoters::containsAll).toList();
+        int sound = soundVotes.size();
+        int majority = votes.size() / 2 + 1;
+        boolean tooFew = Groups.isBucket(group) && votes.size() < layout.replicaCount();
 
-        underReplicated += sound < voters.size() || tooFew || configuration.hasBench() ? 1 : 0;
+        underReplicated += sound < votes.size() || tooFew || configuration.hasBench() ? 1 : 0;
         boolean benched = configuration.getBench().getPhase() == Bench.Phase.BENCHED && sound >= majority;
         exposed += !down.isEmpty() && sound <= majority && !benched ? 1 : 0;
         moving += placement.getTargetCount() > 0 ? 1 : 0;
-        mayFail = Math.min(mayFail, frail ? 0 : toSpare(soundVoters, majority, Loops::process));
-        zonesMayFail = Math.min(zonesMayFail, frail ? 0 : toSpare(soundVoters, majority, Member::getZone));
+        mayFail = Math.min(mayFail, frail ? 0 : toSpare(soundVotes, majority, Loops::process));
+        zonesMayFail = Math.min(zonesMayFail, frail ? 0 : toSpare(soundVotes, majority, Member::getZone));
         if (Groups.isBucket(group)) {
             resizing += placement.getReplicasCount() != layout.replicaCount() ? 1 : 0;
             placement.getReplicasList().forEach(id -> placedBuckets.merge(id, 1, Integer::sum));
@@ -218,7 +222,7 @@ final class Diagnosis {
             examineStop(
                     placement,
                     leader,
-                    voters,
+                    votes,
                     soundVoters,
                     configuration.getBench().getPairList());
         }
@@ -251,16 +255,24 @@ final class Diagnosis {
     }
 
     private void examineStop(
-            Placement placement, int leader, List<Integer> voters, List<Integer> sound, List<Integer> pair) {
+            Placement placement, int leader, List<List<Integer>> votes, List<Integer> sound, List<Integer> pair) {
         int group = placement.getGroup();
-        long arrivalsAway = placement.getTargetList().stream()
-                .filter(id -> !voters.contains(id) && stopping.contains(id))
+        List<Integer> target = placement.getTargetList();
+        // Of two that share a vote and both stay, either may yet get one of its own.
+        List<Integer> seated = votes.stream()
+                .filter(vote -> vote.stream().filter(target::contains).count() == 1)
+                .flatMap(List::stream)
+                .toList();
+        long arrivalsAway = target.stream()
+                .filter(id -> !seated.contains(id) && stopping.contains(id))
                 .count();
         List<Integer> left = sound.stream().filter(id -> !stopping.contains(id)).toList();
-        List<Integer> missing = voters.stream()
+        long votesLeft = votes.stream().filter(left::containsAll).count();
+        List<Integer> missing = votes.stream()
+                .flatMap(List::stream)
                 .filter(id -> !left.contains(id) && !stopping.contains(id))
                 .toList();
-        if (left.size() <= voters.size() / 2) {
+        if (votesLeft <= votes.size() / 2) {
             note(
                     objections,
                     missing.isEmpty()
@@ -268,7 +280,7 @@ final class Diagnosis {
                             : "no majority, since " + replicas.nodes(missing)
                                     + " can't count: down, catching up or with a bad disk.",
                     group);
-        } else if (left.size() - arrivalsAway <= voters.size() / 2) {
+        } else if (votesLeft - arrivalsAway <= votes.size() / 2) {
             // Each may become a voter at any moment, and take the place of one that is left.
             note(objections, "no majority without these nodes once its move has gone on.", group);
         } else if (pair.stream().anyMatch(stopping::contains)) {
@@ -278,13 +290,15 @@ final class Diagnosis {
         }
     }
 
-    /** How many zones or processes may go, the fullest first, and leave a majority. */
-    private int toSpare(List<Integer> voters, int majority, Function<Member, String> domain) {
+    /** How many zones or processes may go, the fullest first, and leave a majority. A shared vote goes with any of its voters. */
+    private int toSpare(List<List<Integer>> votes, int majority, Function<Member, String> domain) {
         Map<String, Integer> byDomain = new HashMap<>();
-        voters.forEach(id -> byDomain.merge(
-                domain.apply(Objects.requireNonNull(survey.info(id)).getMember()), 1, Integer::sum));
+        votes.forEach(vote -> vote.stream()
+                .map(id -> domain.apply(Objects.requireNonNull(survey.info(id)).getMember()))
+                .distinct()
+                .forEach(name -> byDomain.merge(name, 1, Integer::sum)));
         int spare = 0;
-        int left = voters.size();
+        int left = votes.size();
         for (int inOne :
                 byDomain.values().stream().sorted(Comparator.reverseOrder()).toList()) {
             left -= inOne;

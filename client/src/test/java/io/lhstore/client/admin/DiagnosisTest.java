@@ -379,6 +379,51 @@ class DiagnosisTest {
         }
     }
 
+    /** Bucket 0 as node 1 takes over the vote of node 4, and node 2 that of node 5. */
+    private static NodeInfo.Replica.Builder withTwoSharedVotes(boolean proven) {
+        NodeInfo.Replica.Builder replica = replica(proven, 9, 3, 4, 5, 1, 2);
+        replica.getConfigurationBuilder().addSharedVotesBuilder().addAllVoters(List.of(4, 1));
+        replica.getConfigurationBuilder().addSharedVotesBuilder().addAllVoters(List.of(5, 2));
+        return replica;
+    }
+
+    @Test
+    void aSharedVoteStopsWithEitherOfItsVoters() {
+        nodes.values().forEach(node -> node.addReplicas(withTwoSharedVotes(true)));
+
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(4, 1))).isEmpty();
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(4, 2)))
+                .containsExactly("bucket 0: no majority without these nodes.");
+    }
+
+    @Test
+    void aSharerThatWillGetItsOwnVoteMayNotStopWithItsPartner() {
+        Table.Builder table = layout.since(1).toBuilder().setVersion(2);
+        table.addPlacements(layout.placement(0).toBuilder().setVersion(2).addAllTarget(List.of(3, 4, 1)));
+        layout.apply(table.build());
+        nodes.values().forEach(node -> node.addReplicas(withTwoSharedVotes(true)));
+
+        assertThat(Diagnosis.reasonsNotToStop(survey(), List.of(4, 1)))
+                .containsExactly("bucket 0: no majority without these nodes once its move has gone on.");
+    }
+
+    @Test
+    void sharedVotesAddNoMargin() {
+        nodes.values().forEach(node -> node.addReplicas(withTwoSharedVotes(true)));
+        assertThat(status().mayFail()).isEqualTo(1);
+
+        nodes.remove(2);
+        assertThat(status()).returns(0, Status::mayFail).returns(1, Status::exposed);
+    }
+
+    @Test
+    void fourRestartedVotersWithTwoVotesWaitForTrust() {
+        nodes.remove(3);
+        nodes.values().forEach(node -> node.addReplicas(withTwoSharedVotes(false)));
+
+        assertThat(Diagnosis.outages(survey(), List.of()).restarted()).containsExactly(1, 2, 4, 5);
+    }
+
     @Test
     void aLostMajorityIsNamedAndNothingIsSaidToNeedNoAction() {
         nodes.get(3).clearLeads().setRefilling(true).addEmptied(0);

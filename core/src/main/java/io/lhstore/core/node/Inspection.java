@@ -168,6 +168,7 @@ final class Inspection {
                     || described.getLeader() == 0
                     || !described.getProven()
                     || (leads && described.getConfiguration().hasBench())
+                    || (leads && described.getConfiguration().getSharedVotesCount() > 0)
                     || described.getAilingCount() > 0) {
                 info.addReplicas(described);
             }

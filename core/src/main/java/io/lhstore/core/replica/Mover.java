@@ -35,6 +35,7 @@ final class Mover {
     private static final int HAND_OVERS_PER_TICK = 64;
 
     private static final int COPIES_TRUSTED_UNREAD = 3;
+    private static final long SLOW_REST_MILLIS = 30_000;
 
     private final Context context;
     private final Replicas replicas;
@@ -196,10 +197,19 @@ final class Mover {
     }
 
     /** No hand-over comes right after one that failed, or after a change of leader that was not ordered. */
-    private boolean isRested(Replica replica) {
+    private boolean isRested(Replica replica, long extraMillis) {
         return !restingSince.containsKey(replica.group())
                 || context.now() - restingSince.get(replica.group())
-                        >= 3 * (electionMillis() + replica.raft().allowanceMillis());
+                        >= 3 * (electionMillis() + replica.raft().allowanceMillis()) + extraMillis;
+    }
+
+    /**
+     * A slow group's requests would wait some seven syncs, on top of the election that they have just waited for. A bucket
+     * goes back all the same, later, since the balancers leave it alone until then.
+     */
+    private boolean putsOffHandBack(Replica replica) {
+        return replica.raft().allowanceMillis() > electionMillis()
+                && !(Groups.isBucket(replica.group()) && isRested(replica, SLOW_REST_MILLIS));
     }
 
     private void step(Replica replica, Leader leader, Placement placement) {
@@ -238,9 +248,8 @@ final class Mover {
             split(replica);
         } else {
             int preferred = mayTakeOver(wanted.getFirst(), placement) ? wanted.getFirst() : context.self();
-            // The group's requests wait for its hand-over, which takes some seven syncs in a row.
-            boolean stalls = placement.getTargetCount() == 0 && replica.raft().allowanceMillis() > electionMillis();
-            if (preferred != context.self() && !stalls && leader.isHealthy(preferred) && isReady(preferred, replica)) {
+            boolean putOff = placement.getTargetCount() == 0 && putsOffHandBack(replica);
+            if (preferred != context.self() && !putOff && leader.isHealthy(preferred) && isReady(preferred, replica)) {
                 handOver(replica, leader, placement, preferred);
             }
         }
@@ -338,7 +347,7 @@ final class Mover {
             // Else a successor with an older table would hand the group straight back.
             reconfigure(replica, leader, placement, configuration, List.of());
         }
-        if (!awaitsViewBarrier(placement) && isRested(replica)) {
+        if (!awaitsViewBarrier(placement) && isRested(replica, 0)) {
             transfer(replica, leader, successor);
         }
     }

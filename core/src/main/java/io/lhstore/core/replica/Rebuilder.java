@@ -10,6 +10,7 @@ import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.TornTables;
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -73,11 +74,9 @@ public final class Rebuilder {
 
     private static boolean canCommit(Replica replica, LostGroup lost) {
         Leader leader = replica.raft().leading();
-        List<Integer> voters = replica.raft().configuration().getVotersList();
         return replica.service() != null
                 && leader != null
-                && (!lost.getStalled()
-                        || 2 * voters.stream().filter(leader::isHealthy).count() > voters.size());
+                && (!lost.getStalled() || Votes.areMajority(replica.raft().configuration(), leader::isHealthy));
     }
 
     /** A stalled bucket may have elected this node since the plan, and its host rebuilds nothing while it follows a leader. */

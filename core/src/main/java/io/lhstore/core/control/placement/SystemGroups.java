@@ -56,6 +56,10 @@ public final class SystemGroups {
         // No bucket is of use without them, so they bear as many failures as a bucket does.
         int failures = (Math.min(replicas, processes) - 1) / 2;
         long size = Math.max(available >= LARGE ? LARGE : Math.min(SMALL, available), 2L * failures + 1);
+        if (current.size() == SMALL && current.stream().anyMatch(host -> !host.live)) {
+            // A fourth vote would end the bench. The group grows once that host is back or replaced.
+            size = Math.min(size, SMALL);
+        }
         candidates.removeIf(host -> host.sharesProcessWith(fixed) || !(current.contains(host) || host.welcoming()));
         return Collections.min(
                 List.of(
