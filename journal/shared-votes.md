@@ -10,7 +10,7 @@ A move added a voter and then removed one. In between there were four votes, of 
 - If a move gets another target that keeps both sharers, one gets a vote of its own again.
 - A pair with a caught old copy needs one whole proven vote.
 
-By reading, nodes of 0.5.0 already understand such configurations, so this has no feature level.
+Nodes of 0.5.0 understand such configurations, but [never part two sharers](bugs/old-leader-keeps-shared-vote.md). So this needs feature level 6.
 
 | option | why it lost |
 |---|---|

@@ -1,5 +1,6 @@
 package io.lhstore.core.replica;
 
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
@@ -56,7 +57,8 @@ record VoteSharing(Configuration before, List<Integer> wanted, Layout layout, Pr
     private Optional<List<Integer>> voteFor(int newcomer, List<List<Integer>> votes) {
         return votes.stream()
                 .filter(vote -> nearness(newcomer, vote) == Nearness.PROCESS
-                        || (votes.size() % 2 == 1
+                        || (layout.featureLevel() >= FeatureLevel.SHARED_VOTES
+                                && votes.size() % 2 == 1
                                 && votes.size() >= wanted.size()
                                 && Collections.disjoint(vote, wanted)))
                 .max(Comparator.comparing((List<Integer> vote) -> nearness(newcomer, vote))

@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Configuration;
@@ -15,10 +16,11 @@ class VoteSharingTest {
     private static final Configuration HOME =
             Configuration.newBuilder().addAllVoters(List.of(1, 2, 3)).build();
 
-    private final Layout layout = new Layout();
+    private Layout layout = layoutAt(FeatureLevel.SUPPORTED);
 
-    VoteSharingTest() {
-        Table.Builder table = Table.newBuilder().setVersion(1);
+    private static Layout layoutAt(int featureLevel) {
+        Layout layout = new Layout();
+        Table.Builder table = Table.newBuilder().setVersion(1).setFeatureLevel(featureLevel);
         for (int id = 1; id <= 7; id++) {
             table.addMembers(Member.newBuilder()
                     .setId(id)
@@ -26,6 +28,14 @@ class VoteSharingTest {
                     .setMachine(id == 7 ? "other" : "m" + id % 3));
         }
         assertThat(layout.apply(table.build())).isTrue();
+        return layout;
+    }
+
+    @Test
+    void processesShareNoVoteWhileALeaderMayBeTooOldToPartThem() {
+        layout = layoutAt(5);
+
+        assertThat(Votes.of(towards(HOME, 1, 2, 7).of(List.of(1, 2, 3, 7)))).hasSize(4);
     }
 
     @Test

@@ -19,6 +19,9 @@ public final class FeatureLevel {
     /** From here on, the table says whether a draining node is down. */
     public static final int SILENT_DRAINS = 6;
 
+    /** From here on, two processes may share a vote. An older leader would never part them if both came to stay. */
+    public static final int SHARED_VOTES = 6;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */
