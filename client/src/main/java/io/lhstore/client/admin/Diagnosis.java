@@ -206,7 +206,7 @@ final class Diagnosis {
                 votes.stream().filter(soundVoters::containsAll).toList();
         int sound = soundVotes.size();
         int majority = votes.size() / 2 + 1;
-        boolean tooFew = Groups.isBucket(group) && votes.size() < layout.replicaCount();
+        boolean tooFew = Groups.isBucket(group) && voters.size() < layout.replicaCount();
 
         underReplicated += sound < votes.size() || tooFew || configuration.hasBench() ? 1 : 0;
         boolean benched = configuration.getBench().getPhase() == Bench.Phase.BENCHED && sound >= majority;

@@ -41,10 +41,13 @@ record VoteSharing(Configuration before, List<Integer> wanted, Layout layout, Pr
 
     /** A move that was given another target may keep two voters of one vote. One of them then gets its own. */
     Optional<Configuration> parted() {
+        // An even number of votes bears no more failures than one fewer.
+        boolean needsMore = wanted.size() % 2 == 1
+                || votesAmong(wanted).stream().mapToInt(vote -> vote.size() - 1).sum() > 1;
         for (List<Integer> vote : Votes.of(before)) {
             List<Integer> staying = vote.stream().filter(wanted::contains).toList();
             for (int voter : staying) {
-                if (staying.size() > 1 && wanted.size() % 2 == 1 && nearness(voter, vote) != Nearness.PROCESS) {
+                if (staying.size() > 1 && needsMore && nearness(voter, vote) != Nearness.PROCESS) {
                     List<List<Integer>> votes = votesAmong(before.getVotersList());
                     votes.forEach(each -> each.removeAll(List.of(voter)));
                     return Optional.of(configuration(before.getVotersList(), votes));

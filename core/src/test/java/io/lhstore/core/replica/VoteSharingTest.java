@@ -71,6 +71,17 @@ class VoteSharingTest {
         assertThat(Votes.of(towards(moving, 1, 3, 7).parted().orElseThrow())).hasSize(4);
     }
 
+    @Test
+    void fourThatStayGetThreeVotes() {
+        Configuration first = towards(HOME, 4, 5, 6).of(List.of(1, 2, 3, 4));
+        Configuration second = towards(first, 4, 5, 6).of(List.of(1, 2, 3, 4, 5));
+
+        Configuration parted = towards(second, 1, 2, 4, 5).parted().orElseThrow();
+
+        assertThat(Votes.of(parted)).containsExactlyInAnyOrder(List.of(1), List.of(4), List.of(2, 5), List.of(3));
+        assertThat(towards(parted, 1, 2, 4, 5).parted()).isEmpty();
+    }
+
     private VoteSharing towards(Configuration before, Integer... wanted) {
         return new VoteSharing(before, List.of(wanted), layout, _ -> true);
     }
