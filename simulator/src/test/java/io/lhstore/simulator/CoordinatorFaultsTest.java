@@ -351,6 +351,35 @@ class CoordinatorFaultsTest extends Script {
     }
 
     @Test
+    void readsThatWaitForALockHoldUpNoOtherBehindLargeAnswers() {
+        start(3, 1);
+        put("large/", "v".repeat(1 << 20));
+        awaitRest();
+        Hold<Request> decision = hold(Request.class, Script::isPrimaryCommit);
+        CompletableFuture<Long> commit = write(someone, "new", PRIMARY, "other/key");
+        until("it holds its locks", decision::hasCaught);
+        long start = timestamp();
+        Host host = leader(0);
+
+        List<CompletableFuture<Response>> free = new ArrayList<>();
+        long held = counter("answers_held");
+        IntStream.range(0, 60).forEach(i -> free.add(ask(host, read(start, "large/"))));
+        until("large answers wait for room", () -> counter("answers_held") > held + 20);
+        List<CompletableFuture<Response>> waiting = IntStream.range(0, 20)
+                .mapToObj(i -> ask(host, read(start, PRIMARY)))
+                .toList();
+        free.add(ask(host, read(start, "free/")));
+        seconds(3);
+
+        assertThat(waiting).noneMatch(CompletableFuture::isDone);
+        long unanswered = free.stream().filter(answer -> !answer.isDone()).count();
+        decision.release();
+        await(commit);
+        assertThat(unanswered).isZero();
+        assertThat(free.stream().map(answer -> await(answer).getCode())).containsOnly(Code.OK);
+    }
+
+    @Test
     void aRefusedThirdForwardOfACoordinatedRequestIsCounted() {
         relays = 1;
         start(3, 1);

@@ -108,7 +108,7 @@ public final class Coordination {
             reply.accept(Response.newBuilder().setCode(Code.UNSUPPORTED));
         } else if (!hasWaited && admission.shares.rations(request.getClient()) && needsPermit(request)) {
             awaitPermit(connection, request);
-        } else if (!waitsForRoom(connection, request)) {
+        } else {
             context.count(
                     request.getCoordinate().hasCommit() ? Counter.COORDINATED_COMMITS : Counter.COORDINATED_STEPS);
             Coordinator coordinator = engage(factory);
@@ -119,15 +119,6 @@ public final class Coordination {
                 reply.accept(context.refuse(refusal));
             }
         }
-    }
-
-    /** Others may be waiting for a rerun's turns. */
-    private boolean waitsForRoom(long connection, Request request) {
-        Coordinate order = request.getCoordinate();
-        return (order.hasRead() || order.hasPage())
-                && order.getTicket() == 0
-                && request.getId() != 0
-                && context.outbox.putsOff(connection, request, () -> serve(connection, request, true));
     }
 
     /** A rerun has waited already, and others may be waiting for its turns. */

@@ -4,7 +4,6 @@ import com.google.protobuf.MessageLite;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -33,9 +32,6 @@ final class AnswerFlow {
     /** More than an id and a timestamp take. */
     private static final int BARE_ANSWER_BYTES = 24;
 
-    /** Once a destination seems to wait for so much, to read more for it would mostly be in vain. */
-    private static final int BACKLOG_BYTES = 4 * WINDOW_BYTES;
-
     enum Verdict {
         SEND,
         HELD,
@@ -43,7 +39,6 @@ final class AnswerFlow {
         REFUSE
     }
 
-    /** @param bytes of its answer, or 0 if it has not been read */
     private record Held(int bytes, int keptBytes, Runnable serveAgain) {}
 
     /** The large answers for one destination that the network does not have yet, by the ids of their requests. */
@@ -51,23 +46,12 @@ final class AnswerFlow {
         final long destination;
         final Long2ObjectLinkedOpenHashMap<Held> held = new Long2ObjectLinkedOpenHashMap<>(0);
         final Long2LongMap reserved = new Long2LongOpenHashMap(0);
+        long heldBytes;
         long reservedBytes;
         long draftedBytes;
 
-        /** What an answer that has not been read counts for. Each smaller one halves it. */
-        int likelyBytes;
-
         Line(long destination) {
             this.destination = destination;
-        }
-
-        int nextBytes() {
-            int known = held.get(held.firstLongKey()).bytes;
-            return known != 0 ? known : likelyBytes;
-        }
-
-        long likelyHeldBytes() {
-            return (long) held.size() * likelyBytes;
         }
     }
 
@@ -104,9 +88,6 @@ final class AnswerFlow {
         Line line = lines.get(destination);
         boolean expected = line != null && endReservation(line, answer.getId());
         int bytes = answer.getSerializedSize();
-        if (line != null && expected && answer.getCode() == Response.Code.OK) {
-            line.likelyBytes = Math.max(Math.max(1, bytes), line.likelyBytes / 2);
-        }
         // Only data can be asked for again. OVERLOADED in place of a commit's outcome would say that nothing was done.
         if (bytes < largeBytes || answer.getCode() != Response.Code.OK) {
             return Verdict.SEND;
@@ -120,30 +101,14 @@ final class AnswerFlow {
             promisedBytes += bytes;
             return Verdict.SEND;
         }
-        line.likelyBytes = Math.max(line.likelyBytes, bytes);
-        return hold(line, answer.getId(), new Held(bytes, kept.getSerializedSize(), serveAgain));
-    }
-
-    /**
-     * Has a read wait before it begins, if many large answers already do for that destination. Otherwise a crowd of such
-     * reads, each let go once it is done, would keep out those that have room. Returns whether it waits.
-     */
-    boolean putsOff(long destination, Request read, Runnable serve) {
-        Line line = lines.get(destination);
-        return line != null
-                && line.likelyHeldBytes() > BACKLOG_BYTES
-                && !line.reserved.containsKey(read.getId())
-                && hold(line, read.getId(), new Held(0, read.getSerializedSize(), serve)) == Verdict.HELD;
-    }
-
-    private Verdict hold(Line line, long id, Held held) {
         if (heldCount >= mostHeld || keptBytes > mostKeptBytes) {
             return Verdict.REFUSE;
         }
         // A request that was sent again keeps its one place.
-        Held earlier = line.held.put(id, held);
+        Held earlier = line.held.put(answer.getId(), new Held(bytes, kept.getSerializedSize(), serveAgain));
+        line.heldBytes += bytes - (earlier == null ? 0 : earlier.bytes);
         heldCount += earlier == null ? 1 : 0;
-        keptBytes += held.keptBytes - (earlier == null ? 0 : earlier.keptBytes);
+        keptBytes += kept.getSerializedSize() - (earlier == null ? 0 : earlier.keptBytes);
         return Verdict.HELD;
     }
 
@@ -163,20 +128,20 @@ final class AnswerFlow {
         if (leastGoesFirst) {
             lines.values().stream()
                     .filter(this::hasRoomForNext)
-                    .min(Comparator.comparingLong(Line::likelyHeldBytes))
+                    .min(Comparator.comparingLong(line -> line.heldBytes))
                     .ifPresent(order::addFirst);
         }
         for (Line line : order) {
             while (hasRoomForNext(line)) {
                 long id = line.held.firstLongKey();
-                int bytes = line.nextBytes();
                 Held held = line.held.removeFirst();
                 heldCount--;
+                line.heldBytes -= held.bytes;
                 keptBytes -= held.keptBytes;
                 endReservation(line, id);
-                line.reserved.put(id, bytes);
-                line.reservedBytes += bytes;
-                promisedBytes += bytes;
+                line.reserved.put(id, held.bytes);
+                line.reservedBytes += held.bytes;
+                promisedBytes += held.bytes;
                 lines.getAndMoveToLast(line.destination);
                 resumed.add(held.serveAgain);
             }
@@ -187,7 +152,7 @@ final class AnswerFlow {
     }
 
     private boolean hasRoomForNext(Line line) {
-        return !line.held.isEmpty() && hasRoom(line, line.nextBytes());
+        return !line.held.isEmpty() && hasRoom(line, line.held.get(line.held.firstLongKey()).bytes);
     }
 
     /** The network now has, and counts, all that was passed. */

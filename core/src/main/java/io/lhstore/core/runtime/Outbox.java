@@ -198,11 +198,6 @@ public final class Outbox {
         byNode.values().forEach(draft -> draft.frame.clearRaft());
     }
 
-    /** See {@link AnswerFlow#putsOff}. */
-    public boolean putsOff(long connection, Request read, Runnable serve) {
-        return flow.putsOff(connection, read, serve);
-    }
-
     /** Serves again what was held back and has room now. */
     public void resumeHeld() {
         flow.resume();

@@ -89,45 +89,6 @@ class AnswerFlowTest {
     }
 
     @Test
-    void behindABacklogNothingIsReadBeforeItHasRoom() {
-        IntStream.rangeClosed(1, 300).forEach(id -> serveUnlessPutOff(id, () -> serve(1, id)));
-        assertThat(reads).isLessThan(30);
-        assertThat(flow.putsOff(2, SHORT, () -> {})).isFalse();
-
-        drain(100);
-        assertThat(sent).hasSize(300);
-        assertThat(reads).isLessThan(330);
-    }
-
-    @Test
-    void smallReadsBehindABacklogSoonGoManyAtATime() {
-        IntStream.rangeClosed(1, 25).forEach(id -> serve(1, id));
-        List<Verdict> small = new ArrayList<>();
-        IntStream.range(100, 900)
-                .forEach(id -> serveUnlessPutOff(
-                        id,
-                        () -> small.add(
-                                flow.offer(1, Response.newBuilder().setId(id).build(), SHORT, () -> {}))));
-
-        drain(6);
-        assertThat(small).hasSize(800).containsOnly(Verdict.SEND);
-    }
-
-    private void serveUnlessPutOff(int id, Runnable serve) {
-        if (!flow.putsOff(1, Request.newBuilder().setId(id).build(), () -> serveUnlessPutOff(id, serve))) {
-            serve.run();
-        }
-    }
-
-    private void drain(int turns) {
-        for (int turn = 0; turn < turns; turn++) {
-            flow.flushed();
-            Arrays.fill(queued, 0);
-            flow.resume();
-        }
-    }
-
-    @Test
     void waitingRequestsAreBoundedAndARepeatedOneCountsOnce() {
         queued[1] = AnswerFlow.WINDOW_BYTES;
         for (int i = 0; i < 1999; i++) {
