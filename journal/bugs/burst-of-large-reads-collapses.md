@@ -10,22 +10,20 @@
 - A leader held large answers for a coordinator without a time limit. That gave up after a second and asked again under another id, so the link carried only answers that nobody waited for.
 - A coordinator fetched the values for all of a client's reads at once, and let go of all but one, for lack of room. Those fetches kept out the ones that had room.
 
-**Fix.** A held answer whose forwarder is about to give up is not read again. Once a client seems to wait for over 8 MiB, its coordinator begins its further reads only when they have room.
-Their size is guessed from that client's last answers, and each small answer halves the guess.
+**Fix.** A held answer whose forwarder is about to give up is not read again. The cure of the third cause [was undone](waiting-reads-block-all-reads.md).
 
 These runs shared a crowded machine. Some gets must time out, since a queue of 900 is longer than 30 s.
 
 | fixed | values for 12 readers | for 900 | gets that failed |
 |---|--:|--:|--:|
 | the first cause | 338 | 88 | 862 |
+| the first two, as it is now | 699 | 798 | 777 |
 | all three | 829 | 632 | 255 |
 | all three | 539 | 367 | 450 |
 | all three | 383 | 425 | 788 |
 | all three, beside a build and two other clusters | 472 | 175 | 789 |
 
-**Still open.** Nothing knows the sizes until the first answers have come, so all reads of the first wave begin at once. With three nodes and the readers on two cores, that wave took 10 to 20 s to clear, and some buckets lost their leaders meanwhile.
+**Still open.** The third cause. Even with its cure, nothing knows the sizes until the first answers have come, so all reads of the first wave begin at once. With three nodes and the readers on two cores, that wave took 10 to 20 s to clear, and some buckets lost their leaders meanwhile.
 A window that starts small for each client would cure that. It was not built: reads that wait for locks would fill it. The script stays among the known issues.
 
-**Test.** `HeldAnswersTest` and `AnswerFlowTest.behindABacklogNothingIsReadBeforeItHasRoom`.
-
-**Cost.** While a client has such a backlog, its own small reads through that coordinator wait behind it. Its commits, and other clients, do not.
+**Test.** `HeldAnswersTest`.

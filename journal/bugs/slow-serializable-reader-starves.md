@@ -9,7 +9,7 @@
 - It has run for a second in all, has met three changed reads, and the last is one that it had not met.
 - It has met two, and has no time for two more runs.
 
-One transaction may now hold 8,192 turns, of which 4,096 may come this way. Python stays at 1,024 below feature level 6, since older nodes refuse more.
+Listed rows [need more than that](users-of-an-index-queue.md). One transaction may now hold 8,192 turns, of which 4,096 may come this way. Python stays at 1,024 below feature level 6, since older nodes refuse more.
 
 **Test.** `SerializableFaultsTest.aSlowReaderOfManyBusyRowsDoesNotStarve`, and its twin in `test_ranges.py`. Both failed without the fix. `aSlowReaderOfOneBusyKeyHoldsUpNobodyOnItsOthers` guards the other side.
 

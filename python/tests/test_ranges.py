@@ -145,6 +145,37 @@ def test_a_slow_reader_of_many_busy_rows_takes_the_turns_of_all(store, row, list
     assert held[3:] == [len(rows) + 1]
 
 
+def test_a_slow_reader_of_busy_keys_takes_no_turn_on_a_row_that_it_has_listed(store, row):
+    inputs = [(row.encode(), b"%d" % i) for i in range(5)]
+    held = []
+
+    def total(tx):
+        list(tx.list(row + " index"))
+        tx.put(row, "total", b"%d" % len(tx.get_all(inputs)))
+        held.append(set(tx._attempt._turns.held))
+        if len(held) < 4:
+            time.sleep(0.4)
+            store.transact(lambda other: other.put(*inputs[len(held)], b""))
+
+    store.transact(total, serializable=True)
+    assert held[3:] == [{*inputs, (row.encode(), b"total")}]
+
+
+def test_one_that_writes_where_it_lists_takes_all_rows_only_after_eight_changes(store, row):
+    rows = [f"{row} {i}" for i in range(16)]
+    held = []
+
+    def total(tx):
+        tx.put(rows[0], "", b"%d" % len([list(tx.list(each)) for each in rows]))
+        held.append(sum(column != b"" for _, column in tx._attempt._turns.held))
+        if len(held) < 9:
+            time.sleep(0.2)
+            store.transact(lambda other: other.put(rows[len(held)], "", b""))
+
+    store.transact(total, serializable=True)
+    assert held[7:] == [5, 16]
+
+
 def test_readers_hold_a_turn_together(store, row):
     both = threading.Barrier(2, timeout=60)
 

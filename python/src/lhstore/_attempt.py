@@ -310,7 +310,7 @@ class Attempt:
             self.new_turn |= turns.want_all_if_costly(values, self._start)
         elif turns and self._reads and response.coordinated.HasField("read_turn"):
             changed = response.coordinated.read_turn
-            self.new_turn = turns.want_for_read((changed.row, changed.column), self._reads.turns(), self._start)
+            self.new_turn = turns.want_for_read((changed.row, changed.column), self._reads.turns(), values, self._start)
             self.new_turn |= turns.want_all_if_costly(values, self._start)
         if turns:
             turns.share_unwritten(values)

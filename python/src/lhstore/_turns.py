@@ -18,6 +18,7 @@ _MOST_WRITTEN = 1024
 _MOST_READ = 4096
 _RENEWAL_SECONDS = 0.3
 _FREE_CHANGED_READS = 2
+_MANY_CHANGED_LISTINGS = 8
 #: A function that takes this many times as long as all its earlier runs together may hang, and loses its turns.
 _HUNG_FACTOR = 3
 #: Once its runs have taken this long, it is cheaper to wait for turns that it may not need than to run again.
@@ -60,7 +61,7 @@ class Turns:
         self.wanted.add(key)
         return True
 
-    def want_for_read(self, changed: Key, all_read: Collection[Key], start: int) -> bool:
+    def want_for_read(self, changed: Key, all_read: Collection[Key], written: Collection[Key], start: int) -> bool:
         """After an attempt whose reads had changed. Says whether it wants a new turn.
 
         Turns make readers queue, so only one that may be starving takes them, and those of all its reads only if that
@@ -72,11 +73,22 @@ class Turns:
         if len(self._changed) <= _FREE_CHANGED_READS and not is_last_chance:
             return False
         is_new = self.want(changed, start)
+        if not self._needs_all_rows(all_read, written):
+            all_read = [key for key in all_read if key[1] != WHOLE_ROW]
         # Older nodes share no turn, so all readers of one unchanging key would queue for it.
         may_take_all = self._cluster.level >= 6 and len(all_read) <= _MOST_READ
         if may_take_all and (is_last_chance or (is_another and self._ran_seconds >= _COSTLY_SECONDS)):
             is_new |= self._want_all(all_read, start)
         return is_new
+
+    def _needs_all_rows(self, all_read: Collection[Key], written: Collection[Key]) -> bool:
+        """A row's turn also stops those who write other ranges of it, so a listing must have changed.
+
+        Those that write where they list would even run one at a time, so they hold back for longer.
+        """
+        writes_there = any((row, WHOLE_ROW) in all_read for row, _ in written)
+        changed = sum(column == WHOLE_ROW for _, column in self._changed)
+        return changed >= (_MANY_CHANGED_LISTINGS if writes_there else 1)
 
     def want_all_if_costly(self, keys: Collection[Key], start: int) -> bool:
         """For one that can't afford to find its hot keys one attempt at a time. Says whether any is new."""

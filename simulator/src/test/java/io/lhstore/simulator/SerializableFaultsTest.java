@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.reads.Spans;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.wire.Coordinate;
@@ -220,15 +221,9 @@ class SerializableFaultsTest extends Script {
     @CsvSource({"false, 200, 500, 5", "true, 1024, 2000, 5", "false, 200, 12000, 3"})
     void aSlowReaderOfManyBusyRowsDoesNotStarve(boolean listed, int rows, int millis, int mostRuns) {
         start(3, 2);
-        List<String> keys =
-                IntStream.range(0, rows).mapToObj(i -> "row" + i + "/").toList();
+        List<String> keys = rows(rows);
         AtomicInteger runs = new AtomicInteger();
-        CompletableFuture<Long> slow = slowReader(keys, listed, millis, runs);
-        for (int i = 0; !slow.isDone(); i++) {
-            var _ = write(someone, "v" + i, keys.get(i * 37 % rows));
-            world.run(100 * MILLI);
-        }
-        await(slow);
+        await(changeUntil(slowReader(keys, listed, millis, runs), keys));
         assertThat(runs).hasValueBetween(3, mostRuns);
     }
 
@@ -269,8 +264,73 @@ class SerializableFaultsTest extends Script {
         assertThat(readers).allMatch(reader -> await(reader) < written);
     }
 
+    @Test
+    void aSlowReaderOfBusyKeysHoldsUpNoWriterOfARowThatItHasListed() {
+        start(3, 2);
+        AtomicInteger runs = new AtomicInteger();
+        List<String> inputs = List.of("a/", "b/", "c/");
+        Client reader = client();
+        CompletableFuture<Long> slow = on(
+                reader,
+                () -> new Worker(reader, false)
+                        .transact(
+                                (self, txn) -> {
+                                    runs.incrementAndGet();
+                                    return read(txn.serializable(), "index/own", true)
+                                            .thenCompose(listed -> txn.get(inputs))
+                                            .thenCompose(read -> self.sleep(2000 * MILLI))
+                                            .thenRun(() -> txn.write("index/own", "slow" + runs));
+                                },
+                                true));
+        seconds(1);
+        for (String key : inputs) {
+            put(key, "changed");
+            seconds(2);
+        }
+        long written = await(write(someone, "quick", "index/another"));
+        assertThat(await(slow)).isGreaterThan(written);
+        assertThat(runs).hasValue(4);
+    }
+
+    @Test
+    void oneThatWritesWhereItListsTakesAllRowsOnlyAfterEightChanges() {
+        AtomicInteger runs = new AtomicInteger();
+        await(writerAmongBusyRows(1000, runs));
+        assertThat(runs).hasValueBetween(9, 10);
+    }
+
+    @KnownIssue("its commit")
+    void oneThatWritesWhereItListsCommitsWithoutTimeForNineRuns() {
+        assertThat(writerAmongBusyRows(6000, new AtomicInteger()))
+                .as("its commit")
+                .isCompleted();
+    }
+
+    private CompletableFuture<Long> writerAmongBusyRows(int millis, AtomicInteger runs) {
+        start(3, 2);
+        List<String> keys = rows(32);
+        return changeUntil(slowReader(client(), keys, true, millis, runs, "row0/total"), keys);
+    }
+
+    private static List<String> rows(int count) {
+        return IntStream.range(0, count).mapToObj(i -> "row" + i + "/").toList();
+    }
+
+    private CompletableFuture<Long> changeUntil(CompletableFuture<Long> slow, List<String> keys) {
+        for (int i = 0; !slow.isDone(); i++) {
+            var _ = write(someone, "v" + i, keys.get(i * 37 % keys.size()));
+            world.run(100 * MILLI);
+        }
+        return slow;
+    }
+
     private CompletableFuture<Long> slowReader(List<String> keys, boolean listed, int millis, AtomicInteger runs) {
         Client reader = client();
+        return slowReader(reader, keys, listed, millis, runs, "total" + reader.name() + "/");
+    }
+
+    private CompletableFuture<Long> slowReader(
+            Client reader, List<String> keys, boolean listed, int millis, AtomicInteger runs, String total) {
         return on(
                 reader,
                 () -> new Worker(reader, false)
@@ -282,7 +342,7 @@ class SerializableFaultsTest extends Script {
                                                     .map(key -> read(txn, key, listed))
                                                     .toArray(CompletableFuture[]::new))
                                             .thenCompose(read -> self.sleep(millis * MILLI))
-                                            .thenRun(() -> txn.write("total" + reader.name() + "/", "slow" + runs));
+                                            .thenRun(() -> txn.write(total, "slow" + runs));
                                 },
                                 true));
     }

@@ -17,6 +17,8 @@ final class Attempts {
     /** With turns, so many failures on keys that it had already met are bad luck. More call for backing off too. */
     private static final int FREE_FAILURES = 2;
 
+    private static final int MANY_CHANGED_LISTINGS = 8;
+
     /** A function that takes this many times as long as all its earlier runs together may hang, and loses its turns. */
     private static final int HUNG_FACTOR = 3;
 
@@ -89,7 +91,7 @@ final class Attempts {
      * After an attempt whose reads had changed. Turns make readers queue, so only one that may be starving takes them, and
      * those of all its reads only if that of the changed one may not do. Returns whether it wants a new one.
      */
-    boolean wantReadTurns(ByteString changed, List<RowSpan> reads, long start) {
+    boolean wantReadTurns(ByteString changed, Writes written, long start) {
         boolean isAnother = !changedTurns.contains(changed);
         changedTurns.add(changed);
         boolean isLastChance = changedTurns.size() > 1 && engine.timers.now() + 2 * lastRunMillis >= deadline;
@@ -98,9 +100,24 @@ final class Attempts {
         }
         boolean any = turns.want(changed, start);
         if (isLastChance || (isAnother && isCostly())) {
-            any |= turns.wantAllRead(reads, start);
+            List<RowSpan> reads = written.readsToCheck();
+            boolean rowsToo = needsAllRows(reads, written);
+            any |= turns.wantAllRead(
+                    reads.stream().filter(read -> rowsToo || read.end() == null).toList(), start);
         }
         return any;
+    }
+
+    /**
+     * A row's turn also stops those who write other ranges of it, so a listing must have changed. Those that write where
+     * they list would even run one at a time, so they hold back for longer.
+     */
+    private boolean needsAllRows(List<RowSpan> reads, Writes written) {
+        long changed = changedTurns.stream().filter(RowSpan::isRowTurn).count();
+        return changed >= MANY_CHANGED_LISTINGS
+                || (changed > 0
+                        && reads.stream()
+                                .noneMatch(read -> read.end() != null && Turns.isWritten(read.turn(), written)));
     }
 
     boolean isCostly() {

@@ -120,13 +120,14 @@ public final class Turns {
     /** By what the last attempt wrote. */
     void shareUnwritten(Writes writes) {
         shared.clear();
-        for (ByteString key : wanted) {
-            ByteString row = RowSpan.isRowTurn(key) ? RowSpan.rowOf(key) : null;
-            ByteString next = writes.view().ceilingKey(row == null ? key : row);
-            if (next == null || !(row == null ? next.equals(key) : next.startsWith(row))) {
-                share(key);
-            }
-        }
+        wanted.stream().filter(key -> !isWritten(key, writes)).forEach(this::share);
+    }
+
+    /** Whether one of them is of the turn's key or row. */
+    static boolean isWritten(ByteString turn, Writes writes) {
+        ByteString row = RowSpan.isRowTurn(turn) ? RowSpan.rowOf(turn) : null;
+        ByteString next = writes.view().ceilingKey(row == null ? turn : row);
+        return next != null && (row == null ? next.equals(turn) : next.startsWith(row));
     }
 
     /** What a prewrite of this key shows. */

@@ -437,7 +437,7 @@ public final class Txn {
                 skippedPrewrites || (key != null && engine.options.turns() && turns.want(key, start.timestamp()));
         ByteString read = commit == null ? null : commit.readTurn();
         if (read != null && written != null && engine.options.turns()) {
-            newTurn |= attempts.wantReadTurns(read, written.readsToCheck(), start.timestamp());
+            newTurn |= attempts.wantReadTurns(read, written, start.timestamp());
         }
         if (engine.options.turns() && failure instanceof ConflictException && attempts.isCostly()) {
             newTurn |= turns.wantAllWritten(
