@@ -574,6 +574,7 @@ The file gives only a likely cause.
 - [A backward listing leaves live columns out](backward-listing-omits-columns.md)
 - [One unreadable sector stops its node](bad-sector-stops-node.md)
 - [A burst of large reads collapsed](burst-of-large-reads-collapses.md)
+- [A Java combiner leaked an entry for each fold in which additions cancelled](cancelled-sums-leak.md)
 - [A standby that caught up dropped the snapshot that it had just shown](catch-up-ends-fresh-snapshots.md)
 - [A restore of a chain's earlier link could not be joined](chain-restore-cannot-be-joined.md)
 - [The changes since a while ago lacked a commit](changes-since-a-while-ago-is-short.md)
@@ -604,11 +605,13 @@ The file gives only a likely cause.
 - [One fast clock ended leases, and made items due](fast-clock-ends-leases.md)
 - [One fast clock misdated restore points](fast-clock-misdates-restore-points.md)
 - [Fast clocks kept a recovery from repeating a deletion](fast-clocks-revive-deleted-keys.md)
+- [A fifth node ended the oracle's bench](fifth-node-ends-oracles-bench.md)
 - [A reader with a prefix took another reader's changes](filtered-reader-skips-other-keys.md)
 - [`import --finish` missed parked additions](finish-misses-parked-additions.md)
 - [A standby's first copy stayed in one row's notifications](first-copy-stays-in-one-row.md)
 - [Reads that fail at random erase sound pages](flaky-reads-erase-sound-pages.md)
 - [A stopped follower left half a line, and the next one appended to it](follower-tears-its-file.md)
+- [Four replicas could keep two votes](four-replicas-keep-two-votes.md)
 - [On slow disks, a bucket's return to its preferred leader stalled it](hand-back-stalls-slow-bucket.md)
 - [A few hot values stopped erasure](hot-value-stops-erasure.md)
 - [After a power loss, `import --resume` failed for ever](import-resume-after-power-loss.md)
@@ -633,12 +636,14 @@ The file gives only a likely cause.
 - [A mend of deleted keys fills the heap](mend-of-deleted-keys-fills-heap.md)
 - [One missing file spoiled all later restore points](missing-file-spoils-all-points.md)
 - [A move made nodes call sound ones silent](move-calls-sound-nodes-silent.md)
+- [`node ok-to-stop` counted voters that share a vote](ok-to-stop-ignores-shared-votes.md)
 - [A replaced authority's certificate went on working through a link agent](old-authority-lives-on-through-agent.md)
 - [An old disk of a small cluster went on serving](old-disk-of-a-small-cluster-serves-on.md)
 - [A dropped feed's follower acknowledged its successor](old-follower-skips-first-copy.md)
 - [A dropped feed's follower skipped a replay](old-follower-skips-replay.md)
 - [An old user stored an index's former number of rows](old-handle-stores-wrong-rows.md)
 - [A lost old version takes a sound newer one with it](old-hole-takes-newer-value.md)
+- [During an upgrade, a bucket could keep a shared vote](old-leader-keeps-shared-vote.md)
 - [A late `feed ack` skipped a replay](old-readers-ack-skips-replay.md)
 - [A page of an old snapshot never came](old-snapshot-page-never-comes.md)
 - [A copy of a disk from the time of the upgrade was never caught](one-copy-from-upgrade.md)
@@ -748,6 +753,7 @@ The file gives only a likely cause.
 - [A skipping scan with a short timeout left out sound buckets](skipping-scan-drops-sound-buckets.md)
 - [A node that started with a slow clock misdated restore points](slow-boot-misdates-restore-points.md)
 - [A node that started with a slow clock rewrote past times](slow-boot-rewrites-past-times.md)
+- [On slow disks, a bucket never returned to its preferred leader](slow-bucket-is-never-handed-back.md)
 - [A start with a slow clock hid old copies](slow-clock-hides-old-copies.md)
 - [One slow clock silenced the standby's alert](slow-clock-silences-standby-alert.md)
 - [A mend over a slow link never ends](slow-link-never-mends.md)
@@ -772,11 +778,14 @@ The file gives only a likely cause.
 - [More buckets than memory holds end the nodes](too-many-buckets-end-nodes.md)
 - [A commit on a snapshot that was too old ended as unknown, for good](too-old-commit-is-unknown-for-ever.md)
 - [`transact` returned, and nothing was committed](transact-returns-without-commit.md)
+- [`node trust --all` missed a group with shared votes](trust-all-misses-shared-votes.md)
 - [Trust in an old disk lost commits](trust-in-an-old-disk-loses-commits.md)
 - [A node with --trust-disk benched nobody](trusted-node-benches-nobody.md)
 - [Two old disks of three lost commits unnoticed](two-old-disks-lose-commits.md)
 - [One node without the shared folder stopped all restore points](unmounted-node-stops-points.md)
 - [A rewind of other columns made a refill forget a deletion](unrelated-rewind-revives-deleted-keys.md)
+- [Serializable workers that shared only an index ran one at a time](users-of-an-index-queue.md)
+- [Reads that waited for a lock stopped all reads of their client](waiting-reads-block-all-reads.md)
 - [A fast clock at the source hid how far behind its standby was](way-back-loses-commits.md)
 - [A second promotion skipped a part of a backfill](way-back-skips-backfill.md)
 - [A wide hole cuts the history of an undamaged key](wide-hole-cuts-undamaged-history.md)
