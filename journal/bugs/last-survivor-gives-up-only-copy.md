@@ -6,6 +6,8 @@
 
 **Fix.** A node also takes its copy for the only one while any of its groups has had no leader for 3 s. That covers others that have come back empty too, which asking the control group would not in a larger cluster.
 
-**Test.** `OnlyCopyTest` failed without the fix.
+The first version set the mark during those 3 s, and so again after each restart. Another model tester lost the key that way. Now they only leave it as it is.
+
+**Test.** `OnlyCopyTest` failed without the fix, and with its first version.
 
 **Cost.** A node that meets a bad sector while it is cut off, or beside a leaderless group, stops and keeps its data.

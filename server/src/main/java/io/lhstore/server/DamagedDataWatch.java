@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,14 +39,16 @@ final class DamagedDataWatch implements AutoCloseable {
     }
 
     /** It never waits. Nothing is queued either, since what the node knew a while ago may no longer hold. */
-    void review(Refill refill, boolean isReplicated) {
+    void review(Refill refill, Optional<Boolean> isReplicated) {
         if (isBusy.compareAndSet(false, true)) {
             thread.execute(() -> {
                 try {
                     try {
                         reviewNow(refill);
                     } finally {
-                        folder.setReplicated(isReplicated);
+                        if (isReplicated.isPresent()) {
+                            folder.setReplicated(isReplicated.get());
+                        }
                     }
                     hasFailed = false;
                 } catch (IOException e) {

@@ -19,24 +19,32 @@ class OnlyCopyTest extends Script {
         Host survivor = led ? leader(0) : followers(0).getFirst();
         List<Host> others =
                 cluster.hosts().stream().filter(host -> !host.equals(survivor)).toList();
-        assertThat(survivor.isReplicated()).isTrue();
+        assertThat(survivor.isReplicated()).contains(true);
 
         others.forEach(Host::crash);
         if (returnEmpty) {
             others.forEach(host -> host.replaceDisk(Disk.empty()));
             others.forEach(Host::start);
         }
-        for (int second = 0; second < 10 && survivor.isReplicated(); second++) {
+        for (int second = 0; second < 10 && survivor.isReplicated().orElse(true); second++) {
             seconds(1);
         }
 
-        assertThat(survivor.isReplicated()).isFalse();
+        assertThat(survivor.isReplicated()).contains(false);
+        survivor.crash();
+        survivor.start();
+        for (int second = 0; second < 5; second++) {
+            seconds(1);
+            assertThat(survivor.isReplicated().orElse(false))
+                    .as("after a restart")
+                    .isFalse();
+        }
         if (returnEmpty) {
             new Rescuer(cluster).recover();
         } else {
             others.forEach(Host::start);
         }
         awaitRest();
-        assertThat(survivor.isReplicated()).isTrue();
+        assertThat(survivor.isReplicated()).contains(true);
     }
 }

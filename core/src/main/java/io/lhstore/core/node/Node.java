@@ -37,6 +37,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One node, as a single-threaded state machine. Frames, ticks and finished disk work go in; frames and disk work come
@@ -287,8 +288,8 @@ public final class Node {
     }
 
     /** See {@link OtherCopies#exist}. */
-    public boolean isReplicated() {
-        return isMember() && otherCopies.exist();
+    public Optional<Boolean> isReplicated() {
+        return isMember() ? otherCopies.exist() : Optional.of(false);
     }
 
     public Refill refill() {

@@ -7,6 +7,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Member;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.NullMarked;
 
 /** Whether other nodes have all that this one has. The table alone can't tell, since it stands still without a majority. */
@@ -21,8 +22,8 @@ final class OtherCopies {
         this.replicas = replicas;
     }
 
-    /** Call about once a second. An ordinary election does not count against a group. */
-    boolean exist() {
+    /** Call about once a second. Empty during an ordinary election or start, which leaves the last answer in force. */
+    Optional<Boolean> exist() {
         Map<Integer, Long> leaderless = new HashMap<>();
         boolean areUp = true;
         for (Replica replica : replicas.all()) {
@@ -41,6 +42,7 @@ final class OtherCopies {
         }
         leaderlessSince = leaderless;
         long overdue = context.now() - context.settings.get(Setting.DOWN_MILLIS);
-        return areUp && leaderless.values().stream().allMatch(since -> since > overdue);
+        boolean mayExist = areUp && leaderless.values().stream().allMatch(since -> since > overdue);
+        return mayExist && !leaderless.isEmpty() ? Optional.empty() : Optional.of(mayExist);
     }
 }

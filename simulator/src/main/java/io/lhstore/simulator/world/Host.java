@@ -298,7 +298,7 @@ public final class Host implements Wires.Endpoint {
         return Objects.requireNonNull(boot, "the node is down").node.refill();
     }
 
-    public boolean isReplicated() {
+    public Optional<Boolean> isReplicated() {
         return Objects.requireNonNull(boot, "the node is down").node.isReplicated();
     }
 
