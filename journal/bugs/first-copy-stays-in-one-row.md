@@ -15,3 +15,6 @@ A read passes a bounded number of rows, seven in the simulator, and each cost a 
 But the listing then leaves the row within 40 ms, and the first copy is whole at 166.4 s. The seed fails since the next round, with the changes of 160 s, does not fit in the 39 s that are left.
 
 **Cost.** A page of notifications may take 250 ms longer. Pages of keys can chase a row in the same way. They did not here, since a key has several rows of notifications.
+
+**Still open.** Seed 1000000005015 at a9fcb447, one of 150 with two sites, fails alike in a later round. For its last 80 s one bucket pages through a single row's shelved notifications, about three pages a second.
+The last answer was empty. Whether it would have caught up, and whether real pages are ever that short, was not found out.

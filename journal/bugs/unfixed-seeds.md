@@ -29,3 +29,8 @@ At bebfdbd7, 29 failed. Three were one wrong answer (2776, 17826, 66556), which 
 | 15318; 16403 | Observers did not finish; a sweep did not end. |
 
 Tests for eight known issues were written too late for a whole run of CI. They [run since 0.6.0](../changed-tests.md#tests-that-were-only-in-patches).
+
+## After the fixes of crashes and hangs
+
+Of 3,000 seeds at a9fcb447 none failed, and of 6,000 at 3d31decd one. In 9101699 a node was caught as an old copy though no disk was put back.
+It had told of its batch 30, crashed, had a bit flipped while it was down, and came back with 29. So the accusation was true. By reading, the simulated log takes a flipped only batch for a torn write, and the check does not count that as a rollback. The check is unchanged.
