@@ -638,6 +638,7 @@ The file gives only a likely cause.
 - [A move made nodes call sound ones silent](move-calls-sound-nodes-silent.md)
 - [`node ok-to-stop` counted voters that share a vote](ok-to-stop-ignores-shared-votes.md)
 - [A replaced authority's certificate went on working through a link agent](old-authority-lives-on-through-agent.md)
+- [A disk from before a recovery is put back, and its node stays unhealthy (open)](old-disk-after-recovery-never-fills.md)
 - [An old disk of a small cluster went on serving](old-disk-of-a-small-cluster-serves-on.md)
 - [A dropped feed's follower acknowledged its successor](old-follower-skips-first-copy.md)
 - [A dropped feed's follower skipped a replay](old-follower-skips-replay.md)
