@@ -136,12 +136,12 @@ class SpoiledFilesTest {
     }
 
     @Test
-    void aLostSectorInTheLastBatchIsDamage() throws IOException {
+    void twoLostSectorsInTheLastBatchAreDamage() throws IOException {
         String last = new String(batch(BATCHES, BATCH_BYTES).toByteArray(), ISO_8859_1);
         for (Map.Entry<Path, byte[]> file : intact.entrySet()) {
             int at = new String(file.getValue(), ISO_8859_1).indexOf(last);
             if (at >= 0) {
-                FaultyDisk.overwrite(file.getKey(), at + BATCH_BYTES / 2, new byte[4096]);
+                FaultyDisk.overwrite(file.getKey(), at + BATCH_BYTES / 2, new byte[8192]);
             }
         }
         assertThatThrownBy(() -> assertHoldsEveryCommit("a lost sector")).isInstanceOf(DamagedException.class);

@@ -152,9 +152,9 @@ public final class LogEnd implements AutoCloseable {
         return COPIES_AT + sequence % SLOTS * COPY_BYTES;
     }
 
-    /** A mark is the frame of an empty batch with the next sequence, since no frame has the sequence 0. */
-    private static void encode(long sequence, long salt, MemorySegment into) throws IOException {
-        LogFrame.encode(LogBatch.newBuilder().setSequence(sequence + 1).build(), salt, into.asByteBuffer());
+    /** A mark is a frame's header with the next sequence, since no frame has the sequence 0. */
+    private static void encode(long sequence, long salt, MemorySegment into) {
+        new LogFrame(sequence + 1, 0, 0, LogFrame.Layout.PLAIN).putHeader(salt, into.asByteBuffer());
     }
 
     @Override

@@ -30,7 +30,11 @@ final class SegmentReader implements AutoCloseable {
 
     @Nullable
     LogFrame frameAt(long offset) throws IOException {
-        return LogFrame.parse(read(offset, LogFrame.HEADER_BYTES), salt);
+        LogFrame first = LogFrame.parse(read(offset, LogFrame.HEADER_BYTES), salt);
+        LogFrame second =
+                LogFrame.parse(read(offset + LogFrame.BLOCK, LogFrame.HEADER_BYTES), LogFrame.secondSalt(salt));
+        // A block whose write was lost may have a header from the segment's last use.
+        return first == null || (second != null && second.sequence() > first.sequence()) ? second : first;
     }
 
     @Nullable
@@ -43,13 +47,12 @@ final class SegmentReader implements AutoCloseable {
         return batch;
     }
 
-    private @Nullable LogBatch decode(long offset, LogFrame frame) throws IOException {
-        long at = offset + LogFrame.HEADER_BYTES;
+    private @Nullable LogBatch decode(long at, LogFrame frame) throws IOException {
         if (frame.length() <= LONG_BATCH_BYTES) {
-            return frame.decode(read(at, frame.bodyBytes()));
+            return frame.decode(read(at, frame.bytes()));
         }
         try (Arena arena = Arena.ofConfined()) {
-            long length = Math.clamp(channel.size() - at, 0, frame.bodyBytes());
+            long length = Math.clamp(channel.size() - at, 0, frame.bytes());
             return frame.decode(
                     BadSectors.read(file, channel, at, arena.allocate(length).asByteBuffer()));
         }

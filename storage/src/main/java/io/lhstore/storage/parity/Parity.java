@@ -19,21 +19,21 @@ public final class Parity {
 
     private Parity() {}
 
-    public static byte[] of(ByteBuffer bytes) {
-        byte[] parity = new byte[BYTES];
+    public static byte[] of(ByteBuffer bytes, int pieceBytes) {
+        byte[] parity = new byte[pieceBytes];
         add(bytes, 0, parity);
         return parity;
     }
 
     /** Adds bytes that follow so many others. */
     static void add(ByteBuffer bytes, long earlier, byte[] parity) {
-        byte[] piece = new byte[BYTES];
-        int from = (int) (earlier % BYTES);
+        byte[] piece = new byte[parity.length];
+        int from = (int) (earlier % piece.length);
         for (int at = 0; at < bytes.limit(); from = 0) {
-            int to = from + Math.min(BYTES - from, bytes.limit() - at);
-            Arrays.fill(piece, to, BYTES, (byte) 0);
+            int to = from + Math.min(piece.length - from, bytes.limit() - at);
+            Arrays.fill(piece, to, piece.length, (byte) 0);
             bytes.get(at, piece, from, to - from);
-            for (int i = 0; i < BYTES; i += Long.BYTES) {
+            for (int i = 0; i < piece.length; i += Long.BYTES) {
                 LONGS.set(parity, i, (long) LONGS.get(parity, i) ^ (long) LONGS.get(piece, i));
             }
             at += to - from;
@@ -48,11 +48,21 @@ public final class Parity {
 
     /** Changes one piece of bytes that fail their checksum, if that makes them pass. Returns where the piece begins. */
     public static OptionalInt repair(ByteBuffer bytes, byte[] parity, int checksum) {
+        return repair(bytes, 0, parity, checksum);
+    }
+
+    /** The same if the checksum leaves out so many first bytes, whose parity may have been lost with the first piece. */
+    public static OptionalInt repair(ByteBuffer bytes, int unchecked, byte[] parity, int checksum) {
         byte[] error = parity.clone();
         add(bytes, 0, error);
-        OptionalInt found = locate(error, bytes.limit(), checksum(bytes) ^ checksum);
+        int checksumError = checksum(bytes.slice(unchecked, bytes.limit() - unchecked)) ^ checksum;
+        OptionalInt found = locate(error, bytes.limit(), checksumError);
+        if (found.isEmpty() && unchecked > 0) {
+            Arrays.fill(error, 0, unchecked, (byte) 0);
+            found = locate(error, bytes.limit(), checksumError);
+        }
         found.ifPresent(at -> {
-            for (int i = 0; i < Math.min(BYTES, bytes.limit() - at); i++) {
+            for (int i = 0; i < Math.min(error.length, bytes.limit() - at); i++) {
                 bytes.put(at + i, (byte) (bytes.get(at + i) ^ error[i]));
             }
         });
@@ -61,19 +71,20 @@ public final class Parity {
 
     /** A CRC is linear: what an error does to it depends only on how many bytes follow. So one pass tries every piece. */
     private static OptionalInt locate(byte[] error, int length, int checksumError) {
-        byte[] zeros = new byte[BYTES];
-        int rest = length % BYTES;
+        byte[] zeros = new byte[error.length];
+        int rest = length % error.length;
         CRC32C with = new CRC32C();
         CRC32C without = new CRC32C();
         with.update(error, 0, rest);
         without.update(zeros, 0, rest);
-        if (Arrays.equals(error, rest, BYTES, zeros, rest, BYTES) && differBy(with, without, checksumError)) {
+        if (Arrays.equals(error, rest, error.length, zeros, rest, error.length)
+                && differBy(with, without, checksumError)) {
             return OptionalInt.of(length - rest);
         }
         with.reset();
         with.update(error);
         with.update(zeros, 0, rest);
-        for (int at = length - rest - BYTES; at >= 0; at -= BYTES) {
+        for (int at = length - rest - error.length; at >= 0; at -= error.length) {
             without.update(zeros);
             if (differBy(with, without, checksumError)) {
                 return OptionalInt.of(at);

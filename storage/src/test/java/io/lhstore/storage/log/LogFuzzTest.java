@@ -55,7 +55,7 @@ public class LogFuzzTest {
             switch (script[at] >> 4 & 7) {
                 case 0 -> frame.put(a, (byte) b);
                 case 1 -> lengths[segment] = offset + a * b % LogFrame.BLOCK;
-                case 2 -> seal(frame.put(8 + a % 40, (byte) b));
+                case 2 -> seal(frame.put((a % 40 < 20 ? 8 : LogFrame.PAYLOAD_AT) + a % 20, (byte) b));
                 default -> {
                     LogBatch batch = batch(1 + a % 5, b * 20);
                     LogFrame.encode(batch, SALT, frame);
@@ -70,8 +70,8 @@ public class LogFuzzTest {
 
     /** Gives a spoiled frame checksums that match. */
     private static void seal(ByteBuffer frame) {
-        int length = Math.clamp(frame.getInt(16) & Integer.MAX_VALUE, 0, frame.limit() - LogFrame.HEADER_BYTES);
-        frame.putInt(20, crc(frame.slice(LogFrame.HEADER_BYTES, length)));
+        int length = Math.clamp(frame.getInt(16) & Integer.MAX_VALUE, 0, frame.limit() - LogFrame.PAYLOAD_AT);
+        frame.putInt(20, crc(frame.slice(LogFrame.PAYLOAD_AT, length)));
         frame.putInt(24, crc(frame.slice(0, 24)));
     }
 

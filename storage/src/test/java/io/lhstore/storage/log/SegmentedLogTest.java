@@ -3,13 +3,11 @@ package io.lhstore.storage.log;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.io.LogContract;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Snapshot;
@@ -35,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentedLogTest extends LogContract {
     private static final long SALT = 0x1234_5678_9abc_def0L;
@@ -301,7 +300,7 @@ class SegmentedLogTest extends LogContract {
         Log log = started(batches(1, 2, 100));
         disk.failNextSync.set(true);
         assertThatThrownBy(() -> log.append(batch(3, LARGE))).hasMessageContaining("Input/output error");
-        FaultyDisk.truncate(path.resolve("0.segment"), 2 * LogFrame.BLOCK);
+        FaultyDisk.truncate(path.resolve("0.segment"), places().getLast().offset);
         assertThat(replay(restart(), 0)).isEqualTo(batches(1, 2, 100));
     }
 
@@ -312,8 +311,10 @@ class SegmentedLogTest extends LogContract {
 
         /** Beyond repair. The same call undoes it. */
         void spoil(boolean inHeader) throws IOException {
-            flip(inHeader ? 9 : 40, 1);
-            flip(inHeader ? 21 : 41 + Parity.BYTES, 2);
+            for (int block : List.of(0, LogFrame.BLOCK)) {
+                flip(block + (inHeader ? 9 : LogFrame.PAYLOAD_AT + 12), 1);
+                flip(block + (inHeader ? 21 : LogFrame.PAYLOAD_AT + 13), 2);
+            }
         }
     }
 
@@ -340,19 +341,48 @@ class SegmentedLogTest extends LogContract {
         assertThat(places()).hasSize(30);
         for (Place place : places()) {
             place.flip(random.nextInt(LogFrame.HEADER_BYTES), random.nextInt(8));
-            place.flip(LogFrame.HEADER_BYTES + random.nextInt(place.frame.bodyBytes()), random.nextInt(8));
+            place.flip(
+                    LogFrame.HEADER_BYTES + random.nextInt(place.frame.bytes() - LogFrame.HEADER_BYTES),
+                    random.nextInt(8));
         }
         FaultyDisk.flipBit(end, 15, 0);
         FaultyDisk.flipBit(end, LogFrame.BLOCK + 15, 0);
         assertThat(replay(restart(), 0).equals(batches)).isTrue();
     }
 
-    @KnownIssue("the replay")
-    void aLostBlockCostsNothing() throws IOException {
-        started(batches(1, 3, 100_000));
-        Place place = places().get(1);
-        FaultyDisk.overwrite(place.file, place.offset + LogFrame.BLOCK, new byte[LogFrame.BLOCK]);
-        assertThat(catchThrowable(() -> replay(restart(), 0))).as("the replay").isNull();
+    @ParameterizedTest
+    @ValueSource(strings = {"zeros", "noise", "an older frame"})
+    void aLostBlockCostsNothing(String inItsPlace) throws IOException {
+        List<LogBatch> batches = new ArrayList<>();
+        for (int bytes : List.of(10, 4000, 4050, 4100, 30_000, 100, 20_000)) {
+            batches.add(batch(batches.size() + 1, bytes));
+        }
+        started(batches);
+        Path segment = path.resolve("0.segment");
+        byte[] sound = Files.readAllBytes(segment);
+        byte[] block = inItsPlace.equals("zeros") ? new byte[LogFrame.BLOCK] : Arrays.copyOf(sound, LogFrame.BLOCK);
+        if (inItsPlace.equals("noise")) {
+            new Random(1).nextBytes(block);
+        }
+        Place last = places().getLast();
+        for (int at = 0; at < last.offset + last.frame.span(); at += LogFrame.BLOCK) {
+            FaultyDisk.overwrite(segment, at, block);
+            assertThat(replay(restart(), 0).equals(batches)).as("at %d", at).isTrue();
+            Files.write(segment, sound);
+        }
+    }
+
+    @Test
+    void aFrameOfFormat5IsRepairedAndFollowedByNewOnes() throws IOException {
+        ByteBuffer payload = ByteBuffer.wrap(batch(1, 2000).toByteArray());
+        ByteBuffer frame = ByteBuffer.allocate(LogFrame.BLOCK).position(LogFrame.HEADER_BYTES);
+        new LogFrame(1, payload.limit(), Parity.checksum(payload), LogFrame.Layout.SMALL_PARITY).putHeader(SALT, frame);
+        frame.put(payload.array()).put(Parity.of(payload, Parity.BYTES));
+        FaultyDisk.flipBit(Files.write(path.resolve("0.segment"), frame.array()), 1000, 0);
+        Log log = restart();
+        replay(log, 0);
+        log.append(batch(2, 2000));
+        assertThat(replay(restart(), 0)).isEqualTo(batches(1, 2, 2000));
     }
 
     @Test
@@ -403,7 +433,7 @@ class SegmentedLogTest extends LogContract {
 
     @Test
     void aFrameInsideAUsersValueIsNotTakenForOne() throws IOException {
-        ByteBuffer forged = ByteBuffer.allocate(LogFrame.BLOCK + 1);
+        ByteBuffer forged = ByteBuffer.allocate(2 * LogFrame.BLOCK + 1);
         LogFrame.encode(batch(99, 10), SALT + 1, forged);
         // Each copy is a byte further from a block boundary, so one of them lands on it.
         ByteString copies =
@@ -416,7 +446,7 @@ class SegmentedLogTest extends LogContract {
                         .setInstalled(Snapshot.newBuilder().setState(copies)))
                 .build());
         Files.write(end, endBefore);
-        FaultyDisk.overwrite(path.resolve("0.segment"), LogFrame.BLOCK, new byte[SECTOR]);
+        FaultyDisk.overwrite(path.resolve("0.segment"), places().getLast().offset, new byte[LogFrame.PAYLOAD_AT]);
         assertThat(replay(restart(), 0)).containsExactly(batch(1, 10));
     }
 }

@@ -29,7 +29,7 @@ class ParityTest {
 
     private static boolean repair(byte[] spoiled, byte[] sound) {
         ByteBuffer bytes = ByteBuffer.wrap(sound);
-        return Parity.repair(ByteBuffer.wrap(spoiled), Parity.of(bytes), Parity.checksum(bytes))
+        return Parity.repair(ByteBuffer.wrap(spoiled), Parity.of(bytes, Parity.BYTES), Parity.checksum(bytes))
                 .isPresent();
     }
 
