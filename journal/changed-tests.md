@@ -385,3 +385,13 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | `BoundedWorkTest` | A page may pass 16 times as many keys as in its first version. | [Shorter pages never caught up](bugs/listing-chases-appends.md). |
 | `FailingDeviceTest` | Against its first version, reads need not go on at a quota, random failures leave out value files and may stop the node, and the cases set `REPLICATED` themselves. | It follows [the rework](bugs/flaky-reads-erase-sound-pages.md). The value files are not yet put back. |
 | `RescueCommandTest` | Its wait for keys in the tables is now also ended by the log. | The assertions are the same, but this case may no longer read tables. `RescueTest` does. |
+
+## With the tracing of old seeds
+
+[These seeds](bugs/unfixed-seeds.md) failed for a mistake of the simulator.
+
+| test | change | why |
+|---|---|---|
+| The check that no current disk is taken for an old copy | It goes by node, and not by a run's totals. A rollback explains accusations until one verdict is in the log. | A crash can take a verdict, and the copy is rightly caught again. `AccusationsTest` tests the check. |
+| `MemoryLog` | A flipped bit in the last batch is damage, and no torn write. | [So it is](bugs/flipped-bit-loses-commit.md) in the real log. |
+| `Sweeping` | It stamps its orders. | The client does. Without a stamp, the echo of a refused order can be granted. |

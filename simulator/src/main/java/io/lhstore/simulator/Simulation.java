@@ -13,7 +13,6 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.cluster.Agents;
 import io.lhstore.simulator.cluster.Cluster;
-import io.lhstore.simulator.cluster.DiskLoss;
 import io.lhstore.simulator.cluster.Fault;
 import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.cluster.Scenario;
@@ -24,6 +23,7 @@ import io.lhstore.simulator.load.Observing;
 import io.lhstore.simulator.load.Restorer;
 import io.lhstore.simulator.load.Sweeping;
 import io.lhstore.simulator.load.Workload;
+import io.lhstore.simulator.world.Accusations;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Hardware;
@@ -95,7 +95,7 @@ public final class Simulation {
             } else {
                 new Simulation(world, scenarios).play(seed % LINKED_EVERY == 0, seed % RESIZED_EVERY == 3);
             }
-            DiskLoss.checkAccusations(world);
+            Accusations.check(world);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
             world.trace("run", () -> "** failed: " + e);
             failure = e;

@@ -55,7 +55,7 @@ public final class Advice {
                 .toList();
         if (!lost.isEmpty()) {
             cluster.world.count("benches ended as advised", 1);
-            cluster.world.count(DiskLoss.OUTDATED, lost.size());
+            lost.forEach(id -> cluster.host(id).accusations().expectOne());
             inReach.forEach(host ->
                     cluster.admin(host, AdminRequest.newBuilder().setTrust(true).addAllLost(lost)));
         }

@@ -7,8 +7,6 @@ import io.lhstore.protocol.wire.FolderWord;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
-import io.lhstore.simulator.world.Violation;
-import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -16,15 +14,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The faults in which nodes forget, kept within the guarantee: one strike at a time, until they are proven again. */
 public final class DiskLoss {
     static final Set<Fault> FAULTS = EnumSet.of(
             Fault.EMPTY_DISK, Fault.EMPTY_DISKS, Fault.OLD_DISK, Fault.BIT_FLIP, Fault.ROT, Fault.DESTRUCTION);
-
-    static final String OUTDATED = "folders rolled back or declared lost";
 
     private final Cluster cluster;
     private final Dice dice;
@@ -50,14 +45,6 @@ public final class DiskLoss {
                     frame.hasFolder() ? frame.toBuilder().setFolder(unknown).build() : frame);
         }
         keepCopying();
-    }
-
-    /** At the end of a run. */
-    public static void checkAccusations(World world) {
-        ToLongFunction<String> count = event -> world.counts().getOrDefault(event, 0L);
-        Violation.unless(
-                count.applyAsLong("node old_copies_caught") <= count.applyAsLong(OUTDATED),
-                () -> "a current disk was taken for an old copy");
     }
 
     private void keepCopying() {
@@ -110,7 +97,7 @@ public final class DiskLoss {
     }
 
     private void rollBack(Host host) {
-        cluster.world.count(OUTDATED, host.loops().size());
+        host.loops().forEach(loop -> loop.accusations().expectOne());
         List<List<Disk>> old = copiesOf(host);
         Iterator<Disk> disks = (dice.nextBoolean() ? old.getLast() : dice.pick(old)).iterator();
         host.loops().forEach(loop -> loop.replaceDisk(disks.next().copy()));

@@ -9,11 +9,13 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Orders;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.SweepPlans;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.SweepPlan;
@@ -198,7 +200,8 @@ public final class Sweeping {
                     .setRound(
                             jobs.stream().mapToLong(ClusterJob::getRound).max().orElse(0));
             order.getSubmitBuilder().setCommand(number).getSweepBuilder().setTask(task);
-            return RestoreCarrier.order(process, order).whenComplete((_, refusal) -> {
+            AdminRequest request = AdminRequest.newBuilder().setJob(order).build();
+            return new Orders(process.engine, 3000).give(request, dice).whenComplete((_, refusal) -> {
                 if (refusal != null && Engine.cause(refusal) instanceof RefusedException) {
                     world.count("sweeps refused", 1);
                     // A rewind's history is gone, while a backfill's observer is yet to be defined.

@@ -21,6 +21,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Wires.Port;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -49,6 +50,7 @@ public final class Host implements Wires.Endpoint {
     private final String name;
     private final Port port;
     private final Clock clock;
+    private final Accusations accusations;
     private Disk disk = Disk.empty();
     private Consumer<LogBatch> witness = batch -> {};
     private Surroundings surroundings = Surroundings.NONE;
@@ -67,6 +69,7 @@ public final class Host implements Wires.Endpoint {
     public Host(
             World world, Wires wires, Member self, Supplier<List<String>> seeds, Settings settings, Hardware hardware) {
         this.world = world;
+        this.accusations = new Accusations(world);
         this.wires = wires;
         this.dice = world.newDice();
         this.self = self;
@@ -240,6 +243,10 @@ public final class Host implements Wires.Endpoint {
         disk = replacement;
         damageExpected = false;
         disk.rows().crash(dice);
+    }
+
+    public Accusations accusations() {
+        return accusations;
     }
 
     /** Flips a bit in the log, which the next start may find. */
@@ -417,7 +424,9 @@ public final class Host implements Wires.Endpoint {
     }
 
     private void stop() {
-        inspect().getCountersMap().forEach((counter, count) -> world.count("node " + counter, count));
+        Map<String, Long> counters = inspect().getCountersMap();
+        counters.forEach((counter, count) -> world.count("node " + counter, count));
+        accusations.stopped(name(), counters.getOrDefault("old_copies_caught", 0L));
         Objects.requireNonNull(boot).loop.end();
         boot = null;
         world.count("old versions and markers collected", disk.rows().takeCollected());
@@ -456,7 +465,10 @@ public final class Host implements Wires.Endpoint {
 
         Boot() {
             loop.runOn(processor);
-            disk.log().setWitness(batch -> witness.accept(batch));
+            disk.log().setWitness(batch -> {
+                accusations.synced(batch);
+                witness.accept(batch);
+            });
             disk.rows().setWitness(change -> {
                 if (change instanceof RowChange.CommitMarker) {
                     world.count("commits kept for excused buckets", 1);

@@ -27,7 +27,8 @@ public final class MemoryLog implements Log {
         }
     }
 
-    private record Stored(LogBatch batch, boolean readable) {}
+    /** As in a real log, a batch that was spoiled after its sync does not pass for a torn one. */
+    private record Stored(LogBatch batch, boolean torn, boolean flipped) {}
 
     private final Deque<Stored> batches = new ArrayDeque<>();
     private final Deque<Failure> failures = new ArrayDeque<>();
@@ -57,10 +58,11 @@ public final class MemoryLog implements Log {
         failures.clear();
     }
 
-    /** Makes the oldest batch unreadable. That goes unnoticed if a checkpoint covers it, or if it is also the last. */
+    /** Makes the oldest batch unreadable. That goes unnoticed if a checkpoint covers it. */
     public void flipBit() {
         if (!batches.isEmpty()) {
-            batches.addFirst(new Stored(batches.removeFirst().batch, false));
+            Stored oldest = batches.removeFirst();
+            batches.addFirst(new Stored(oldest.batch, oldest.torn, true));
         }
     }
 
@@ -101,7 +103,7 @@ public final class MemoryLog implements Log {
 
     @Override
     public void replay(long sequence, Consumer<LogBatch> reader) {
-        if (!batches.isEmpty() && !batches.getLast().readable) {
+        if (!batches.isEmpty() && batches.getLast().torn) {
             batches.removeLast();
         }
         if (sequence < dropped || sequence > last()) {
@@ -112,7 +114,7 @@ public final class MemoryLog implements Log {
         }
         for (Stored stored : batches) {
             if (stored.batch.getSequence() > sequence) {
-                if (!stored.readable) {
+                if (stored.flipped) {
                     throw new DamagedException(place(), "batch " + stored.batch.getSequence() + " is unreadable", null);
                 }
                 reader.accept(stored.batch);
@@ -127,7 +129,7 @@ public final class MemoryLog implements Log {
         }
         Failure failure = failures.poll();
         if (failure != Failure.NOTHING) {
-            batches.add(new Stored(batch, failure != Failure.TORN));
+            batches.add(new Stored(batch, failure == Failure.TORN, false));
         }
         if (failure == null || failure == Failure.ALL) {
             witness.accept(batch);
