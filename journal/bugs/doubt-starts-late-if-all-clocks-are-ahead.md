@@ -1,16 +1,21 @@
-# A recovery's period in doubt starts late if all clocks are ahead (open)
+# A recovery's period in doubt started late if a bucket's clocks were ahead
 
-**Found by** a model, by reading.
+**Found by** a model, by reading. A model tester showed it on real processes.
 
-**How it shows.** `recover` says that writes since some time may be lost, and an earlier one is lost. Its list of finished sweeps that may be undone goes by the same time.
+**How it showed.** `recover` said that writes since some time might be lost, and an earlier one was lost. Its lists of surviving writes and undone sweeps went by the same time.
 
 **Cause.** A bucket's leader stamps its writes with the earliest of its own clock and all that it hears. If each of those is ahead, so is the stamp.
-While one of three replicas is silent, two clocks can be all.
 
-**Why no fix gives the true time.** Take a run with right clocks, and the same run an hour earlier with all clocks an hour ahead. Every node sees the same in both, so every survivor's
-disk is the same, and so is the report. The only time that is right for both is "any write", which tells the operator nothing.
-The clock of the operator's machine says how wrong the nodes are now, and not how wrong they were.
+**Fix.** The plan asks two more clocks, and takes the earliest answer:
 
-**What was changed.** Another loop of the leader's own process no longer counts as a witness, since it reads the same clock.
+- The oracle's, through the survivor's newest timestamp. Those lists compare the time with timestamps, so no fast clock shortens them now.
+- That of the machine which runs `recover`. The survivor's lead over it is subtracted. If the time is still in the future, the clocks have been set back since, and the report says "any write".
 
-**Test.** `TimeOfDayTest.aRecoveryReportsTheTrueTimeThoughAllClocksWereAhead`, which is expected to fail.
+We had [held this to be beyond any fix](doubt-with-all-clocks-ahead.md). That argument covers only what is left below.
+
+**What is left.** The oracle's clock was ahead too, the survivor's has been set right, and the recovery comes later than their error. A run with right clocks and later writes leaves the same disks and clocks.
+Or the operator's clock is as far ahead as all others. `TimeOfDayTest.soItDoesThoughBothAreTrue` is expected to fail.
+
+**Test.** The three tests before that one, and `LossesTest.theDoubtBeginsNoLaterThanTheSurvivorsNewestTimestamp`. The plants are `doubt-believes-fast-survivor` and `doubt-begins-in-the-future`.
+
+**Cost.** The period begins earlier by as long as the command takes to ask the survivor, and by as much as the operator's clock is behind.

@@ -12,4 +12,4 @@
 
 **Cost.** Up to 1,024 passes over all keys after such a recovery, four at a time. Rebuilt buckets test each older key that is read against that list, for good. Neither was timed.
 
-**Not covered.** The period in doubt, and the report's list of rewinds and backfills in it, still go by that clock.
+The period in doubt had [the same mistake](doubt-starts-late-if-all-clocks-are-ahead.md).

@@ -1,12 +1,15 @@
-# A disk from before a recovery is put back, and its node stays unhealthy (open)
+# A disk from before a recovery was put back, and its node stayed unhealthy
 
-**Found by** rerunning a model tester's script of an earlier bug. Two nodes start without their disks, the cluster is recovered, and later one of them gets its old disk back.
-All reads were right. But 45 s later `status` still said that the node was being filled, and needed no action.
+**Found by** rerunning a model tester's script of an earlier bug. It is right on 0.5.0.
 
-It showed in four of four runs at e45e4fa1, and in three of three at 818d2019. The script is right on 0.5.0.
+**How it showed.** Two nodes started without their disks, the cluster was recovered, and later one of them got its old disk back.
+All reads were right. But `status` went on saying that the node was being filled, and needed no action.
 
-**Cause.** Not traced. The likeliest is that [a former disk is now caught as an old copy](../old-copies.md), and keeps the old history's data while it counts as emptied.
+**Cause.** The disk is [caught as an old copy](../old-copies.md), so all its replicas count as emptied. Those that [only the lost history had split off](recover-old-disk-serves.md) become tombstones, which no leader ever proves.
+The node took each for its own, since the table has no such bucket and gives its parent's nodes for it.
 
-**No fix has been tried yet.**
+**Fix.** A node is being filled only for the groups that the table itself lists there.
 
-**Test.** `known-issues/operator/old-disk-after-recovery-never-fills.sh`, which is expected to fail.
+**Test.** `ReplacedHistoryFaultsTest.theChildsTombstoneDoesNotKeepItsNodeRefilling`. The plant is `tombstone-keeps-node-refilling`.
+
+**Cost.** None.

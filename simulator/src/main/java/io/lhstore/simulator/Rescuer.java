@@ -21,6 +21,7 @@ import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.load.Restorer;
 import io.lhstore.simulator.load.Worker;
+import io.lhstore.simulator.world.Clock;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
@@ -157,6 +158,11 @@ final class Rescuer implements NodeLink {
             cluster.world.count("recover commands killed", 1);
             throw new UnavailableException("killed");
         }
+    }
+
+    @Override
+    public long wallMillis() {
+        return Clock.trueMillis(cluster.world);
     }
 
     private <T> CompletableFuture<T> on(Supplier<CompletableFuture<T>> action) {

@@ -754,6 +754,11 @@ class RecoveryFaultsTest extends Script {
 
             @Override
             public void pause(long millis) {}
+
+            @Override
+            public long wallMillis() {
+                return rescuer.wallMillis();
+            }
         };
 
         assertThatThrownBy(() -> new Recovery(mixed, world.newDice()).plan(List.of()))

@@ -108,6 +108,17 @@ class ReplacedHistoryFaultsTest extends Script {
         survivor.start();
     }
 
+    @Test
+    void theChildsTombstoneDoesNotKeepItsNodeRefilling() {
+        Host host = emptied.getFirst();
+        seconds(5);
+        putBack(host);
+        seconds(20);
+
+        assertThat(host.inspect().getEmptiedList()).containsExactly(1);
+        assertThat(host.inspect().getRefilling()).isFalse();
+    }
+
     private void putBack(Host host) {
         host.crash();
         host.replaceDisk(oldDisks.get(emptied.indexOf(host)));

@@ -190,9 +190,36 @@ class TimeOfDayTest extends Script {
         assertThat(slowly.at(Instant.ofEpochMilli(trueMillis() + GAP_MILLIS))).isBetween(before, timestamp());
     }
 
-    @KnownIssue("the start of the period in doubt")
+    @Test
     void aRecoveryReportsTheTrueTimeThoughAllClocksWereAhead() {
-        cluster.hosts().forEach(host -> host.clock().shiftWall(HOUR));
+        assertDoubtCoversALossWithFastClocks(HOUR, () -> {});
+    }
+
+    @Test
+    void soItDoesThoughTheLossWasLongerAgoThanTheirError() {
+        assertDoubtCoversALossWithFastClocks(30_000, () -> seconds(60));
+    }
+
+    @Test
+    void soItDoesThoughTheyHaveBeenSetRight() {
+        assertDoubtCoversALossWithFastClocks(HOUR, this::correctClocks);
+    }
+
+    @KnownIssue("the start of the period in doubt")
+    void soItDoesThoughBothAreTrue() {
+        assertDoubtCoversALossWithFastClocks(30_000, () -> {
+            correctClocks();
+            seconds(60);
+        });
+    }
+
+    private void correctClocks() {
+        cluster.running().forEach(host -> host.clock().correctWall());
+        seconds(20);
+    }
+
+    private void assertDoubtCoversALossWithFastClocks(long error, Runnable afterTheLoss) {
+        cluster.hosts().forEach(host -> host.clock().shiftWall(error));
         seconds(1);
         put("early/", "kept");
         seconds(1);
@@ -200,6 +227,7 @@ class TimeOfDayTest extends Script {
         List<Integer> ids = lost.stream().map(this::id).toList();
         lost.forEach(Host::destroy);
         long lostMillis = trueMillis();
+        afterTheLoss.run();
         ids.forEach(_ -> cluster.add(Member.Role.ANY));
         Rescuer rescuer = new Rescuer(cluster);
         rescuer.recover(ids);

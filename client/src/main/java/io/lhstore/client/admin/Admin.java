@@ -499,6 +499,11 @@ public final class Admin {
                     public void pause(long millis) {
                         Cluster.pause(millis);
                     }
+
+                    @Override
+                    public long wallMillis() {
+                        return System.currentTimeMillis();
+                    }
                 },
                 new SecureRandom());
     }

@@ -13,8 +13,8 @@ import java.util.List;
  * @param down its voters that are given up
  * @param emptied its voters that came back with an empty disk
  * @param survivor the node with the most of its history, or 0 if none has any
- * @param sinceMillis whatever the survivor lacks was acknowledged at this Unix time or later, by the slowest
- *     clock among the bucket's leader and the nodes that it heard, or for the control group by most nodes'. 0 if no such time is known
+ * @param sinceMillis whatever the survivor lacks was acknowledged at this Unix time or later, by the cluster's
+ *     clocks or the planner's, whichever are behind. 0 if no such time is known
  */
 public record Loss(int group, int level, List<Integer> down, List<Integer> emptied, int survivor, long sinceMillis) {
     static Loss of(LostGroup lost, Layout layout) {

@@ -232,16 +232,18 @@ public final class Recovery {
      */
     public Optional<Plan> plan(Collection<Integer> nodes) {
         link.pause(SECOND_LOOK_MILLIS);
+        long askedMillis = link.wallMillis();
         ClusterView view = link.look(Cluster.FULL);
         List<Integer> lost = lostLoops(view, nodes);
         Losses losses = new Losses(view, lost);
         for (int look = 1; losses.obstacle().isPresent() && look < (losses.isOnlyEarly() ? MOST_LOOKS : 2); look++) {
             link.pause(SECOND_LOOK_MILLIS);
             Layout before = view.layout();
+            askedMillis = link.wallMillis();
             view = link.look(Cluster.FULL);
             losses = new Losses(view, lost, before);
         }
-        return plan(view, losses, lost);
+        return plan(view, losses, lost, askedMillis);
     }
 
     /** A process ends if any of its loops is given up, so that is done to all or none. Some may only be emptied. */
@@ -276,7 +278,7 @@ public final class Recovery {
         return lost.stream().distinct().toList();
     }
 
-    private Optional<Plan> plan(ClusterView view, Losses losses, Collection<Integer> lost) {
+    private Optional<Plan> plan(ClusterView view, Losses losses, Collection<Integer> lost, long askedMillis) {
         losses.obstacle().ifPresent(obstacle -> {
             throw new UnavailableException(obstacle);
         });
@@ -287,7 +289,7 @@ public final class Recovery {
             boolean repeated = !lost.isEmpty() && last.getLostList().containsAll(lost);
             return repeated ? Optional.of(recorded(view)) : Optional.empty();
         }
-        RecoveryPlan plan = withLastOrders(losses.plan(random.nextLong(1, Long.MAX_VALUE)), view);
+        RecoveryPlan plan = withLastOrders(losses.plan(random.nextLong(1, Long.MAX_VALUE), askedMillis), view);
         String controlHost = RecoveryPlans.find(plan, Groups.CONTROL)
                 .map(LostGroup::getHost)
                 .map(id -> Objects.requireNonNull(view.layout().member(id)).getAddress())
@@ -300,7 +302,6 @@ public final class Recovery {
         RecoveryPlan.Builder plan = planned.toBuilder();
         for (LostGroup.Builder lost : plan.getGroupsBuilderList()) {
             if (lost.getGroup() == Groups.CONTROL && lost.getHost() != 0) {
-                lost.setSinceMillis(view.layout().writtenMillis());
                 view.nodes().stream()
                         .map(NodeInfo::getObservers)
                         .max(Comparator.comparingLong(ObserverSet::getVersion))

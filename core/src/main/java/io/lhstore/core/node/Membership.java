@@ -81,9 +81,7 @@ final class Membership {
 
     /** Whether some group that the table has here has yet to be proven on this disk. */
     boolean isRefilling() {
-        return replicas.all().stream()
-                .anyMatch(replica -> replica.raft().isEmptied()
-                        && context.layout.replicas(replica.group()).contains(context.self()));
+        return replicas.all().stream().anyMatch(replica -> replica.raft().isEmptied() && replica.isHome());
     }
 
     /** A node that was removed is told so, since it may be among others like it, with a control group of their own. */

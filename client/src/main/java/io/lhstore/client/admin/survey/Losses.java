@@ -3,6 +3,7 @@ package io.lhstore.client.admin.survey;
 import io.lhstore.client.RefusedException;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
@@ -157,8 +158,12 @@ public final class Losses {
                         : survivor.replica.getLastIndex() >= planned.getIndex());
     }
 
-    /** It takes over the groups of an unfinished one, so that the report is whole. */
-    public RecoveryPlan plan(long id) {
+    /**
+     * It takes over the groups of an unfinished one, so that the report is whole.
+     *
+     * @param askedMillis the caller's Unix time just before its look at the nodes
+     */
+    public RecoveryPlan plan(long id, long askedMillis) {
         refuseUnfit();
         int lastMember = layout.members().stream().mapToInt(Member::getId).max().orElseThrow();
         RecoveryPlan.Builder plan = RecoveryPlan.newBuilder()
@@ -167,7 +172,9 @@ public final class Losses {
                 .setFirstIndex(Generations.first(generation + 1))
                 .setTableVersion(layout.version())
                 .setPlannerLevel(FeatureLevel.SUPPORTED);
-        List<LostGroup> groups = new ArrayList<>(losses);
+        List<LostGroup> groups = new ArrayList<>();
+        losses.forEach(loss -> groups.add(
+                loss.toBuilder().setSinceMillis(doubtBegins(loss, askedMillis)).build()));
         RecoveryPlan last = layout.recovery();
         if (RecoveryPlans.isRunning(last)) {
             last.getGroupsList().stream()
@@ -347,10 +354,30 @@ public final class Losses {
             survivors.put(group, survivor);
             loss.setSurvivor(survivor.node)
                     .setIndex(survivor.replica.getApplied())
-                    .setTerm(survivor.replica.getAppliedTerm())
-                    .setSinceMillis(survivor.replica.getWrittenMillis());
+                    .setTerm(survivor.replica.getAppliedTerm());
         }
         losses.add(loss.build());
+    }
+
+    /** The earliest that any clocks say: those of the group's nodes, the oracle's, and the caller's. */
+    private long doubtBegins(LostGroup loss, long askedMillis) {
+        Copy survivor = survivors.get(loss.getGroup());
+        long since = 0;
+        if (loss.getGroup() == Groups.CONTROL) {
+            since = layout.writtenMillis() - lead(loss.getHost(), askedMillis);
+        } else if (survivor != null) {
+            since = Math.min(
+                    survivor.replica.getWrittenMillis() - lead(survivor.node, askedMillis),
+                    Timestamps.millis(survivor.replica.getNewest()));
+        }
+        // A time that is still to come is by clocks that have been set back since, and nothing says how far.
+        return since > askedMillis ? 0 : Math.max(0, since);
+    }
+
+    /** At most by so much is the node's time of day ahead. */
+    private long lead(int node, long askedMillis) {
+        return Math.max(
+                0, nodes.getOrDefault(node, NodeInfo.getDefaultInstance()).getMillis() - askedMillis);
     }
 
     /** Whether the node has missed the bucket's split from a lost one. Until that is rebuilt, it takes no copy of this one. */

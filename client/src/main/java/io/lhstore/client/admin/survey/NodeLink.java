@@ -12,4 +12,7 @@ public interface NodeLink {
     Response ask(@Nullable String address, Request request);
 
     void pause(long millis);
+
+    /** Unix time by the caller's own clock. */
+    long wallMillis();
 }

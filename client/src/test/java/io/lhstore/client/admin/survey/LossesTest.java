@@ -3,6 +3,7 @@ package io.lhstore.client.admin.survey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
@@ -59,7 +60,7 @@ class LossesTest {
         Table.Builder table = table();
         place(table, 0, 0);
         NodeInfo.Builder told = blank(4).setLineage(Lineages.extend(Lineages.founding(7), 8, List.of(1), 5));
-        assertThat(losses(table, told, blank(5)).plan(9).getFirstIndex()).isEqualTo(Generations.first(2));
+        assertThat(losses(table, told, blank(5)).plan(9, 0).getFirstIndex()).isEqualTo(Generations.first(2));
     }
 
     @Test
@@ -67,18 +68,30 @@ class LossesTest {
         Table.Builder table = table();
         place(table, 0, 0).setConfigIndex(Generations.first(1));
         NodeInfo.Builder told = blank(4).setLineage(Lineages.extend(Lineages.founding(7), 8, List.of(1), 5));
-        assertThat(losses(table, told, blank(5)).plan(9).getFirstIndex()).isEqualTo(Generations.first(3));
+        assertThat(losses(table, told, blank(5)).plan(9, 0).getFirstIndex()).isEqualTo(Generations.first(3));
     }
 
     @Test
     void aPlanIsMadeAgainIfTheTableShowsLaterVotersOfABucketWithNoSurvivor() {
         Table.Builder table = table();
         place(table, 0, 0).setConfigIndex(291);
-        table.setRecovery(losses(table, blank(4), blank(5)).plan(9));
+        table.setRecovery(losses(table, blank(4), blank(5)).plan(9, 0));
         assertThat(losses(table, blank(4), blank(5)).arePlanned()).isTrue();
 
         table.getPlacementsBuilder(2).setConfigIndex(297);
         assertThat(losses(table, blank(4), blank(5)).arePlanned()).isFalse();
+    }
+
+    @Test
+    void theDoubtBeginsNoLaterThanTheSurvivorsNewestTimestamp() {
+        Table.Builder table = table();
+        place(table, 0, 0);
+        NodeInfo.Builder survivor = holder(5).toBuilder();
+        survivor.getReplicasBuilder(0).setWrittenMillis(7000).setNewest(Timestamps.ofMillis(5000));
+
+        assertThat(losses(table, survivor, blank(4)).plan(9, 9000).getGroupsList())
+                .map(LostGroup::getSinceMillis)
+                .containsExactly(5000L);
     }
 
     @Test
