@@ -22,4 +22,9 @@ Chandra's racing rounds. Nobody waits for another. The last upload keeps its con
 
 **Cost.** 15 more requests and six more small files for each backup. One is a second copy of the manifest.
 
-**Not covered.** A server that both ignores the condition and leaves new files out of listings. A rival that died after its first ballot may still win, and the place then counts as begun by it.
+**Late listings.** On a server that also lists late, each rival saw only itself, and both won. Now a listing counts only if it has the rival's own last ballot, and so all earlier ones.
+If it does not, the ballot is uploaded again with the condition. A server that refuses that needs no ballots. On any other the rival waits, and fails with the cause once its patience ends.
+`S3FaultsTest.soItIsIfTheServerAlsoListsLate` and `nothingIsClaimedOnAServerThatDoesNeither` failed without this. It costs a prompt server nothing.
+
+**Not covered.** A server that ignores the condition, and lists a later upload before an earlier one. A race through reads of fixed names (a splitter) was weighed for that. A resent upload that arrives late gives it two winners,
+and it needs reads that are prompt where listings are not. If neither is, each rival sees just what it would see alone, and nothing helps. A rival that died after its first ballot may still win, and the place then counts as begun by it.

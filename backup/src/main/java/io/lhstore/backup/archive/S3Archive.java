@@ -67,11 +67,14 @@ final class S3Archive implements Archive {
     }
 
     private Set<String> list(String start) throws IOException {
-        return ask(s3 ->
-                s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + start)).contents().stream()
-                        .map(object -> object.key().substring(prefix.length()))
-                        .filter(name -> !name.isEmpty())
-                        .collect(Collectors.toSet()));
+        return ask(s3 -> list(s3, start));
+    }
+
+    private Set<String> list(S3Client s3, String start) {
+        return s3.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + start)).contents().stream()
+                .map(object -> object.key().substring(prefix.length()))
+                .filter(name -> !name.isEmpty())
+                .collect(Collectors.toSet());
     }
 
     @Override
@@ -91,7 +94,7 @@ final class S3Archive implements Archive {
         }
     }
 
-    /** Some servers ignore an upload's condition, and others list late. This is right on both, unless one does both. */
+    /** Some servers ignore an upload's condition, and some list late. */
     @Override
     public boolean claim(String name, byte[] content) throws IOException {
         if (list(name).contains(name)) {
@@ -100,7 +103,8 @@ final class S3Archive implements Archive {
         Ballots ballots = new Ballots(new BallotBox(), name);
         long own = RANDOM.nextLong();
         long winner = ballots.elect(own, content);
-        return putIfAbsent(name, winner == own ? content : ballots.contentOf(winner)) && winner == own;
+        byte[] chosen = winner == own ? content : ballots.contentOf(winner);
+        return ask(s3 -> putIfAbsent(s3, name, chosen)) && winner == own;
     }
 
     @Override
@@ -141,23 +145,21 @@ final class S3Archive implements Archive {
     }
 
     /** If the reply is lost, the next attempt finds the file there, and the caller reads whose it is. */
-    private boolean putIfAbsent(String name, byte[] content) throws IOException {
-        return ask(s3 -> {
-            try {
-                s3.putObject(
-                        put -> put.bucket(bucket)
-                                .key(prefix + name)
-                                .ifNoneMatch("*")
-                                .contentMD5(md5(Digests.of("MD5").digest(content))),
-                        RequestBody.fromBytes(content));
-                return true;
-            } catch (S3Exception e) {
-                if (e.statusCode() == 412) {
-                    return false;
-                }
-                throw e;
+    private boolean putIfAbsent(S3Client s3, String name, byte[] content) {
+        try {
+            s3.putObject(
+                    put -> put.bucket(bucket)
+                            .key(prefix + name)
+                            .ifNoneMatch("*")
+                            .contentMD5(md5(Digests.of("MD5").digest(content))),
+                    RequestBody.fromBytes(content));
+            return true;
+        } catch (S3Exception e) {
+            if (e.statusCode() == 412) {
+                return false;
             }
-        });
+            throw e;
+        }
     }
 
     private <T> T ask(Function<S3Client, T> request) throws IOException {
@@ -175,9 +177,20 @@ final class S3Archive implements Archive {
     }
 
     private final class BallotBox implements Ballots.Place {
+        private String last = "";
+        private byte[] lastContent = {};
+
+        /** A listing without the own ballot may lack a rival's. Only a server that heeds conditions makes up for that. */
         @Override
         public Set<String> list(String start) throws IOException {
-            return S3Archive.this.list(start);
+            return ask(s3 -> {
+                Set<String> names = S3Archive.this.list(s3, start);
+                if (!names.contains(last) && putIfAbsent(s3, last, lastContent)) {
+                    throw new UncheckedIOException(
+                            new IOException("the server ignores If-None-Match, and does not list new files"));
+                }
+                return names;
+            });
         }
 
         @Override
@@ -188,6 +201,8 @@ final class S3Archive implements Archive {
         @Override
         public void write(String name, byte[] content) throws IOException {
             S3Archive.this.write(name, out -> out.write(content));
+            last = name;
+            lastContent = content;
         }
     }
 

@@ -3,7 +3,6 @@ package io.lhstore.backup.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.lhstore.core.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -98,22 +97,36 @@ class S3FaultsTest {
 
     @Test
     void aNameIsClaimedOnceOnAServerThatIgnoresConditions() throws IOException {
-        assertClaimedOnceWithoutConditions();
-    }
-
-    @KnownIssue("the second claim")
-    void soItIsIfTheServerAlsoListsLate() throws IOException {
-        server.listsNewFiles = false;
-        assertClaimedOnceWithoutConditions();
-    }
-
-    private void assertClaimedOnceWithoutConditions() throws IOException {
         server.heedsConditions = false;
         assertThat(archive().claim("plan", new byte[] {1})).isTrue();
+        assertThat(archive().claim("plan", new byte[] {2})).isFalse();
+    }
 
-        assertThat(archive().claim("plan", new byte[] {2}))
-                .as("the second claim")
-                .isFalse();
+    @Test
+    void soItIsIfTheServerAlsoListsLate() throws IOException {
+        server.heedsConditions = false;
+        AtomicInteger requests = new AtomicInteger();
+        server.beforeRequest = () -> server.listsNewFiles = requests.incrementAndGet() > 6;
+        assertThat(archive().claim("plan", new byte[] {1})).isTrue();
+        requests.set(0);
+
+        assertThat(archive().claim("plan", new byte[] {2})).isFalse();
+        assertThat(archive().readAll("plan")).containsExactly(1);
+    }
+
+    @Test
+    void aServerThatHeedsConditionsNeedNotListTheBallots() throws IOException {
+        server.listsNewFiles = false;
+        assertThat(archive().claim("plan", new byte[] {1})).isTrue();
+        assertThat(archive().claim("plan", new byte[] {2})).isFalse();
+    }
+
+    @Test
+    void nothingIsClaimedOnAServerThatDoesNeither() {
+        server.heedsConditions = false;
+        server.listsNewFiles = false;
+        assertThatThrownBy(() -> archive(15).claim("plan", new byte[] {1}))
+                .hasMessageContaining("ignores If-None-Match");
     }
 
     /** A claim takes six requests. */
@@ -151,11 +164,17 @@ class S3FaultsTest {
     }
 
     private Archive archive() throws IOException {
+        return archive(300);
+    }
+
+    private Archive archive(int patienceSeconds) throws IOException {
         return new S3Archive(
                 "s3://b/monday",
                 new S3Connection(Map.of(
                         "AWS_ENDPOINT_URL",
                         server.endpoint(),
+                        "LHSTORE_S3_PATIENCE",
+                        String.valueOf(patienceSeconds),
                         "AWS_SHARED_CREDENTIALS_FILE",
                         writeKeys("keys").toString())));
     }
