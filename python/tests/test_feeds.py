@@ -3,6 +3,7 @@ import asyncio
 import pytest
 
 import lhstore
+from lhstore._feed import Position
 
 
 def take(feed, row, acknowledge=True):
@@ -41,6 +42,22 @@ def test_a_feed_that_is_created_again_takes_no_word_of_its_earlier_readers(clust
             with pytest.raises(lhstore.RefusedError, match="read it again"):
                 acknowledge()
     assert take(feed, row) == [(row, b"2")]
+
+
+def test_no_batch_is_newer_than_a_feed_that_replaces_its_own_as_it_opens(cluster, store, row, monkeypatch):
+    cluster.run("feed", "create", row, "--cluster", cluster.addresses)
+    state = Position.state
+
+    async def overtaken(position):
+        monkeypatch.undo()
+        old = await state(position)
+        for order in (("drop", row), ("create", row, "--from", "0")):
+            await asyncio.to_thread(cluster.run, "feed", *order, "--cluster", cluster.addresses)
+        return old
+
+    monkeypatch.setattr(Position, "state", overtaken)
+    with pytest.raises(lhstore.RefusedError, match="read it again"), store.feed(row).read():
+        pass
 
 
 def test_nobody_reads_keys_that_an_acknowledgement_has_passed_over(cluster, store, row):

@@ -60,6 +60,9 @@ class Round:
         if self._state is None:
             self._state = await self._position.state()
         await self.attempt.start()
+        # After the snapshot, so that no cursor of this feed is as new as another feed of its name.
+        if (await self._position.state()).created != self._state.created:
+            raise RefusedError(f"the feed {self._state.name} has been dropped and created anew: read it again")
 
     def changes(self, row_prefix: Name, column_prefix: Name) -> Listing[tuple[Any, Any, bytes | None]]:
         state = self._opened()

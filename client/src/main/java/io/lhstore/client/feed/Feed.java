@@ -89,7 +89,21 @@ public final class Feed {
         if (!FeedFilters.cover(state.getFiltersList(), List.of(filter()))) {
             throw new RefusedException(FeedFilters.refusal(name));
         }
-        return new Batch(state, positionOf(state).timestamp(), BlockingTransaction.begin(driver));
+        return open(state, positionOf(state).timestamp());
+    }
+
+    private Batch open(FeedState from, long since) {
+        Batch batch = new Batch(from, since, BlockingTransaction.begin(driver));
+        try {
+            // After the snapshot, so that no cursor of this feed is as new as another feed of its name.
+            if (state().getCreated() != from.getCreated()) {
+                throw new RefusedException("the feed " + name + " has been dropped and created anew: read it again");
+            }
+            return batch;
+        } catch (RuntimeException e) {
+            batch.close();
+            throw e;
+        }
     }
 
     /** How far all of this reader's rows have been acknowledged. */
@@ -205,18 +219,7 @@ public final class Feed {
         public Batch next() {
             FeedState.Builder reached =
                     from.toBuilder().clearParts().addParts(bounds().setTimestamp(cursor.timestamp()));
-            Batch next = new Batch(reached.build(), since, BlockingTransaction.begin(driver));
-            try {
-                // After the snapshot, so that no cursor of this feed is as new as another feed of its name.
-                if (state().getCreated() != from.getCreated()) {
-                    throw new RefusedException(
-                            "the feed " + name + " has been dropped and created anew: read it again");
-                }
-                return next;
-            } catch (RuntimeException e) {
-                next.close();
-                throw e;
-            }
+            return open(reached.build(), since);
         }
 
         /** Says that all its changes have been dealt with, and returns once that is durable. It may be closed by then. */
