@@ -57,8 +57,10 @@ class CulpritTest {
                         assertThat(cli.run("get", "other", "--timeout", "7s").err())
                                 .containsPattern("row \"other\".* locked for [0-9]+ s by <b>scores on ");
                         assertThat(cli.run("status").ok()).contains("locks --abort " + start);
+                        assertThat(store.admin().status().healthy()).isFalse();
                         cli.run("locks", "--abort", start).ok();
                         assertThat(cli.run("locks").ok()).doesNotContain(start);
+                        assertThat(store.admin().status().healthy()).isTrue();
                         return true;
                     }))
                     .isInstanceOf(ConflictException.class);

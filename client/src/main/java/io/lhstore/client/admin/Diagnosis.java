@@ -132,6 +132,7 @@ final class Diagnosis {
                         && survey.infos().stream()
                                 .noneMatch(info -> hasBadDisk(info.getMember().getId())
                                         || info.getCondition().getErasureLate()
+                                        || info.getCondition().getLockStalled()
                                         || info.getCondition().getHoles() > 0)
                         && refilling.isEmpty()
                         && closed.isEmpty()

@@ -175,8 +175,9 @@ final class Inspection {
         }
         buckets()
                 .flatMap(bucket -> bucket.lockWarning().stream())
-                .limit(1)
-                .forEach(info.getConditionBuilder()::addWarnings);
+                .findFirst()
+                .ifPresent(warning ->
+                        info.getConditionBuilder().setLockStalled(true).addWarnings(warning));
         if (what.getLocks() > 0) {
             buckets()
                     .flatMap(BucketService::locks)
