@@ -13,4 +13,4 @@ Refusals are not logged, so this is inferred from the logs, and then reproduced.
 **Test.** `PlannedChangesTest.noHandOverOvertakesARequestThatIsFollowingAHandBack`. The first version had only an election and a hand-back, and passed without the fix, since the preferred leader takes such a request back.
 
 **Not covered.** While a bucket is led by another node than the table says, a request that enters at a node with no replica needs both forwards. If the bucket is then handed to the third replica, it is refused and
-sent again. And a cold machine can still lose elections in a bulk load.
+sent again. That has [since been fixed](last-forward-misses-leader.md). And a cold machine can still lose elections in a bulk load.

@@ -8,4 +8,4 @@
 
 **Fix.** The last second's beats say that they are about to end.
 
-**Test.** `BenchEvidenceTest.nodesThatShareNoGroupAnyMoreDoNotCallEachOtherSilent` saw four nodes accused without the fix. The tester's script gave no verdict in its one run since, as a node counted as down or slow on the busy machine. So it is not shown that no third forward is left, and that stays a known issue.
+**Test.** `BenchEvidenceTest.nodesThatShareNoGroupAnyMoreDoNotCallEachOtherSilent` saw four nodes accused without the fix. The tester's script gave no verdict in its one run since, as a node counted as down or slow on the busy machine. Third forwards had [another cause](last-forward-misses-leader.md) too.

@@ -1,25 +1,22 @@
 # Seeds that fail and have no fix
 
-**Open.** None of these shows a loss or a wrong answer. A change of the code can change what a seed does. The first two ran just before 2a61d92d, with its fix, the next four between that and 2264f4c9, and 7519 and 8058 at 2264f4c9.
+**Open.** None of these shows a loss or a wrong answer. A change of the code can change what a seed does. The first ran just before 2a61d92d, with its fix, the next four between that and 2264f4c9, and 8058 at 2264f4c9.
 
 | seed | what happens |
 |---|---|
-| 78102 | With no fault, a node takes a leader for silent and goes round it, which uses both forwards. The leader hands over just then, so a third is refused. |
 | 90547 | One node has a full disk and a clock that jumps, and a feed ends as too old. By reading, its ten minutes of notice go by the time of day. |
 | 110605 | A bucket is still changing after 60 s. Not traced. |
 | 123189 | A bucket of four voters waits under the restart rule. Not traced. |
 | 137499 | A call fails with "node 4 has yet to get the newest table". Not traced. |
 | 137877 | A pre-vote is granted in a run without faults. Not traced. |
-| 7519 | A third forward is refused in a run without faults. Not traced. |
 | 8058 | A recovery stands still while it ends the transactions that began before it. Not traced. |
 | 15903 | At bebfdbd7, a feed ends as too old after 14 s, among full disks and clocks that jump. It looks like 90547. Not traced. |
-| 26858, 57724 | At bebfdbd7, a third forward is refused in a run without faults. Not traced. |
 
 See also [slow disks](quorum-needs-slow-disk.md).
 
 ## Seeds 0 to 99,999
 
-At bebfdbd7, 29 failed. Three were one wrong answer (2776, 17826, 66556), which 0307e829 fixed. Four more have been fixed since (30778, 43664, 45803, 61049). Beyond those in the table, these made no progress:
+At bebfdbd7, 29 failed. Three were one wrong answer (2776, 17826, 66556), which 0307e829 fixed. Six more have been fixed since (26858, 30778, 43664, 45803, 57724, 61049). Beyond those in the table, these made no progress:
 
 | seeds | what did not happen |
 |---|---|

@@ -333,9 +333,9 @@ final class Mover {
                 && machine.level() == placement.getLevel();
     }
 
-    private static void split(Replica replica) {
+    private void split(Replica replica) {
         Service service = replica.service();
-        if (service != null) {
+        if (service != null && replicas.lastForwards.close(replica.group())) {
             service.split();
             replica.leadership.pause();
         }
@@ -360,7 +360,9 @@ final class Mover {
         // A slow node's round trips are long, and if it gave up and served again, the next try would be no easier.
         boolean ailing = !context.fitness.isFit(context.self()) && !context.peers.isGone(context.self());
         long patienceMillis = ailing ? 3 * electionMillis() : electionMillis() / 2;
-        if (handOversInTick++ < HAND_OVERS_PER_TICK) {
+        boolean isUrgent = !context.fitness.isFit(context.self()) && context.fitness.of(context.self()) != Health.SLOW;
+        if (handOversInTick < HAND_OVERS_PER_TICK && (isUrgent || replicas.lastForwards.close(replica.group()))) {
+            handOversInTick++;
             restingSince.put(replica.group(), context.now());
             nextBusyHandOver.put(successor, context.now() + context.settings.get(Setting.HEARTBEAT_MILLIS));
             context.count(Counter.LEADER_TRANSFERS);

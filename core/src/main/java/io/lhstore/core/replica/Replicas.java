@@ -41,6 +41,7 @@ public final class Replicas {
     private static final int SNAPSHOT_RATES_PER_CATCH_UP = 4;
 
     public final FullDisks fullDisks;
+    public final LastForwards lastForwards;
 
     final Machine.Loader loader;
     final Tuning tuning;
@@ -102,6 +103,7 @@ public final class Replicas {
         mover = new Mover(context, this);
         confirmedTable = new ConfirmedTable(context);
         fullDisks = new FullDisks(context, this);
+        lastForwards = new LastForwards(context, this);
         heartbeat = context.every(Setting.HEARTBEAT_MILLIS);
         backlogLimit = 2 * context.settings.get(Setting.BACKLOG_BYTES);
     }
@@ -249,6 +251,7 @@ public final class Replicas {
         }
         busy.clear();
         beats.tick();
+        lastForwards.tick();
         for (Replica replica : rota.beginBeat()) {
             if (replica.wasBusy()) {
                 busy.add(replica);

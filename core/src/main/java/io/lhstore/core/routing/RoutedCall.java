@@ -57,6 +57,11 @@ final class RoutedCall extends Claim implements Runnable {
     long forwardedAt;
     long view;
 
+    /** Only its announcement has gone to that node so far. */
+    boolean announcing;
+
+    int announcements;
+
     /** A sibling passed it to this loop. */
     boolean fromSibling;
 
@@ -79,6 +84,11 @@ final class RoutedCall extends Claim implements Runnable {
         this.router = router;
         this.sender = sender;
         this.listener = listener;
+    }
+
+    /** Whether it is no request, but another node's announcement of one. */
+    boolean isAnnouncement() {
+        return source == Source.PEER && request().getAnnounces();
     }
 
     @Override

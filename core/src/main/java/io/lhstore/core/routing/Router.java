@@ -38,9 +38,14 @@ import org.jspecify.annotations.Nullable;
  * request came, so the first forwarder knows for how long its view of the table is still in use.
  *
  * <p>To pass a request to a sibling is no forward. A second pass in a row counts as one, so that none goes in circles.
+ *
+ * <p>The first forward goes by what this node knows. The last goes only to a leader that has agreed to wait for it.
  */
 public final class Router {
     private static final int MOST_FORWARDS = 2;
+
+    /** Nodes that have no leader may point at each other. */
+    private static final int MOST_ANNOUNCEMENTS = 6;
 
     /** Otherwise a node that is behind spends its time on looking through what waits, and falls further behind. */
     private static final int REVIEWED_PER_MILLI = 25;
@@ -112,8 +117,33 @@ public final class Router {
         if (wasNoHelp(call, response)) {
             directory.miss(call.group, call.forwardedTo);
         }
-        if (response.getRoute().getRefusedThird() && directory.leaderOf(call.group) == context.self()) {
+        if (call.announcing) {
+            followAnnouncement(call, response);
+        } else if (response.getRoute().getRefusedThird() && directory.leaderOf(call.group) == context.self()) {
             takeBack(call);
+        } else {
+            call.passBack(response);
+        }
+    }
+
+    /** The request is still here, so it can go to whichever node turns out to lead. */
+    private void followAnnouncement(RoutedCall call, Response response) {
+        Response.Route route = response.getRoute();
+        int asked = call.forwardedTo;
+        forwarded.remove(call.forwardId);
+        call.forwardedTo = 0;
+        call.announcing = false;
+        if (response.getCode() == Code.OK) {
+            call.group = route.getGroup();
+            await(call, asked, call.forwardId + 1);
+            send(call, asked, call.request().toBuilder());
+        } else if (!route.getRefusedThird() || call.announcements >= MOST_ANNOUNCEMENTS) {
+            call.reply(response.toBuilder().setCode(Code.RETRY));
+        } else if (route.getLeader() == context.self() || directory.leaderOf(call.group) == context.self()) {
+            route(call);
+        } else if (directory.isUsable(route.getLeader())) {
+            call.group = route.getGroup();
+            forward(call, route.getLeader(), call.request());
         } else {
             call.passBack(response);
         }
@@ -199,7 +229,7 @@ public final class Router {
                         holder != null
                                 ? holder
                                 : Waits.explain(context.layout, call.group, directory.replica(call.group)));
-            } else if (call.via != null && call.via.isLeaderless() && mayGoRound(call)) {
+            } else if (call.isAnnouncement() || (call.via != null && call.via.isLeaderless() && mayGoRound(call))) {
                 route(call);
             }
         }
@@ -228,6 +258,10 @@ public final class Router {
         admission.leave(call);
         if (call.forwardedTo != 0) {
             forwarded.remove(call.forwardId);
+        }
+        if (call.source == Source.PEER && call.request().getForwards() == MOST_FORWARDS) {
+            replicas.lastForwards.answered(
+                    call.request().getBucket(), call.sender, call.request().getId());
         }
     }
 
@@ -278,7 +312,8 @@ public final class Router {
         Request request = call.request();
         Source source = call.source;
         call.fromSibling = source == Source.PEER && context.siblings.contains((int) call.sender);
-        if (!admission.enter(call)) {
+        // An announcement may stand for a commit, which is let in where a read is not.
+        if (!call.isAnnouncement() && !admission.enter(call)) {
             return;
         }
         Operation operation = Operation.of(request);
@@ -326,7 +361,9 @@ public final class Router {
         if (replica != null) {
             call.viaEpoch = replica.epoch();
             if (replica.service() != null) {
-                if (admission.shares.letsIn(call)) {
+                if (call.isAnnouncement()) {
+                    agreeToWait(call);
+                } else if (admission.shares.letsIn(call)) {
                     replica.serve(call);
                 }
                 return;
@@ -355,6 +392,15 @@ public final class Router {
                     Code.RETRY, Loops.name(context.self(), context.layout) + " has yet to get the newest placements");
         } else if (leader != context.self()) {
             forward(call, leader, call.request());
+        }
+    }
+
+    /** Or holds the announcement, if the bucket is about to change. */
+    private void agreeToWait(RoutedCall call) {
+        if (!replicas.lastForwards.areClosed(call.group)) {
+            long until = context.now() + holdMillis(call) + silenceMillis;
+            replicas.lastForwards.expect(call.group, call.sender, call.request().getId() + 1, until);
+            call.reply(Code.OK);
         }
     }
 
@@ -419,7 +465,7 @@ public final class Router {
     }
 
     private void forward(RoutedCall call, int node, Request request) {
-        call.passed = !call.fromSibling && context.siblings.contains(node);
+        call.passed = !call.fromSibling && !call.isAnnouncement() && context.siblings.contains(node);
         if ((request.getForwards() >= MOST_FORWARDS && !call.passed) || call.takenBack) {
             Response.Builder refusal =
                     Response.newBuilder().setCode(Code.RETRY).setDetail("the layout changed under the request");
@@ -432,18 +478,43 @@ public final class Router {
             // for it.
             call.reply(Code.OK);
         } else {
-            call.forwardedTo = node;
-            call.forwardId = ++lastForwardId;
-            call.forwardedAt = context.now();
-            call.view = context.layout.version();
-            forwarded.put(call.forwardId, call);
+            // The id after an announcement's is for its request.
+            lastForwardId += 2;
+            await(call, node, lastForwardId);
+            call.announcing = request.getForwards() == MOST_FORWARDS - 1
+                    && !call.passed
+                    && Groups.isBucket(call.group)
+                    && context.layout.featureLevel() >= FeatureLevel.ANNOUNCED_FORWARDS;
         }
+        if (call.announcing) {
+            call.announcements++;
+            send(
+                    call,
+                    node,
+                    Request.newBuilder()
+                            .setKey(request.getKey())
+                            .setUrgent(request.getUrgent())
+                            .setGet(Request.Get.getDefaultInstance()));
+        } else {
+            send(call, node, request.toBuilder());
+        }
+    }
+
+    private void await(RoutedCall call, int node, long id) {
+        call.forwardedTo = node;
+        call.forwardId = id;
+        call.forwardedAt = context.now();
+        call.view = context.layout.version();
+        forwarded.put(id, call);
+    }
+
+    private void send(RoutedCall call, int node, Request.Builder request) {
         context.outbox.send(
                 node,
-                request.toBuilder()
-                        .setId(call.forwardId)
+                request.setId(call.forwardId)
+                        .setAnnounces(call.announcing)
                         .setBucket(Math.max(0, call.group))
-                        .setForwards(request.getForwards() + (call.passed ? 0 : 1))
+                        .setForwards(call.request().getForwards() + (call.passed ? 0 : 1))
                         .build());
     }
 

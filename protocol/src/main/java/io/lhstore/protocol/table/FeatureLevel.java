@@ -22,6 +22,9 @@ public final class FeatureLevel {
     /** From here on, two processes may share a vote. An older leader would never part them if both came to stay. */
     public static final int SHARED_VOTES = 6;
 
+    /** From here on, a request's last forward is announced. */
+    public static final int ANNOUNCED_FORWARDS = 6;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */
