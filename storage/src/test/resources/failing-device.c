@@ -1,6 +1,7 @@
 // Preloaded, it makes the files under $DEVICE fail as a device does.
 // - A page that begins with "BAD SECTOR" can't be read, nor written in part. Writing all of it heals it.
 // - While the file $DEVICE.away exists, nothing can be read.
+// - While $DEVICE.sector exists, the sixth page of the files whose paths have its text fails likewise, even once it is written.
 // - While $DEVICE.flaky exists, two reads in three fail, at random.
 // - While $DEVICE.quota exists, no file whose path has that file's text can be written.
 #define _GNU_SOURCE
@@ -36,7 +37,8 @@ static int fails(int file, off64_t at, size_t count, int writes) {
   off64_t end = at + count;
   int in = open(link, O_RDONLY);
   for (off64_t page = at / PAGE * PAGE; page < end && syscall(SYS_pread64, in, start, sizeof start, page) == sizeof start; page += PAGE) {
-    if (!memcmp(start, MARK, sizeof start) && !(writes && at <= page && end >= page + PAGE)) error = EIO;
+    int is_bad = !memcmp(start, MARK, sizeof start) || (page == 5 * PAGE && is_switched_on("sector", path));
+    if (is_bad && !(writes && at <= page && end >= page + PAGE)) error = EIO;
   }
   close(in);
   errno = error;

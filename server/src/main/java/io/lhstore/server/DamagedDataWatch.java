@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -17,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes {@link DamagedData} once the cluster has all that it held, and notes in the folder whether others have its data.
+ * Deletes {@link DamagedData} once the cluster has all that it held.
  * It has a thread of its own, since all the node's others may be waiting for the room that this gives back.
  */
 final class DamagedDataWatch implements AutoCloseable {
@@ -39,17 +38,11 @@ final class DamagedDataWatch implements AutoCloseable {
     }
 
     /** It never waits. Nothing is queued either, since what the node knew a while ago may no longer hold. */
-    void review(Refill refill, Optional<Boolean> isReplicated) {
+    void review(Refill refill) {
         if (isBusy.compareAndSet(false, true)) {
             thread.execute(() -> {
                 try {
-                    try {
-                        reviewNow(refill);
-                    } finally {
-                        if (isReplicated.isPresent()) {
-                            folder.setReplicated(isReplicated.get());
-                        }
-                    }
+                    reviewNow(refill);
                     hasFailed = false;
                 } catch (IOException e) {
                     if (!hasFailed) {

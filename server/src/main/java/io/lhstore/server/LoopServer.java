@@ -104,7 +104,7 @@ final class LoopServer implements AutoCloseable {
         tick();
         every(0, Math.min(config.settings().get(Setting.ERASE_MILLIS) / 8 + 1, 1000), () -> {
             node.observeDamagedAge(damagedData.ageMillis());
-            damagedData.review(node.refill(), node.isReplicated());
+            damagedData.review(node.refill());
         });
         loop.scheduleWithFixedDelay(process::mark, 0, LiveProcess.MARK_SECONDS, TimeUnit.SECONDS);
 

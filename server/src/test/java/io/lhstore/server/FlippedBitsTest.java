@@ -70,8 +70,6 @@ class FlippedBitsTest {
             }
             assertAllAreServed(store);
             store.admin().awaitHealthy();
-            await().atMost(Duration.ofMinutes(1))
-                    .until(() -> Files.exists(cluster.data(1).resolve("current/REPLICATED")));
             cluster.kill(3);
             assertAllAreServed(store);
         }
@@ -120,7 +118,6 @@ class FlippedBitsTest {
             put(store, 0);
         }
         assertThat(cluster.data(1).resolve("damaged")).doesNotExist();
-        assertThat(cluster.data(1).resolve("current/REPLICATED")).doesNotExist();
     }
 
     /** The first node's large tables of versions. Only one that RocksDB has finished gets a parity. */

@@ -9,9 +9,9 @@ import io.lhstore.core.io.Log;
 import io.lhstore.core.io.Rows;
 import io.lhstore.storage.log.LogEnd;
 import io.lhstore.storage.log.SegmentedLog;
-import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.UnusableFolderException;
+import io.lhstore.storage.parity.Parities;
 import io.lhstore.storage.parity.ParityFile;
 import io.lhstore.storage.parity.ParityKeeper;
 import io.lhstore.storage.rocks.Tuning;
@@ -43,7 +43,7 @@ public final class DataFolder implements AutoCloseable {
     /** Older folders do not say where their log ends. */
     private static final int FIRST_FORMAT_WITH_LOG_END = 4;
 
-    /** RocksDB takes some damage to its manifest for a torn end, and deletes tables. Larger files wait for a failed check. */
+    /** Larger files of the state wait for a failed check. */
     private static final long CHECKED_AT_START_BYTES = 32 << 20;
 
     private final Lock lock;
@@ -72,11 +72,27 @@ public final class DataFolder implements AutoCloseable {
         }
         new FormatFile(FormatFile.VERSION, format.salt()).write(current);
         log = new SegmentedLog(current.resolve(LOG), current.resolve(LOG_END), format.salt(), disk);
-        ParityFile parity = new ParityFile(current);
-        parity.repair(CHECKED_AT_START_BYTES);
+        repairState(current, CHECKED_AT_START_BYTES);
         rows = RocksRows.open(current, memoryBytes, disk);
+        var _ = current.resolve(ParityFile.NAME).toFile().delete();
         Tuning.startThreads(sharers);
-        parityKeepers.add(new ParityKeeper(() -> parity.cover(rows.vitalFiles())));
+        Parities parities = Parities.ofState(current);
+        parityKeepers.add(new ParityKeeper(() -> parities.cover(rows.vitalFiles())));
+    }
+
+    /** In its files of up to so many bytes. Returns whether any is whole again. */
+    private static boolean repairState(Path contents, long largestBytes) throws IOException {
+        boolean hasRepaired = new ParityFile(contents).repair(largestBytes);
+        Parities parities = Parities.ofState(contents);
+        for (Path folder : List.of(contents.resolve(RocksRows.INDEX), contents.resolve(RocksRows.CHECKPOINTS))) {
+            for (Path file : Disk.exists(folder) ? Disk.list(folder) : List.<Path>of()) {
+                if (parities.covers(file) && Files.size(file) <= largestBytes) {
+                    hasRepaired |= Parities.clearBadSectors(file);
+                    hasRepaired |= parities.repairs(file);
+                }
+            }
+        }
+        return hasRepaired;
     }
 
     /**
@@ -122,10 +138,10 @@ public final class DataFolder implements AutoCloseable {
                 && Path.of(damage.place()).startsWith(folder.toRealPath().resolve(CURRENT));
     }
 
-    /** Repairs what {@link ParityFile its parity} can in a closed folder. Returns whether it changed anything. */
+    /** Repairs what its parities can of a closed folder's own state. Returns whether that was of use. */
     public static boolean repair(Path folder) throws IOException {
         try (Lock lock = Lock.take(folder)) {
-            return new ParityFile(lock.folder.resolve(CURRENT)).repair(Long.MAX_VALUE);
+            return repairState(lock.folder.resolve(CURRENT), Long.MAX_VALUE);
         }
     }
 
@@ -148,14 +164,6 @@ public final class DataFolder implements AutoCloseable {
     /** See {@link DamagedData#belongsTo}. */
     public void label(long generation) throws IOException {
         DamagedData.label(lock.folder.resolve(CURRENT), generation);
-    }
-
-    /** Only while other nodes have all its data is any given up for a bad sector. It holds for the next start too. */
-    public void setReplicated(boolean isReplicated) throws IOException {
-        Path mark = lock.folder.resolve(CURRENT, BadSectors.REPLICATED);
-        if (isReplicated ? mark.toFile().createNewFile() : Files.deleteIfExists(mark)) {
-            Disk.sync(lock.folder.resolve(CURRENT));
-        }
     }
 
     /** From now on its tables get parities. Damage to one that has none becomes a hole. */

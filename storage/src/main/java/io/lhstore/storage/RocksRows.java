@@ -311,6 +311,11 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
+    public boolean mayRegain(Span span) {
+        return ledger.hasUnreadableIn(span);
+    }
+
+    @Override
     public Export export(Span span) {
         return export(span, false);
     }
@@ -489,11 +494,11 @@ final class RocksRows implements Rows, AutoCloseable {
         return isLate ? "RocksDB has not finished a write for a minute" : null;
     }
 
-    /** Those that a start needs, and that hold nothing which a peer could supply. */
     void coverTables() throws IOException {
         tables.cover(database);
     }
 
+    /** Those that a start needs, and that hold nothing which a peer could supply. */
     List<Path> vitalFiles() {
         return database.call(() -> Stream.concat(VitalFiles.of(database).stream(), staging.checkpoints.paths().stream())
                 .toList());

@@ -4,6 +4,7 @@ import static io.lhstore.core.io.RowsContract.drain;
 import static io.lhstore.core.io.RowsContract.key;
 import static io.lhstore.core.io.RowsContract.version;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -239,9 +240,10 @@ class DamagedRowsTest {
         folder.reopen(path).guardTables();
         restart();
         assertThat(files(table.getFileName() + ".parity")).hasSize(1);
-        // These two cancel out.
-        FaultyDisk.flipBit(table, 10_000, 0);
-        FaultyDisk.flipBit(table, 10_000 + 4 * 4096, 0);
+        // Each sum has several of these.
+        for (long at = 10_000; at < Files.size(table) * 3 / 4; at += 4096) {
+            FaultyDisk.overwrite(table, at, Long.toString(at * at).getBytes(UTF_8));
+        }
 
         assertThat(refusedKeys()).isNotEmpty();
         assertThat(files(table.getFileName() + ".parity")).isEmpty();

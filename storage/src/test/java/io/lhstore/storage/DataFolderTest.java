@@ -113,6 +113,12 @@ class DataFolderTest {
         }
     }
 
+    private void deleteWhatRepairs() throws IOException {
+        for (Path file : files("state_parities|COPY-.*")) {
+            Disk.deleteTree(file);
+        }
+    }
+
     private static void copyTree(Path from, Path to) throws IOException {
         Disk.deleteTree(to);
         try (Stream<Path> tree = Files.walk(from)) {
@@ -252,7 +258,7 @@ class DataFolderTest {
     @Test
     void writesThePinnedTableFormatAndRefusesANewerOne() throws IOException {
         fill();
-        Files.delete(files("PARITY").getFirst());
+        deleteWhatRepairs();
         Path table = files(".*\\.sst").getFirst();
         byte[] intact = Files.readAllBytes(table);
         assertThat(intact[intact.length - 12]).isEqualTo((byte) 7);
@@ -310,6 +316,7 @@ class DataFolderTest {
     @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*", "FORMAT", "log", "rows", "values"})
     void aMissingPartIsDamage(String pattern) throws IOException {
         fill();
+        deleteWhatRepairs();
         Disk.deleteTree(files(pattern).getFirst());
         assertThatThrownBy(this::checkContents).isInstanceOfAny(damageIn(pattern));
     }
@@ -383,6 +390,7 @@ class DataFolderTest {
     @ValueSource(strings = {".*\\.sst", ".*\\.values"})
     void aFileThatIsCutShortIsDamage(String pattern) throws IOException {
         fill();
+        deleteWhatRepairs();
         Path file = files(pattern).getFirst();
         FaultyDisk.truncate(file, Files.size(file) - 1);
         assertThatThrownBy(this::checkContents).isInstanceOfAny(damageIn(pattern));
@@ -393,7 +401,7 @@ class DataFolderTest {
     @ValueSource(strings = {".*\\.sst", ".*\\.values", "MANIFEST.*"})
     void aFlippedBitIsDamageOrHarmless(String pattern) throws IOException {
         fill();
-        Files.delete(files("PARITY").getFirst());
+        deleteWhatRepairs();
         Path intact = scratch.resolve("intact");
         copyTree(path, intact);
         Random random = new Random(3);
@@ -414,6 +422,29 @@ class DataFolderTest {
             copyTree(intact, path);
         }
         assertThat(noticed).isGreaterThan(flips / 2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 5 << 20, 33 << 20})
+    void threeLostPagesOfACheckpointCostNothing(int bytes) throws IOException {
+        byte[] checkpoint = new byte[bytes];
+        new Random(1).nextBytes(checkpoint);
+        Rows rows = folder.reopen(path).rows();
+        rows.write(1, List.of(new SaveCheckpoint(Encoding.of(checkpoint))));
+        rows.flush();
+        folder.close();
+        for (Path file : files(bytes < 1 << 20 ? ".*\\.sst" : ".*\\.checkpoint")) {
+            for (int page : List.of(0, 7, bytes / 4096 - 1)) {
+                FaultyDisk.overwrite(file, page * 4096L, new byte[4096]);
+            }
+        }
+        if (bytes > 32 << 20) {
+            assertThatThrownBy(folder.reopen(path).rows()::checkpoint).isInstanceOf(DamagedException.class);
+            folder.close();
+            assertThat(DataFolder.repair(path)).isTrue();
+        }
+        assertThat(folder.reopen(path).rows().checkpoint().equals(ByteString.copyFrom(checkpoint)))
+                .isTrue();
     }
 
     @Test

@@ -8,21 +8,25 @@ import static io.lhstore.core.io.RowsContract.version;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.lhstore.core.io.DamagedException;
+import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.HoleException;
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.FaultyDisk;
 import io.lhstore.storage.os.ReopenException;
+import io.lhstore.storage.rocks.ReadOnlyVersions;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -56,6 +60,12 @@ class FailingDeviceTest {
             assertThat(node.refused()).hasSizeBetween(2, 3);
             node.rows.collect(5);
             assertThat(node.rows.holes().list()).hasSizeBetween(2, 3);
+            for (Version lost : node.refused()) {
+                node.rows.write(0, List.of(new RowChange.Mend(Span.of(lost.key()), List.of(lost))));
+            }
+            node.tend();
+            node.restart();
+            assertThat(node.refused()).isEmpty();
             assertThat(Files.readAllBytes(node.largest(".values")))
                     .as("it is readable again")
                     .isNotEmpty();
@@ -69,7 +79,6 @@ class FailingDeviceTest {
             assertThat(node.refused()).isEmpty();
         }),
         A_PARITY_REPAIRS_A_TABLE_AT_A_READ_AND_AT_A_START(node -> {
-            node.restart().setReplicated(false);
             node.write(SMALL);
             node.restart().guardTables();
             node.restart();
@@ -80,33 +89,41 @@ class FailingDeviceTest {
             node.restart();
             assertThat(node.refused()).isEmpty();
         }),
-        THE_DAILY_CHECK_MAKES_A_HOLE_OF_A_BAD_SECTOR(node -> {
+        THE_DAILY_CHECK_REPAIRS_A_RUN_OF_BAD_SECTORS(node -> {
             node.write(SMALL);
+            node.restart().guardTables();
             node.restart();
-            spoil(node.largest(".sst"), 5);
-            for (long minute = 1; node.rows.holes().isEmpty(); minute++) {
+            Path table = node.largest(".sst");
+            for (int page = 5; page < 9; page++) {
+                spoil(table, page);
+            }
+            for (long minute = 1;
+                    catchThrowable(() -> Files.readAllBytes(table)) != null && Files.exists(table);
+                    minute++) {
                 node.rows.scrub(minute * 60_000, 60_000);
                 node.rows.erase(minute * 60_000, 60_000);
                 Thread.sleep(5);
             }
-            assertThat(node.refused()).hasSizeBetween(1, KEYS / 4);
+            assertThat(node.refused()).isEmpty();
         }),
         A_COMPACTION_GOES_ON_PAST_A_BAD_SECTOR(node -> {
             node.write(SMALL);
+            node.restart().guardTables();
+            node.restart();
             Path table = node.largest(".sst");
             spoil(table, 5);
             for (int round = 0; Files.exists(table); round++) {
                 node.write(SMALL);
                 Thread.sleep(round < 10 ? 0 : 500);
             }
-            assertThat(node.rows.holes().list()).isNotEmpty();
+            assertThat(node.rows.holes().list()).isEmpty();
         }),
         SMALL_FILES_AND_THE_UNUSED_LOG_COST_NOTHING(node -> {
             node.write(SMALL);
             node.restart().guardTables();
             node.restart().label(7);
             node.folder.close();
-            for (String name : List.of("FORMAT", "PARITY", "GENERATION", "CURRENT", "IDENTITY", "OPTIONS", ".parity")) {
+            for (String name : List.of("FORMAT", "COPY", "GENERATION", "CURRENT", "IDENTITY", "OPTIONS", ".parity")) {
                 spoil(node.largest(name), 0);
             }
             spoil(node.largest("LOG_END"), 1);
@@ -114,12 +131,44 @@ class FailingDeviceTest {
             node.restart().label(7);
             assertThat(node.refused()).isEmpty();
         }),
-        A_BAD_SECTOR_IN_THE_MANIFEST_IS_DAMAGE(node -> {
+        A_BAD_SECTOR_IN_THE_MANIFEST_COSTS_NOTHING(node -> {
             node.write(SMALL);
             node.folder.close();
             spoil(node.largest("MANIFEST"), 0);
-            assertThatThrownBy(node::restart).isInstanceOf(DamagedException.class);
-            assertThat(DataFolder.repair(node.path)).isFalse();
+            try (ReadOnlyVersions rescued = new ReadOnlyVersions(node.path.resolve("current/rows"))) {
+                assertThat(rescued.sequence()).isEqualTo(1);
+            }
+            node.restart();
+            assertThat(node.refused()).isEmpty();
+        }),
+        NOR_DOES_ONE_IN_THE_LOG_OR_TWO_IN_A_CHECKPOINT(node -> {
+            spoil(node.largest(".segment"), 0);
+            for (int bytes : List.of(100_000, 5 << 20)) {
+                byte[] checkpoint = new byte[bytes];
+                node.random.nextBytes(checkpoint);
+                node.rows.write(1, List.of(new RowChange.SaveCheckpoint(Encoding.of(checkpoint))));
+                node.rows.flush();
+                node.folder.close();
+                for (int page : List.of(3, -1)) {
+                    spoil(node.largest(bytes < 1 << 20 ? ".sst" : ".checkpoint"), page);
+                }
+                assertThat(node.restart().rows().checkpoint().toByteArray()).isEqualTo(checkpoint);
+            }
+        }),
+        A_LOG_THAT_CANNOT_BE_READ_IS_NOT_GIVEN_UP(node -> {
+            node.restart().log().append(batch(2, 100_000));
+            spoil(node.largest(".segment"), 9);
+            Path sector = node.switchOn("sector", ".segment");
+            assertThatThrownBy(node::restart).hasMessageContaining("The data was kept");
+            Files.delete(sector);
+            node.restart().log().append(batch(3, 100));
+        }),
+        A_BATCH_THAT_IS_UNREADABLE_WITH_ITS_COPY_IS_NOT_TAKEN_FOR_TORN(node -> {
+            for (int page = 0; page < 2; page++) {
+                spoil(node.largest(".segment"), page);
+                spoil(node.largest("LOG_END"), 6 + page);
+            }
+            assertThatThrownBy(node::restart).hasMessageContaining("The data was kept");
         }),
         A_DEVICE_THAT_IS_AWAY_LOSES_NOTHING(node -> {
             for (int bytes : List.of(SMALL, LARGE)) {
@@ -136,30 +185,58 @@ class FailingDeviceTest {
                 assertThat(node.refused()).isEmpty();
             }
         }),
-        AN_ONLY_COPY_OUTLASTS_A_SECTOR_THAT_FAILS_FOR_A_WHILE(node -> {
-            node.restart().setReplicated(false);
+        A_TABLE_WITHOUT_A_PARITY_OUTLASTS_A_SECTOR_THAT_FAILS_FOR_A_WHILE(node -> {
+            node.write(SMALL);
+            node.restart();
+            Path sector =
+                    node.switchOn("sector", node.largest(".sst").getFileName().toString());
+            assertThatThrownBy(() -> drain(node.rows.export(Range.ALL))).hasMessageContaining("The data was kept");
+            Files.delete(sector);
+            node.restart();
+            assertThat(node.refused()).isEmpty();
+        }),
+        VALUES_OUTLAST_IT_WHILE_THE_NODE_GOES_ON(node -> {
+            node.write(LARGE);
+            node.restart();
+            Path sector = node.switchOn("sector", "/1.values");
+            List<Version> unreadable = node.refused();
+            assertThat(unreadable).hasSizeBetween(2, 3);
+            for (int round = 0; round < 4; round++) {
+                node.write(LARGE, unreadable);
+            }
+            node.newest = unreadable;
+            // The cleaner and erasure meet the sector before any read does.
+            node.restart();
+            node.tend();
+            node.rows.flush();
+            node.restart();
+            node.tend();
+            assertThat(node.refused()).isEqualTo(unreadable);
+            assertThat(node.rows.mayRegain(Span.of(Range.ALL))).isTrue();
+
+            Files.delete(sector);
+            node.tend();
+            assertThat(node.rows.holes().list()).isEmpty();
+            assertThat(node.refused()).isEmpty();
+        }),
+        AN_APPEND_KEEPS_THE_VALUES_IN_A_PAGE_THAT_IT_CANNOT_READ(node -> {
+            node.write(LARGE);
+            spoil(node.largest(".values"), -1);
+            node.rows.write(2, List.of(version(key("other", ""), 20, "v".repeat(LARGE))));
+            node.rows.flush();
+            node.restart();
+            assertThat(node.refused()).isEmpty();
+        }),
+        READS_THAT_FAIL_AT_RANDOM_LOSE_NOTHING(node -> {
             for (int bytes : List.of(SMALL, LARGE)) {
                 node.write(bytes);
                 node.restart();
-                Path file = node.largest(bytes == SMALL ? ".sst" : ".values");
-                byte[] start = Arrays.copyOfRange(Files.readAllBytes(file), 5 * PAGE, 5 * PAGE + 16);
-                spoil(file, 5);
-                assertThatThrownBy(node::refused).hasMessageContaining("the only copy");
-                node.folder.close();
-                // A link outside the device is the way to heal the page without writing all of it.
-                FaultyDisk.overwrite(Files.createLink(Path.of(node.path + "." + bytes), file), 5 * PAGE, start);
+                Path flaky = node.switchOn("flaky", bytes == SMALL ? "" : ".values");
+                assertThatThrownBy(() -> drain(node.rows.export(Range.ALL))).isNotInstanceOf(DamagedException.class);
+                Files.delete(flaky);
                 node.restart();
                 assertThat(node.refused()).isEmpty();
             }
-        }),
-        READS_THAT_FAIL_AT_RANDOM_LOSE_NOTHING(node -> {
-            node.write(SMALL);
-            node.restart();
-            Path flaky = node.switchOn("flaky", "");
-            assertThatThrownBy(() -> drain(node.rows.export(Range.ALL))).isNotInstanceOf(DamagedException.class);
-            Files.delete(flaky);
-            node.restart();
-            assertThat(node.refused()).isEmpty();
         }),
         FAILED_OPENINGS_DO_NOT_PILE_UP_FILES(node -> {
             node.write(SMALL);
@@ -244,6 +321,7 @@ class FailingDeviceTest {
         private volatile List<Version> newest = List.of();
         private Rows rows;
         private int sequence;
+        private long minutes;
 
         public static void main(String[] arguments) throws Throwable {
             Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> {
@@ -253,7 +331,6 @@ class FailingDeviceTest {
             OnDevice node = new OnDevice();
             DataFolder open = node.restart();
             open.log().append(batch(1, 100));
-            open.setReplicated(true);
             Case.valueOf(arguments[0]).steps.accept(node);
             node.folder.close();
         }
@@ -265,7 +342,20 @@ class FailingDeviceTest {
             return open;
         }
 
+        /** A while of cleaning and erasure. */
+        void tend() throws InterruptedException {
+            for (int call = 0; call < 30; call++) {
+                rows.collect(Long.MAX_VALUE / 2);
+                rows.erase(++minutes * 60_000, 60_000);
+                Thread.sleep(5);
+            }
+        }
+
         void write(int bytes) {
+            write(bytes, List.of());
+        }
+
+        void write(int bytes, List<Version> spared) {
             sequence++;
             byte[] noise = new byte[bytes / 2];
             newest = IntStream.range(0, KEYS)
@@ -276,6 +366,7 @@ class FailingDeviceTest {
                                 10L * sequence,
                                 HexFormat.of().formatHex(noise));
                     })
+                    .filter(version -> spared.stream().map(Version::key).noneMatch(version.key()::equals))
                     .toList();
             rows.write(sequence, List.copyOf(newest));
             rows.flush();

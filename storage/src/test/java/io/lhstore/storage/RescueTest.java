@@ -28,7 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RescueTest implements Rescue.Reader {
     private static final Range MOVED_AWAY = Range.of(3, 2);
@@ -118,8 +118,8 @@ class RescueTest implements Rescue.Reader {
     }
 
     @ParameterizedTest
-    @CsvSource({"false, the list of tables is cut short", "true, the tables are older than the start of the log"})
-    void aCutManifestDoesNotPassForWhole(boolean wasStarted, String doubt, @TempDir Path path) throws IOException {
+    @ValueSource(booleans = {false, true})
+    void aCutManifestDoesNotPassForWhole(boolean wasStarted, @TempDir Path path) throws IOException {
         Path contents = path.resolve("current");
         try (TestFolder folder = new TestFolder()) {
             DataFolder open = folder.reopen(path);
@@ -142,12 +142,17 @@ class RescueTest implements Rescue.Reader {
             assertThat(doubts).isEmpty();
 
             FaultyDisk.truncate(manifest, firstSize + 20);
+            Rescue.read(contents, Range.ALL, this);
+            assertThat(rescued).map(Version::commit).as("with its copy").containsExactly(50L, 50L);
+            assertThat(doubts).isEmpty();
+
+            Files.delete(Path.of(manifest.toString().replace("MANIFEST", "COPY")));
             if (wasStarted) {
                 folder.reopen(path);
             }
         }
         Rescue.read(contents, Range.ALL, this);
-        assertThat(doubts).contains(doubt);
+        assertThat(doubts).contains("the tables are older than the start of the log");
     }
 
     @Test

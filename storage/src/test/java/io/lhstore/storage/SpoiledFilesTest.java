@@ -17,7 +17,6 @@ import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
-import io.lhstore.storage.parity.ParityFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -188,6 +187,38 @@ class SpoiledFilesTest {
         assertHoldsEveryCommit("its loss");
     }
 
+    @Test
+    void theManifestOrItsCopyMayBeLostOrSpoiledAtItsEnd() throws IOException {
+        for (Path file : List.of(manifest(), copyOf(manifest()))) {
+            FaultyDisk.overwrite(file, Files.size(file) - 600, new byte[600]);
+            assertHoldsEveryCommit("zeros");
+            mend();
+            FaultyDisk.truncate(file, Files.size(file) / 2);
+            assertHoldsEveryCommit("a cut");
+            mend();
+            Files.delete(file);
+            assertHoldsEveryCommit("its loss");
+            mend();
+        }
+    }
+
+    @Test
+    void theManifestsCopyHasAFlushOnceThatHasReturned() throws IOException {
+        Disk.deleteTree(path.resolve("current"));
+        DataFolder open = folder.reopen(path);
+        open.rows().write(99, List.of(row(99)));
+        open.rows().flush();
+        byte[] atTheCrash = Files.readAllBytes(copyOf(manifest()));
+        folder.close();
+        Files.write(copyOf(manifest()), atTheCrash);
+        FaultyDisk.truncate(manifest(), 0);
+        assertThat(folder.reopen(path).rows().sequence()).isEqualTo(99);
+    }
+
+    private static Path copyOf(Path manifest) {
+        return Path.of(manifest.toString().replace("MANIFEST", "COPY"));
+    }
+
     private Path manifest() throws IOException {
         return Disk.list(path.resolve("current/rows")).stream()
                 .filter(file -> file.getFileName().toString().startsWith("MANIFEST"))
@@ -202,6 +233,7 @@ class SpoiledFilesTest {
         ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
         for (int at = 0; at < records.limit(); at += 7 + records.getShort(at + 4)) {
             for (int length : new int[] {at, at + 8}) {
+                Files.delete(copyOf(manifest));
                 FaultyDisk.truncate(manifest, length);
                 try {
                     assertHoldsEveryCommit("a cut at " + length);
@@ -215,11 +247,11 @@ class SpoiledFilesTest {
 
     /** A record has a checksum (4), a length (2) and a type (1). At some types RocksDB's reader never moves on. */
     @Test
-    void withoutItsParityAFlippedBitInTheTypeOfAManifestsRecordIsDamage() throws IOException {
+    void withoutItsCopyAFlippedBitInTheTypeOfAManifestsRecordIsDamage() throws IOException {
         Path manifest = manifest();
         ByteBuffer records = ByteBuffer.wrap(Files.readAllBytes(manifest)).order(ByteOrder.LITTLE_ENDIAN);
         for (int at = 0; at < records.limit(); at += 7 + records.getShort(at + 4)) {
-            Files.delete(path.resolve("current").resolve(ParityFile.NAME));
+            Files.delete(copyOf(manifest));
             FaultyDisk.flipBit(manifest, at + 6, 2);
             assertThatThrownBy(() -> folder.reopen(path)).isInstanceOf(DamagedException.class);
             mend();

@@ -254,6 +254,11 @@ public interface Rows {
     /** As far as they have been found. It never waits, so the node's thread may ask. */
     Holes holes();
 
+    /** Whether a hole in the span may end by itself, since the disk has only failed to read. It never waits either. */
+    default boolean mayRegain(Span span) {
+        return false;
+    }
+
     /** Like {@link #export}, but it has only a commit marker for each version, and reads no large value. */
     Export commits(Range range);
 

@@ -141,7 +141,8 @@ public final class Mender implements Mending {
 
     @Override
     public boolean awaitsMend(Span span) {
-        return !context.rows.holes().within(span).stream().allMatch(hole -> isLost(hole.span()));
+        return context.rows.mayRegain(span)
+                || !context.rows.holes().within(span).stream().allMatch(hole -> isLost(hole.span()));
     }
 
     @Override

@@ -110,6 +110,11 @@ public final class SharedRows {
         return environment.rows().holes();
     }
 
+    /** See {@link Rows#mayRegain}. */
+    public boolean mayRegain(Span span) {
+        return environment.rows().mayRegain(span);
+    }
+
     public List<KeptRows.Copy> keptAtStart() {
         return environment.rows().kept().list();
     }

@@ -56,6 +56,7 @@ public final class MemoryRows implements Rows {
     private int openExports;
     private long pagesRead;
     private Holes holes = Holes.NONE;
+    private @Nullable Span unreadable;
     private final Rot rot = new Rot();
     private final List<Span> rottenBelowCache = new ArrayList<>();
     private final MemoryKeptRows keptRows = new MemoryKeptRows(this::export);
@@ -109,6 +110,22 @@ public final class MemoryRows implements Rows {
                     }
                 })
                 .toList();
+    }
+
+    /** The same as {@link #rot}, but the disk has only failed to read. The result ends that, if the rows are still there. */
+    public Runnable failToRead(Span span) {
+        Mend regained = new Mend(span, everything(span.positions()));
+        unreadable = span;
+        rot(span, 1);
+        return () -> {
+            write(0, mayRegain(span) ? List.of(regained) : List.of());
+            unreadable = null;
+        };
+    }
+
+    @Override
+    public boolean mayRegain(Span span) {
+        return unreadable != null && !holes.within(unreadable.within(span)).isEmpty();
     }
 
     /** Finds all rot, as a scrub does. */

@@ -103,7 +103,10 @@ final class Evacuation {
             budget -= moveSome(records);
         }
         if (records.offset() == file.length) {
-            writer.retire(files.removeFirst());
+            files.removeFirst();
+            if (!records.hasMissedValues()) {
+                writer.retire(file);
+            }
             records = null;
         }
         if (isDone()) {

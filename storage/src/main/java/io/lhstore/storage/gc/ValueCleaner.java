@@ -235,7 +235,7 @@ public final class ValueCleaner {
         long left = FILES_AT_ONCE * values.fileBytes();
         for (ValueFile file :
                 files.stream().sorted(Comparator.comparingInt(file -> file.id)).toList()) {
-            if (left > 0 && file.range.equals(range)) {
+            if (left > 0 && file.range.equals(range) && !file.hasUnreadableValues()) {
                 oldest.add(file);
                 left -= file.length;
             }

@@ -39,7 +39,7 @@ public final class ClosedLog {
 
     private static LogEnd.@Nullable Found endIn(Path file, long salt) throws IOException {
         try {
-            return LogEnd.Found.in(file, salt);
+            return LogEnd.Found.in(file, salt, _ -> {});
         } catch (DamagedException e) {
             return null;
         }

@@ -13,6 +13,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,15 +29,15 @@ public final class LogEnd implements AutoCloseable {
     private static final int COPIES_AT = SLOTS * LogFrame.BLOCK;
 
     /** What the file says before anything is written to it. */
-    record Found(Path file, long salt, long marked, long copied, int newestSlot) {
-        static Found in(Path file, long salt) throws IOException {
+    record Found(Path file, long salt, long marked, long copied, int newestSlot, Consumer<Path> unreadable) {
+        static Found in(Path file, long salt, Consumer<Path> unreadable) throws IOException {
             if (!Disk.exists(file) || Files.size(file) < SLOTS * LogFrame.BLOCK) {
                 throw new DamagedException(file.toString(), "is missing or cut short");
             }
             long marked = -1;
             long copied = 0;
             int newestSlot = 0;
-            try (SegmentReader in = new SegmentReader(file, salt)) {
+            try (SegmentReader in = new SegmentReader(file, salt, unreadable)) {
                 for (int slot = 0; slot < SLOTS; slot++) {
                     LogFrame next = in.frameAt((long) slot * LogFrame.BLOCK);
                     if (next != null && next.sequence() - 1 > marked) {
@@ -50,7 +51,7 @@ public final class LogEnd implements AutoCloseable {
             if (marked < 0) {
                 throw new DamagedException(file.toString(), "is unreadable");
             }
-            return new Found(file, salt, marked, copied, newestSlot);
+            return new Found(file, salt, marked, copied, newestSlot, unreadable);
         }
 
         /** The last batch that is known to have been durable. A copy is begun only after the batch before is. */
@@ -66,7 +67,7 @@ public final class LogEnd implements AutoCloseable {
         /** A copy that a mark has passed may be of a torn batch, whose sequence another has taken. */
         @Nullable
         LogBatch copyOf(long sequence) throws IOException {
-            try (SegmentReader in = new SegmentReader(file, salt)) {
+            try (SegmentReader in = new SegmentReader(file, salt, unreadable)) {
                 return sequence > marked ? in.batchAt(placeOfCopy(sequence), sequence) : null;
             }
         }
@@ -100,14 +101,14 @@ public final class LogEnd implements AutoCloseable {
                 : OptionalLong.empty();
     }
 
-    LogEnd(Path file, Path segments, long salt, Disk disk) throws IOException {
+    LogEnd(Path file, Path segments, long salt, Disk disk, Consumer<Path> unreadable) throws IOException {
         this.salt = salt;
         this.disk = disk;
         if (Disk.exists(file)) {
             // The last process may have died between a write and its sync.
             Disk.sync(file);
         }
-        found = Found.in(file, salt);
+        found = Found.in(file, salt, unreadable);
         marked = found.marked;
         newestSlot = found.newestSlot;
         channel = disk.openForBlocks(file);

@@ -10,6 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +23,15 @@ final class SegmentReader implements AutoCloseable {
     private final Path file;
     private final FileChannel channel;
     private final long salt;
+    private final LongConsumer lostPage;
 
     SegmentReader(Path file, long salt) throws IOException {
+        this(file, salt, _ -> {});
+    }
+
+    /** @param unreadable gets the file whenever zeros stand for a lost page of it */
+    SegmentReader(Path file, long salt, Consumer<Path> unreadable) throws IOException {
+        lostPage = _ -> unreadable.accept(file);
         this.file = file;
         this.channel = FileChannel.open(file);
         this.salt = salt;
@@ -54,7 +63,7 @@ final class SegmentReader implements AutoCloseable {
         try (Arena arena = Arena.ofConfined()) {
             long length = Math.clamp(channel.size() - at, 0, frame.bytes());
             return frame.decode(
-                    BadSectors.read(file, channel, at, arena.allocate(length).asByteBuffer()));
+                    BadSectors.read(file, channel, at, arena.allocate(length).asByteBuffer(), lostPage));
         }
     }
 
@@ -96,7 +105,7 @@ final class SegmentReader implements AutoCloseable {
     /** Shorter than asked at the end of the file. */
     private ByteBuffer read(long offset, int length) throws IOException {
         return BadSectors.read(
-                file, channel, offset, ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length)));
+                file, channel, offset, ByteBuffer.allocate(Math.clamp(channel.size() - offset, 0, length)), lostPage);
     }
 
     @Override

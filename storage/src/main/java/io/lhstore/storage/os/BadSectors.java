@@ -13,29 +13,32 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes ordinary damage of the pages that a device can't read: they count as zeros, which checksums then find. A page is
- * lost only if it fails every time while another never does. Even that may pass, so data that exists nowhere else is
- * never given up for it. See journal/bad-sectors.md.
+ * Finds the pages that a device can't read. A page is lost only if it fails every time while another never does. Even that
+ * may pass, and on all replicas at once. So nothing that is needed of a lost page is given up, or written over, before its
+ * replacement is in hand. See journal/bad-sectors.md.
  */
 public final class BadSectors {
-    /** Gives the page at an offset as it was written, or null if it can't. */
     public interface Rebuilder {
-        byte @Nullable [] pageAt(long offset) throws IOException;
+        /** Those that it can give as they were written, by their offsets. */
+        Map<Long, byte[]> pages() throws IOException;
     }
 
-    /** An empty file among a folder's contents, while other nodes have all of those too. */
-    public static final String REPLICATED = "REPLICATED";
+    public static final int PAGE_BYTES = 4096;
 
     private static final Logger LOG = LoggerFactory.getLogger(BadSectors.class);
-    private static final int PAGE_BYTES = 4096;
     private static final int ROUNDS = 8;
     private static final int WITNESS_READS = 16;
     private static final Duration PAUSE = Duration.ofMillis(125);
@@ -44,7 +47,7 @@ public final class BadSectors {
     private static final List<String> ERRORS = List.of(Libc.describe(5), Libc.describe(61), Libc.describe(84));
 
     /** A salvage reads its file many times, and pauses only at the first. */
-    private static @Nullable Path lastBad;
+    private static final Set<Path> KNOWN_BAD = new HashSet<>();
 
     private BadSectors() {}
 
@@ -53,17 +56,13 @@ public final class BadSectors {
         return ERRORS.stream().anyMatch(String.valueOf(error)::contains);
     }
 
-    /** As {@link Disk#read}, with zeros for the lost pages if other nodes have the data. */
+    /** As {@link Disk#read}, with zeros for the lost pages. The caller gives up no data because of those. */
     public static ByteBuffer read(Path path, FileChannel file, long offset, ByteBuffer into) throws IOException {
-        return read(path, file, offset, into, true);
+        return read(path, file, offset, into, _ -> {});
     }
 
-    /** The same in any folder, for a caller that gives up no data because of the zeros. */
-    public static ByteBuffer peek(Path path, FileChannel file, long offset, ByteBuffer into) throws IOException {
-        return read(path, file, offset, into, false);
-    }
-
-    private static ByteBuffer read(Path path, FileChannel file, long offset, ByteBuffer into, boolean givesUp)
+    /** The same, and it names them by their offsets. */
+    public static ByteBuffer read(Path path, FileChannel file, long offset, ByteBuffer into, LongConsumer lostPage)
             throws IOException {
         try {
             return Disk.read(file, offset, into);
@@ -72,9 +71,7 @@ public final class BadSectors {
                 throw e;
             }
             List<Long> lost = lostPages(path, offset, offset + into.limit());
-            if (givesUp && !lost.isEmpty()) {
-                requireOtherCopies(path);
-            }
+            lost.forEach(lostPage::accept);
             into.position(0).limit(Math.clamp(file.size() - offset, 0, into.limit()));
             for (int at = 0, length; at < into.limit(); at += length) {
                 long page = pageOf(offset + at);
@@ -91,33 +88,19 @@ public final class BadSectors {
 
     /** All of a small file that can be made anew. */
     public static byte[] readAll(Path path) throws IOException {
+        return readAll(path, _ -> {});
+    }
+
+    public static byte[] readAll(Path path, LongConsumer lostPage) throws IOException {
         try (FileChannel file = FileChannel.open(path)) {
             byte[] bytes = new byte[Math.toIntExact(file.size())];
-            peek(path, file, 0, ByteBuffer.wrap(bytes));
+            read(path, file, 0, ByteBuffer.wrap(bytes), lostPage);
             return bytes;
         }
     }
 
     /**
-     * As {@link Disk#write}, which has to read a page that it changes only in part. Zeros may then follow the file's end.
-     */
-    public static int write(Path path, FileChannel file, long offset, ByteBuffer bytes) throws IOException {
-        try {
-            return Disk.write(file, offset, bytes);
-        } catch (IOException e) {
-            // No other writer may clear and fill a page between the finding and the clearing.
-            synchronized (BadSectors.class) {
-                for (long page : explain(e, path, offset, bytes.limit())) {
-                    replace(path, file, page, new byte[PAGE_BYTES]);
-                }
-            }
-            return Disk.write(file, offset, bytes.rewind());
-        }
-    }
-
-    /**
-     * Writes over the lost pages of a file that does not grow, which makes the device replace them. Those that can't be
-     * rebuilt become zeros.
+     * Writes the lost pages of a file that does not grow again. It fails, and changes nothing, unless all can be rebuilt.
      *
      * @return whether it had any
      */
@@ -128,12 +111,12 @@ public final class BadSectors {
             if (lost.isEmpty()) {
                 return false;
             }
+            Map<Long, byte[]> rebuilt = rebuilder.pages();
+            if (!rebuilt.keySet().containsAll(lost)) {
+                throw beyondRepair(path);
+            }
             for (long page : lost) {
-                byte[] rebuilt = rebuilder.pageAt(page);
-                if (rebuilt == null) {
-                    requireOtherCopies(path);
-                }
-                replace(path, file, page, rebuilt == null ? new byte[PAGE_BYTES] : rebuilt);
+                replace(path, file, page, Objects.requireNonNull(rebuilt.get(page)));
             }
             file.truncate(size).force(true);
             if (!failing(path, lost).isEmpty()) {
@@ -145,26 +128,25 @@ public final class BadSectors {
         }
     }
 
-    /** For a caller that gives them up: the lost pages among so many bytes that account for the failure, which is thrown if there are none. */
+    /** The lost pages among so many bytes that account for the failure, which is thrown if there are none. */
     public static List<Long> explain(IOException failure, Path path, long offset, int bytes) throws IOException {
         List<Long> lost = mayExplain(failure.getMessage()) ? lostPages(path, offset, offset + bytes) : List.of();
         if (lost.isEmpty()) {
             throw failure;
         }
-        requireOtherCopies(path);
         return lost;
     }
 
-    private static void requireOtherCopies(Path path) throws IOException {
-        if (!Files.exists(path.resolveSibling(REPLICATED))
-                && !Files.exists(path.resolveSibling("..").resolve(REPLICATED))) {
-            throw new IOException(
-                    path + " has a sector that can't be read, and may be the only copy. The data was kept."
-                            + " If that lasts, copy the folder with a tool that writes zeros for bad sectors, such as ddrescue");
-        }
+    /** What stops a node that can't go on without a lost page. */
+    public static IOException beyondRepair(Path path) {
+        return new IOException(
+                path + " has sectors that can't be read or rebuilt. The data was kept. If that lasts and the"
+                        + " other nodes are healthy, start this one with an empty folder. If not, copy the folder with a tool that"
+                        + " writes zeros for bad sectors, such as ddrescue");
     }
 
-    private static void replace(Path path, FileChannel file, long page, byte[] bytes) throws IOException {
+    /** A write of a whole page needs no read, and makes the device replace its sector. */
+    public static void replace(Path path, FileChannel file, long page, byte[] bytes) throws IOException {
         // The kernel may hold a page as a part of a larger one, which it would read first.
         CachedPages.drop(path);
         Disk.write(file, page, ByteBuffer.wrap(bytes));
@@ -181,7 +163,7 @@ public final class BadSectors {
             }
         }
         for (int round = 0; round < ROUNDS && !pages.isEmpty(); round++) {
-            if (!path.equals(lastBad)) {
+            if (!KNOWN_BAD.contains(path)) {
                 LockSupport.parkNanos(PAUSE.toNanos());
             }
             if (!readsOthers(path, pages)) {
@@ -189,9 +171,8 @@ public final class BadSectors {
             }
             pages = failing(path, pages);
         }
-        if (!pages.isEmpty() && !path.equals(lastBad)) {
+        if (!pages.isEmpty() && KNOWN_BAD.add(path)) {
             LOG.warn("{} has a bad sector after byte {}", path, pages.getFirst());
-            lastBad = path;
         }
         return pages;
     }
@@ -206,15 +187,14 @@ public final class BadSectors {
         return failing;
     }
 
-    /** Whether another page of the file can be read many times in a row. If it has just one, that is of another file. */
+    /** Whether another page of the file can be read many times in a row. If it has none, that is of another file. */
     private static boolean readsOthers(Path path, List<Long> suspects) throws IOException {
         long size = Files.size(path);
         List<Disk.Write<?>> witnesses = new ArrayList<>();
-        if (size > PAGE_BYTES) {
-            Stream.of(0L, pageOf(size / 2), pageOf(size - 1))
-                    .filter(page -> !suspects.contains(page))
-                    .forEach(page -> witnesses.add(() -> fromDevice(path, page)));
-        } else {
+        Stream.of(0L, pageOf(size / 2), pageOf(size - 1))
+                .filter(page -> !suspects.contains(page))
+                .forEach(page -> witnesses.add(() -> fromDevice(path, page)));
+        if (witnesses.isEmpty()) {
             Stream.of(".", "..")
                     .flatMap(folder -> Stream.ofNullable(
                             path.resolveSibling(folder).toFile().listFiles(File::isFile)))

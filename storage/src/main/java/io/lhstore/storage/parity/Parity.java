@@ -21,22 +21,19 @@ public final class Parity {
 
     public static byte[] of(ByteBuffer bytes, int pieceBytes) {
         byte[] parity = new byte[pieceBytes];
-        add(bytes, 0, parity);
+        add(bytes, parity);
         return parity;
     }
 
-    /** Adds bytes that follow so many others. */
-    static void add(ByteBuffer bytes, long earlier, byte[] parity) {
+    private static void add(ByteBuffer bytes, byte[] parity) {
         byte[] piece = new byte[parity.length];
-        int from = (int) (earlier % piece.length);
-        for (int at = 0; at < bytes.limit(); from = 0) {
-            int to = from + Math.min(piece.length - from, bytes.limit() - at);
-            Arrays.fill(piece, to, piece.length, (byte) 0);
-            bytes.get(at, piece, from, to - from);
+        for (int at = 0, length; at < bytes.limit(); at += length) {
+            length = Math.min(piece.length, bytes.limit() - at);
+            Arrays.fill(piece, length, piece.length, (byte) 0);
+            bytes.get(at, piece, 0, length);
             for (int i = 0; i < piece.length; i += Long.BYTES) {
                 LONGS.set(parity, i, (long) LONGS.get(parity, i) ^ (long) LONGS.get(piece, i));
             }
-            at += to - from;
         }
     }
 
@@ -54,7 +51,7 @@ public final class Parity {
     /** The same if the checksum leaves out so many first bytes, whose parity may have been lost with the first piece. */
     public static OptionalInt repair(ByteBuffer bytes, int unchecked, byte[] parity, int checksum) {
         byte[] error = parity.clone();
-        add(bytes, 0, error);
+        add(bytes, error);
         int checksumError = checksum(bytes.slice(unchecked, bytes.limit() - unchecked)) ^ checksum;
         OptionalInt found = locate(error, bytes.limit(), checksumError);
         if (found.isEmpty() && unchecked > 0) {

@@ -1,7 +1,7 @@
 package io.lhstore.storage.rocks;
 
 import io.lhstore.storage.os.BadSectors;
-import io.lhstore.storage.parity.TableParities;
+import io.lhstore.storage.parity.Parities;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -44,7 +44,7 @@ public final class Damage {
     /** Whether the message is of a read that has met bad sectors in a table. They can be read from now on. */
     static boolean clearsBadSectors(@Nullable String message, Path folder) throws IOException {
         Path table = tableIn(message, folder);
-        return isFailedRead(message) && table != null && TableParities.clearBadSectors(table);
+        return isFailedRead(message) && table != null && Parities.clearBadSectors(table);
     }
 
     public static boolean isOfUnnamedTable(@Nullable String message) {

@@ -27,6 +27,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.StampedLock;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ColumnFamilyHandle;
@@ -94,6 +95,7 @@ public final class Database {
     private final CompactionRoom room;
     private final Level0Merges merges;
     private final FailedJobs failedJobs;
+    private final ManifestCopy manifestCopy;
     private final Arena listening = Arena.ofAuto();
     private volatile @Nullable Salvager salvager;
 
@@ -118,6 +120,7 @@ public final class Database {
             throw new DamagedException(folder.resolve("CURRENT").toString(), "is missing");
         }
         if (!create) {
+            ManifestCopy.mend(folder);
             Manifest.check(folder);
             TableVersions.mend(folder);
         }
@@ -127,7 +130,10 @@ public final class Database {
             throw new IOException(explain(e), e);
         }
         failedJobs = new FailedJobs();
-        failedJobs.listenTo(tuning.database.setListeners(List.of(listeners)), listening);
+        manifestCopy = new ManifestCopy(folder);
+        tuning.database.setListeners(
+                Stream.concat(Stream.of(manifestCopy), Stream.of(listeners)).toList());
+        failedJobs.listenTo(tuning.database, listening);
         List<ColumnFamilyHandle> families = new ArrayList<>();
         try {
             rocks = RocksDB.open(
@@ -137,6 +143,7 @@ public final class Database {
                     families);
         } catch (RocksDBException e) {
             tuning.close();
+            manifestCopy.close();
             if (Disk.isLackOfRoom(e)) {
                 deleteEmptyLogs(folder, e);
             }
@@ -147,6 +154,7 @@ public final class Database {
                     ? new UnusableFolderException(explain(e), e)
                     : new IOException(explain(e), e);
         }
+        manifestCopy.catchUp();
         versions = families.get(0);
         notes = families.get(1);
         state = families.get(2);
@@ -312,6 +320,7 @@ public final class Database {
     }
 
     private void rescueCompactions() {
+        manifestCopy.catchUp();
         try {
             if (salvager != null) {
                 failedJobs.take().forEach(this::salvage);
@@ -380,6 +389,7 @@ public final class Database {
                 writes.write(nothing);
                 rocks.flush(options, List.of(versions, notes, state));
             });
+            manifestCopy.catchUp();
             room.flushed();
             lookups.review(sequence);
         } finally {
@@ -445,6 +455,8 @@ public final class Database {
                 rocks.close();
                 writes.close();
                 tuning.close();
+                manifestCopy.catchUp();
+                manifestCopy.close();
             }
         } finally {
             guard.unlockWrite(held);

@@ -22,7 +22,7 @@ import java.util.zip.CRC32C;
  * looked at the checksum, and at the types of a recycled log it spins for ever.
  */
 final class Manifest {
-    private static final String NAMES = "MANIFEST-\\d{1,20}";
+    static final String NAMES = "MANIFEST-\\d{1,20}";
     private static final int BLOCK_BYTES = 32 << 10;
 
     /** A checksum (4), a length (2) and a type (1). */
@@ -106,14 +106,7 @@ final class Manifest {
         Path path = folder.resolve(name);
         try (FileChannel file = FileChannel.open(path)) {
             for (long offset = 0; offset < file.size(); offset += BLOCK_BYTES) {
-                try {
-                    Disk.read(file, offset, block.clear());
-                } catch (IOException e) {
-                    // RocksDB would take zeros for padding, and go on without the records that were there.
-                    long page = BadSectors.explain(e, path, offset, BLOCK_BYTES).getFirst();
-                    throw new DamagedException(path.toString(), "is unreadable after byte " + page);
-                }
-                if (!isSound(block)) {
+                if (!isSound(Disk.read(file, offset, block.clear()))) {
                     throw new DamagedException(path.toString(), "has a record whose checksum fails");
                 }
             }

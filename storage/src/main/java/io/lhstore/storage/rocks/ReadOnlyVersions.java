@@ -1,10 +1,13 @@
 package io.lhstore.storage.rocks;
 
+import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.DBOptions;
 import org.rocksdb.RocksDB;
@@ -22,18 +25,34 @@ public final class ReadOnlyVersions implements AutoCloseable {
     private final DBOptions options;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
 
+    /** If the manifest is damaged, a temporary folder with a sound one, and links to the other files. */
+    private final @Nullable Path links;
+
     public ReadOnlyVersions(Path folder) throws IOException, RocksDBException {
         NativeLibrary.load(folder.resolveSibling("unpacked"));
-        Manifest.check(folder);
+        byte[] manifest = ManifestCopy.repaired(folder);
+        links = manifest == null ? null : linksTo(folder, manifest);
+        Path opened = links == null ? folder : links;
         tuning = new Tuning(MEMORY_BYTES, 0, 0);
         options = new DBOptions().setParanoidChecks(false).setMaxOpenFiles(OPEN_FILES);
         try {
-            rocks = RocksDB.openReadOnly(options, folder.toString(), tuning.families(), families);
-        } catch (RocksDBException e) {
-            options.close();
-            tuning.close();
+            Manifest.check(opened);
+            rocks = RocksDB.openReadOnly(options, opened.toString(), tuning.families(), families);
+        } catch (RocksDBException | IOException | RuntimeException e) {
+            release();
             throw e;
         }
+    }
+
+    private static Path linksTo(Path folder, byte[] manifest) throws IOException {
+        Path links = Files.createTempDirectory("lhstore-rescue");
+        Path repaired = Files.write(links.resolve(Manifest.name(folder)), manifest);
+        for (Path file : Disk.list(folder)) {
+            if (!repaired.endsWith(file.getFileName())) {
+                Files.createSymbolicLink(links.resolve(file.getFileName()), file.toAbsolutePath());
+            }
+        }
+        return links;
     }
 
     /** Empty if it was never written. */
@@ -49,9 +68,16 @@ public final class ReadOnlyVersions implements AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         rocks.close();
+        release();
+    }
+
+    private void release() throws IOException {
         options.close();
         tuning.close();
+        if (links != null) {
+            Disk.deleteTree(links);
+        }
     }
 }

@@ -34,7 +34,7 @@ final class TableVersions {
     private static void mendTable(Path table) throws IOException {
         try (FileChannel file = FileChannel.open(table, READ, WRITE)) {
             long at = file.size() - FROM_END;
-            ByteBuffer end = BadSectors.peek(
+            ByteBuffer end = BadSectors.read(
                     table, file, at, ByteBuffer.allocate(FROM_END).order(LITTLE_ENDIAN));
             if (end.getLong(Integer.BYTES) == MAGIC && Integer.bitCount(end.getInt(0) ^ Tuning.TABLE_FORMAT) == 1) {
                 Disk.write(file, at, end.putInt(0, Tuning.TABLE_FORMAT));

@@ -6,8 +6,8 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
-import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.parity.Parities;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.State;
 import java.io.BufferedOutputStream;
@@ -170,6 +170,7 @@ public final class CheckpointFiles {
             return State.CHECKPOINT.read(database, arena);
         }
         try {
+            Parities.clearBadSectors(path(name.getLong(0)));
             return readFile(folder, name, arena);
         } catch (IOException e) {
             throw failure(e);
@@ -184,7 +185,7 @@ public final class CheckpointFiles {
             throw new DamagedException(path.toString(), "is missing");
         }
         try (FileChannel file = FileChannel.open(path)) {
-            BadSectors.read(path, file, 0, bytes);
+            Disk.read(file, 0, bytes);
         }
         CRC32C checksum = new CRC32C();
         checksum.update(bytes.duplicate());

@@ -15,13 +15,16 @@ import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Makes a damaged value file sound again. The versions whose values it has lost become holes, and once those are durable,
- * the damaged bytes become erased records. It runs only on the thread that cleans and erases.
+ * the damaged bytes become erased records. But while a read leads into a page that can't be read, nothing is written, and
+ * the holes last only until the page can be read again, or the mends have put its values elsewhere. It runs only on the thread that cleans and erases.
  */
 public final class ValueSalvage {
     private static final Logger LOG = LoggerFactory.getLogger(ValueSalvage.class);
@@ -45,16 +48,22 @@ public final class ValueSalvage {
 
     public void salvage(ValueFile file) {
         try {
-            DamagedStretches damaged = new DamagedStretches(values, file);
-            if (!damaged.isEmpty()) {
-                LOG.warn("{} is damaged in {}", values.path(file.id), damaged);
-                writer.beginErasing(file);
-                writer.drain();
-                database.salvaging(() -> holesIn(file, damaged)).forEach(ledger::add);
-                writer.flush();
-                values.erase(damaged.blanks());
-                file.isBeingErased = false;
+            DamagedStretches damaged = values.has(file) ? new DamagedStretches(values, file) : null;
+            if (damaged == null || damaged.isEmpty()) {
+                settle(file, null, List.of());
+                return;
             }
+            if (!file.hasUnreadableValues()) {
+                LOG.warn("{} is damaged in {}", values.path(file.id), damaged);
+            }
+            writer.beginErasing(file);
+            if (damaged.haveLostPages()) {
+                values.seal(file);
+                salvageAroundLostPages(file);
+            } else {
+                eraseOrSpare(file, damaged);
+            }
+            file.isBeingErased = false;
         } catch (IOException e) {
             throw values.failure(e);
         } catch (RocksDBException e) {
@@ -62,14 +71,52 @@ public final class ValueSalvage {
         }
     }
 
-    private List<Hole> holesIn(ValueFile file, DamagedStretches damaged) throws RocksDBException {
+    private void salvageAroundLostPages(ValueFile sealed) throws IOException, RocksDBException {
+        DamagedStretches found = new DamagedStretches(values, sealed);
+        if (holesIn(sealed, version -> isInLostPage(version, found)).isEmpty()) {
+            writer.flush();
+            values.clearLostPages(sealed, found);
+            eraseOrSpare(sealed, new DamagedStretches(values, sealed));
+        } else {
+            eraseOrSpare(sealed, found);
+        }
+    }
+
+    private void eraseOrSpare(ValueFile file, DamagedStretches damaged) throws IOException, RocksDBException {
+        List<Hole> holes = holesIn(file, version -> damaged.contain(version.address()));
+        if (damaged.haveLostPages()) {
+            settle(file, damaged, holes);
+        } else {
+            holes.forEach(ledger::add);
+            writer.flush();
+            values.erase(damaged.blanks());
+            settle(file, null, List.of());
+        }
+    }
+
+    private void settle(ValueFile file, @Nullable DamagedStretches spared, List<Hole> unreadable) {
+        values.spare(file, spared, !unreadable.isEmpty());
+        ledger.setUnreadable(file.id, unreadable);
+    }
+
+    private static boolean isInLostPage(Stored version, DamagedStretches damaged) {
+        return damaged.isInLostPage(
+                version.address(), ValueFile.HEADER_BYTES + version.key.size() + version.valueBytes());
+    }
+
+    private List<Hole> holesIn(ValueFile file, Predicate<Stored> isLost) throws RocksDBException {
+        writer.drain();
+        return database.salvaging(() -> find(file, isLost));
+    }
+
+    private List<Hole> find(ValueFile file, Predicate<Stored> isLost) throws RocksDBException {
         List<Hole> holes = new ArrayList<>();
         try (StoredVersions stored = new StoredVersions(database, View.NEWEST, file.range.last())) {
             stored.seek(Keys.startOf(file.range.first()));
             for (ByteString key; (key = stored.key()) != null; ) {
                 for (Entry entry; (entry = stored.next(key)) != null; ) {
                     Stored version = entry.version();
-                    if (version != null && version.isLarge() && damaged.contain(version.address()) && isRead(version)) {
+                    if (version != null && version.isLarge() && isLost.test(version) && isRead(version)) {
                         holes.add(new Hole(Span.of(key), version.commit()));
                     }
                 }

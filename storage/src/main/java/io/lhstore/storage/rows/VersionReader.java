@@ -18,6 +18,7 @@ import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.State;
 import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.salvage.HoleLedger;
+import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -258,7 +259,14 @@ public final class VersionReader implements AutoCloseable {
         } else if (!values.hasMetDamage()) {
             throw new IllegalStateException("The rows point to a value that was freed or erased");
         }
-        ledger.add(new Hole(Span.of(version.key), version.commit()));
+        // The file's salvage decides whether it lasts.
+        Hole hole = new Hole(Span.of(version.key), version.commit());
+        int file = ValueFile.idOf(version.address());
+        ledger.addUnreadable(file, hole);
+        if (!values.suspect(version.address())) {
+            ledger.add(hole);
+            ledger.setUnreadable(file, List.of());
+        }
     }
 
     public Around around(@Nullable Stored newest, long time) throws RocksDBException {

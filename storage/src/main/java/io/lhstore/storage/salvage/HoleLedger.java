@@ -8,6 +8,8 @@ import io.lhstore.storage.rocks.Database;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -31,6 +33,12 @@ public final class HoleLedger {
     /** Held from when a table loses keys until they are in a hole. */
     private final ReentrantLock losing = new ReentrantLock();
 
+    /** Those that only a mend ends. */
+    private Holes lasting;
+
+    /** The others, by their value file, which still has what they lack. They are not saved: a read meets them again. */
+    private final Map<Integer, Holes> unreadable = new ConcurrentHashMap<>();
+
     private volatile Moment now;
     private volatile boolean isSaved = true;
     private volatile long newestInTables;
@@ -40,7 +48,8 @@ public final class HoleLedger {
         for (int at = Long.BYTES; at < progress.limit(); at += Long.BYTES) {
             newestInTables = Math.max(newestInTables, progress.getLong(at));
         }
-        now = new Moment(new Holes(decode(saved)));
+        lasting = new Holes(decode(saved));
+        now = new Moment(lasting);
     }
 
     public Holes holes() {
@@ -85,6 +94,45 @@ public final class HoleLedger {
     }
 
     public synchronized void add(Hole hole) {
+        lasting = lasting.with(hole);
+        isSaved = false;
+        show(hole);
+    }
+
+    public synchronized void addUnreadable(int file, Hole hole) {
+        unreadable.put(file, unreadable.getOrDefault(file, Holes.NONE).with(hole));
+        show(hole);
+    }
+
+    /** The file's other holes end. */
+    public synchronized void setUnreadable(int file, List<Hole> holes) {
+        Holes next = with(Holes.NONE, holes);
+        if (next.equals(unreadable.getOrDefault(file, Holes.NONE))) {
+            return;
+        }
+        unreadable.compute(file, (_, _) -> next.isEmpty() ? null : next);
+        next.list().forEach(this::show);
+        advance(with(
+                lasting,
+                unreadable.values().stream()
+                        .flatMap(some -> some.list().stream())
+                        .toList()));
+    }
+
+    /** It never waits. */
+    public boolean hasUnreadableIn(Span span) {
+        return unreadable.values().stream()
+                .anyMatch(holes -> !holes.within(span).isEmpty());
+    }
+
+    private static Holes with(Holes holes, List<Hole> added) {
+        for (Hole hole : added) {
+            holes = holes.with(hole);
+        }
+        return holes;
+    }
+
+    private void show(Hole hole) {
         now.added = hole;
         advance(now.holes.with(hole));
     }
@@ -97,11 +145,11 @@ public final class HoleLedger {
     /** In one step. A read that began before it still goes by the holes that it replaces. */
     public synchronized void replace(Span span, List<Hole> left) {
         if (!now.holes.within(span).isEmpty()) {
-            Holes holes = now.holes.without(span);
-            for (Hole hole : left) {
-                holes = holes.with(hole);
-            }
-            advance(holes);
+            lasting = with(lasting.without(span), left);
+            isSaved = false;
+            unreadable.replaceAll((_, holes) -> holes.without(span));
+            unreadable.values().removeIf(Holes::isEmpty);
+            advance(with(now.holes.without(span), left));
         }
     }
 
@@ -126,7 +174,6 @@ public final class HoleLedger {
         Moment next = new Moment(holes);
         now.next = next;
         now = next;
-        isSaved = false;
     }
 
     /** To be called before anything goes to the tables that committed or started after the last such timestamp. */
@@ -140,7 +187,7 @@ public final class HoleLedger {
 
     public synchronized byte[] save() {
         isSaved = true;
-        return encode(now.holes.list());
+        return encode(lasting.list());
     }
 
     public static byte[] encode(List<Hole> holes) {

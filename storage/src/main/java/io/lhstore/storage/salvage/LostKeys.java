@@ -5,11 +5,9 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.Span;
-import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,10 +40,7 @@ public final class LostKeys {
         if (!Disk.exists(file)) {
             return List.of();
         }
-        ByteBuffer in;
-        try (FileChannel channel = FileChannel.open(file)) {
-            in = BadSectors.read(file, channel, 0, ByteBuffer.allocate(Math.toIntExact(channel.size())));
-        }
+        ByteBuffer in = ByteBuffer.wrap(Files.readAllBytes(file));
         if (in.remaining() < Integer.BYTES || in.getInt() != checksum(in.slice())) {
             throw new DamagedException(file.toString(), "fails its checksum");
         }

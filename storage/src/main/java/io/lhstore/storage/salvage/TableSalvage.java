@@ -6,7 +6,7 @@ import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
-import io.lhstore.storage.parity.TableParities;
+import io.lhstore.storage.parity.Parities;
 import io.lhstore.storage.rocks.ClosedTables;
 import io.lhstore.storage.rocks.Damage;
 import io.lhstore.storage.rocks.Database;
@@ -34,7 +34,7 @@ public final class TableSalvage {
     private final Disk disk;
     private final HoleLedger ledger;
     private final LostKeys file;
-    private final TableParities parities;
+    private final Parities parities;
 
     /** RocksDB's count of changes to its list of tables, when all last had their parities. */
     private long coveredVersion = -1;
@@ -48,7 +48,7 @@ public final class TableSalvage {
         this.folder = folder;
         this.disk = disk;
         file = new LostKeys(folder.resolveSibling("lost_keys"), disk);
-        parities = new TableParities(folder);
+        parities = Parities.ofTables(folder.resolveSibling("."));
         unflushed = file.read();
         unflushed.forEach(ledger::add);
     }
@@ -72,7 +72,7 @@ public final class TableSalvage {
             if (table == null || table.hasState()) {
                 return false;
             }
-            TableParities.clearBadSectors(table.path());
+            Parities.clearBadSectors(table.path());
             TableSalvage salvage =
                     new TableSalvage(folder, disk, new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0)));
             if (!salvage.parities.repair(table.path()) && !salvage.blankBadBlocks(table, refusal.getMessage())) {
@@ -136,7 +136,7 @@ public final class TableSalvage {
             return false;
         }
         try {
-            boolean hasCleared = TableParities.clearBadSectors(path);
+            boolean hasCleared = Parities.clearBadSectors(path);
             if (Damage.isFailedRead(report)) {
                 return hasCleared;
             } else if (table.hasState()) {

@@ -40,13 +40,21 @@ public final class Blanks {
         return places.isEmpty();
     }
 
-    /** Returns the bytes written. On a copy-on-write file system they take new room. */
-    long writeInto(ValueFile file, Disk disk) throws IOException {
+    /**
+     * Returns the bytes written. On a copy-on-write file system they take new room.
+     *
+     * @param onLostPage is run for each record that is left half done
+     */
+    long writeInto(ValueFile file, Disk disk, Runnable onLostPage) throws IOException {
         long bytes = 0;
         for (int i = 0; i < places.size(); i += 2) {
             int offset = places.getInt(i);
             ByteBuffer blank = ValueFile.erased(file.address(offset), places.getInt(i + 1));
-            bytes += disk.whenThereIsRoom(blank.limit(), () -> file.write(offset, blank.rewind()));
+            if (disk.whenThereIsRoom(blank.limit(), () -> file.writeOver(offset, blank.rewind()))) {
+                bytes += blank.limit();
+            } else {
+                onLostPage.run();
+            }
         }
         return bytes;
     }

@@ -23,7 +23,7 @@ public final class ClosedValues {
         try (FileChannel file = FileChannel.open(path)) {
             ByteBuffer record = ByteBuffer.allocate(ValueFile.HEADER_BYTES + key.size() + valueBytes);
             int offset = (int) address;
-            return ValueLog.valueIn(BadSectors.peek(path, file, offset, record), address, key);
+            return ValueLog.valueIn(BadSectors.read(path, file, offset, record), address, key);
         }
     }
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a value file from its start, and checks every record. It has the file salvaged if one fails. */
@@ -14,9 +15,16 @@ public final class Records {
     public final ValueFile file;
     private final ValueLog values;
     private final ByteBuffer window = ByteBuffer.allocate(READ_BYTES);
+    private final LongConsumer lostPage;
     private int offset;
+    private boolean hasMissedValues;
 
     public Records(ValueLog values, ValueFile file) {
+        this(values, file, _ -> {});
+    }
+
+    Records(ValueLog values, ValueFile file, LongConsumer lostPage) {
+        this.lostPage = lostPage;
         this.values = values;
         this.file = file;
     }
@@ -26,6 +34,11 @@ public final class Records {
         return offset;
     }
 
+    /** Whether it has passed over values that are needed, and that could not be read. */
+    public boolean hasMissedValues() {
+        return hasMissedValues;
+    }
+
     /** Goes on, or back, to the record at this offset. */
     public void seek(int offset) {
         this.offset = offset;
@@ -33,10 +46,10 @@ public final class Records {
 
     /** The next few that end by {@code end}, less the erased ones. Their bytes last until the next call. */
     public List<ValueFile.Entry> next(int end) throws IOException {
-        List<ValueFile.Entry> records = nextIfSound(end);
+        List<ValueFile.Entry> records = nextUnlessSpared(end);
         if (records == null) {
             values.salvage(file);
-            records = nextIfSound(end);
+            records = nextUnlessSpared(end);
         }
         if (records == null) {
             throw new IOException(values.path(file.id) + " does not keep what is written at byte " + offset);
@@ -44,17 +57,28 @@ public final class Records {
         return records;
     }
 
+    private @Nullable List<ValueFile.Entry> nextUnlessSpared(int end) throws IOException {
+        List<ValueFile.Entry> records = nextIfSound(end);
+        ValueFile.Spared spared = file.spared;
+        if (records != null || spared == null || !spared.stretches().contain(file.address(offset))) {
+            return records;
+        }
+        hasMissedValues |= spared.isNeeded();
+        offset = Math.min(end, spared.stretches().endOfThatAt(offset));
+        return List.of();
+    }
+
     /** Null if the very next record is damaged. */
     @Nullable
     List<ValueFile.Entry> nextIfSound(int end) throws IOException {
-        ByteBuffer bytes =
-                file.read(offset, window.clear().limit(Math.clamp(end - offset, ValueFile.HEADER_BYTES, READ_BYTES)));
+        ByteBuffer bytes = file.read(
+                offset, window.clear().limit(Math.clamp(end - offset, ValueFile.HEADER_BYTES, READ_BYTES)), lostPage);
         if (bytes.limit() < ValueFile.HEADER_BYTES
                 || ValueFile.lengthAt(bytes, 0) > Math.min(file.length - offset, 2 * Limits.VALUE_BYTES)) {
             return null;
         }
         if (ValueFile.lengthAt(bytes, 0) > bytes.limit()) {
-            bytes = file.read(offset, ByteBuffer.allocate((int) ValueFile.lengthAt(bytes, 0)));
+            bytes = file.read(offset, ByteBuffer.allocate((int) ValueFile.lengthAt(bytes, 0)), lostPage);
         }
         List<ValueFile.Entry> records = new ArrayList<>();
         int at = 0;

@@ -1,15 +1,23 @@
 package io.lhstore.storage.values;
 
+import static io.lhstore.storage.os.BadSectors.PAGE_BYTES;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.CachedPages;
+import io.lhstore.storage.os.Disk;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +34,9 @@ public final class ValueFile {
             return key.isEmpty();
         }
     }
+
+    /** @param isNeeded whether reads lead there */
+    record Spared(DamagedStretches stretches, boolean isNeeded) {}
 
     public final int id;
 
@@ -49,6 +60,14 @@ public final class ValueFile {
 
     /** Whether it takes no more values. Guarded by the value log. */
     boolean sealed;
+
+    /** What its last salvage has left as it was, because of pages that can't be read. */
+    volatile @Nullable Spared spared;
+
+    /** While it is appended to, its last page, which a write would otherwise have to read. Zeros follow the end. */
+    private byte @Nullable [] lastPage;
+
+    private long lastPageAt;
 
     ValueFile(int id, Range range, Path path, FileChannel channel) {
         this.range = range;
@@ -118,13 +137,74 @@ public final class ValueFile {
         return (int) crc.getValue() ^ idOf(address) * 0x9e3779b9 ^ (int) address;
     }
 
-    /** Fills the buffer, or as much of it as the file has, and flips it. */
-    public ByteBuffer read(int offset, ByteBuffer into) throws IOException {
-        return BadSectors.read(path, channel, offset, into);
+    /** Whether values that are needed can't be read, so that the file can't be emptied. */
+    public boolean hasUnreadableValues() {
+        Spared left = spared;
+        return left != null && left.isNeeded;
+    }
+
+    /** See {@link BadSectors#read}. */
+    ByteBuffer read(int offset, ByteBuffer into, LongConsumer lostPage) throws IOException {
+        return BadSectors.read(path, channel, offset, into, lostPage);
+    }
+
+    /** Returns false if its last page is lost. */
+    synchronized boolean beginAppending() throws IOException {
+        byte[] page = new byte[PAGE_BYTES];
+        int used = length % PAGE_BYTES;
+        lastPageAt = length - used;
+        LongList lost = new LongArrayList();
+        read(length - used, ByteBuffer.wrap(page, 0, used), lost::add);
+        lastPage = lost.isEmpty() ? page : null;
+        return lost.isEmpty();
+    }
+
+    synchronized void endAppending() {
+        lastPage = null;
     }
 
     /** Writes the buffer from its start, and returns its length. */
-    int write(int offset, ByteBuffer bytes) throws IOException {
-        return BadSectors.write(path, channel, offset, bytes);
+    synchronized int append(int offset, ByteBuffer bytes) throws IOException {
+        byte[] page = Objects.requireNonNull(lastPage);
+        try {
+            Disk.write(channel, offset, bytes);
+        } catch (IOException e) {
+            for (long lost : BadSectors.explain(e, path, offset, bytes.limit())) {
+                BadSectors.replace(path, channel, lost, lost == lastPageAt ? page : new byte[PAGE_BYTES]);
+            }
+            Disk.write(channel, offset, bytes.rewind());
+        }
+        long end = (long) offset + bytes.limit();
+        if (end >= lastPageAt + PAGE_BYTES) {
+            lastPageAt = end - end % PAGE_BYTES;
+            Arrays.fill(page, (byte) 0);
+        }
+        noteInLastPage(offset, bytes);
+        return bytes.limit();
+    }
+
+    /** Returns false if it has met a lost page, of which other records may need the rest. */
+    synchronized boolean writeOver(int offset, ByteBuffer bytes) throws IOException {
+        noteInLastPage(offset, bytes);
+        try {
+            Disk.write(channel, offset, bytes);
+            return true;
+        } catch (IOException e) {
+            var _ = BadSectors.explain(e, path, offset, bytes.limit());
+            return false;
+        }
+    }
+
+    /** For a lost page of a sealed file, of which nothing is needed. */
+    void clear(long page) throws IOException {
+        BadSectors.replace(path, channel, page, new byte[PAGE_BYTES]);
+    }
+
+    private void noteInLastPage(long offset, ByteBuffer bytes) {
+        long from = Math.max(offset, lastPageAt);
+        long to = Math.min(offset + bytes.limit(), lastPageAt + PAGE_BYTES);
+        if (lastPage != null && from < to) {
+            bytes.get((int) (from - offset), lastPage, (int) (from - lastPageAt), (int) (to - from));
+        }
     }
 }

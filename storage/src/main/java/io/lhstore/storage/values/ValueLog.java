@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class ValueLog implements AutoCloseable {
     private static final long DELETED_BYTES_PER_CALL = 16 << 20;
     private static final int MOST_BYTES_READ_AHEAD = 256 << 10;
+    private static final int CALLS_BETWEEN_TRIES = 10;
     private static final String BLANKS = "blanks";
 
     /** What is saved with the rows. Format 1 has no ranges: each of its files may hold any key. */
@@ -60,6 +61,7 @@ public final class ValueLog implements AutoCloseable {
     private @Nullable Head[] heads = new Head[1];
 
     private int lastId;
+    private long salvageCalls;
     private volatile long bytesWritten;
     private final LongAdder bytesErased = new LongAdder();
 
@@ -116,12 +118,21 @@ public final class ValueLog implements AutoCloseable {
         suspects.add(file);
     }
 
+    /** Has the file with that address salvaged soon. Returns false if it is gone. */
+    public boolean suspect(long address) {
+        ValueFile file = fileOf(address);
+        if (file != null) {
+            suspect(file);
+        }
+        return file != null;
+    }
+
     /** If not, a value that is missing has been freed or erased. */
     public boolean hasMetDamage() {
         return hasMetDamage;
     }
 
-    /** It must leave every record of the file sound. */
+    /** It must leave every record of the file sound, or {@link #spare} it. The file may have been freed. */
     public void salvageWith(Consumer<ValueFile> salvager) {
         this.salvager = salvager;
     }
@@ -132,23 +143,47 @@ public final class ValueLog implements AutoCloseable {
         return new Records(this, file);
     }
 
-    /** For the thread that cleans and erases. */
+    /** For the thread that cleans and erases. Now and then it also tries again what could not be read. */
     public void salvageSuspects() {
-        List.copyOf(suspects).forEach(this::salvage);
+        boolean triesAgain = ++salvageCalls % CALLS_BETWEEN_TRIES == 0;
+        List.copyOf(suspects).stream()
+                .filter(file -> triesAgain || !file.hasUnreadableValues())
+                .forEach(this::salvage);
     }
 
     void salvage(ValueFile file) {
         hasMetDamage = true;
-        if (has(file)) {
-            salvager.accept(file);
-        }
         suspects.remove(file);
+        boolean isSettled = false;
+        try {
+            salvager.accept(file);
+            isSettled = !file.hasUnreadableValues();
+        } finally {
+            if (!isSettled) {
+                suspects.add(file);
+            }
+        }
+    }
+
+    /** From now on {@link Records} pass over just these, if any. */
+    public void spare(ValueFile file, @Nullable DamagedStretches stretches, boolean areNeeded) {
+        file.spared = stretches == null ? null : new ValueFile.Spared(stretches, areNeeded);
+    }
+
+    /** Writes zeros over the lost pages of a sealed file. No read may lead there, not even after a crash. */
+    public void clearLostPages(ValueFile file, DamagedStretches stretches) throws IOException {
+        for (long page : stretches.lostPages) {
+            file.clear(page);
+        }
+        syncs.writtenOver(file);
+        syncs.syncAll();
     }
 
     /** From now on, values go to the files of these shards. */
     public synchronized void divide(Shards next) {
         if (!next.equals(shards)) {
             writeBuffers();
+            files.values().forEach(ValueFile::endAppending);
             heads = new Head[next.ranges().size()];
             shards = next;
         }
@@ -184,6 +219,9 @@ public final class ValueLog implements AutoCloseable {
         Head head = heads[shard];
         if (head == null || head.file.sealed || head.end() >= shards.bytes()) {
             writeBuffer(head);
+            if (head != null) {
+                head.file.endAppending();
+            }
             head = new Head(fileWithRoom(shards.ranges().get(shard)));
             heads[shard] = head;
         }
@@ -193,7 +231,10 @@ public final class ValueLog implements AutoCloseable {
     /** A shard goes on with its file after a restart, or each one would add a small file to every shard. */
     private ValueFile fileWithRoom(Range range) {
         for (ValueFile file : files.values()) {
-            if (file.range.equals(range) && !file.sealed && file.length < shards.bytes()) {
+            if (file.range.equals(range)
+                    && !file.sealed
+                    && file.length < shards.bytes()
+                    && whenThereIsRoom(0, file::beginAppending)) {
                 return file;
             }
         }
@@ -201,6 +242,7 @@ public final class ValueLog implements AutoCloseable {
         ValueFile file = new ValueFile(
                 id, range, path(id), whenThereIsRoom(0, () -> FileChannel.open(path(id), CREATE, READ, WRITE)));
         syncs.created();
+        var _ = whenThereIsRoom(0, file::beginAppending);
         files.put(id, file);
         return file;
     }
@@ -212,10 +254,7 @@ public final class ValueLog implements AutoCloseable {
         if (value != null || isErased(address, length)) {
             return value;
         }
-        ValueFile file = fileOf(address);
-        if (file != null) {
-            suspect(file);
-        }
+        var _ = suspect(address);
         return null;
     }
 
@@ -239,7 +278,7 @@ public final class ValueLog implements AutoCloseable {
         ValueFile file = files.get(blanks.fileId);
         if (file != null) {
             synchronized (erasing) {
-                bytesErased.add(blanks.writeInto(file, disk));
+                bytesErased.add(blanks.writeInto(file, disk, () -> suspect(file)));
             }
             syncs.writtenOver(file);
             syncs.syncAll();
@@ -286,7 +325,7 @@ public final class ValueLog implements AutoCloseable {
             }
         }
         try {
-            return file.read(offset, bytes);
+            return file.read(offset, bytes, _ -> {});
         } catch (IOException e) {
             if (fileOf(address) == null) {
                 return null;
@@ -399,7 +438,7 @@ public final class ValueLog implements AutoCloseable {
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // There is one writer at a time.
     private void write(ValueFile file, int offset, ByteBuffer bytes) {
-        bytesWritten += whenThereIsRoom(bytes.limit(), () -> file.write(offset, bytes.rewind()));
+        bytesWritten += whenThereIsRoom(bytes.limit(), () -> file.append(offset, bytes.rewind()));
     }
 
     private <T> T whenThereIsRoom(long bytes, Disk.Write<T> write) {

@@ -1,6 +1,5 @@
 package io.lhstore.storage.parity;
 
-import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.storage.os.FaultyDisk;
@@ -16,6 +15,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ParityTest {
+    private static final int PAGE = 4096;
+
     private final Random random = new Random(1);
 
     @TempDir
@@ -58,28 +59,69 @@ class ParityTest {
         }
     }
 
-    @Test
-    void damageDoesNotGetIntoTheParityWhenAFileGrowsOrTheNodeRestarts() throws IOException {
-        Path file = Files.write(folder.resolve("file"), noise(700));
-        ParityFile parity = new ParityFile(folder);
-        parity.cover(List.of(file));
-        byte[] sound = Files.readAllBytes(Files.write(file, noise(300_000), APPEND));
-        FaultyDisk.flipBit(file, 600, 4);
-        parity.cover(List.of(file));
-        new ParityFile(folder).cover(List.of(file, Files.write(folder.resolve("other"), noise(10))));
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4096, 4097, 30_000, 300_000, 3_000_000})
+    void anyThreePagesOfAFileMayBeLost(int length) throws IOException {
+        byte[] sound = noise(length);
+        Path file = Files.write(folder.resolve("file"), sound);
+        Parities.ofState(folder).cover(List.of(file));
+        for (int round = 0; round < 30; round++) {
+            for (int page : random.ints(3, 0, Math.ceilDiv(length, PAGE)).toArray()) {
+                FaultyDisk.overwrite(file, (long) page * PAGE, noise(Math.min(PAGE, length - page * PAGE)));
+            }
+            // After a restart the damage must not get into the parity.
+            Parities parities = Parities.ofState(folder);
+            parities.cover(List.of(file));
+            assertThat(parities.repairs(file)).isTrue();
+            assertThat(file).hasBinaryContent(sound);
+            assertThat(parities.repairs(file)).isFalse();
+        }
+    }
 
-        assertThat(new ParityFile(folder).repair(sound.length - 1)).isFalse();
+    @Test
+    void soMayALongRunOrItsEnd() throws IOException {
+        byte[] sound = noise(900 * PAGE - 7);
+        Path file = Files.write(folder.resolve("file"), sound);
+        Parities parities = Parities.ofTables(folder);
+        parities.cover(List.of(file));
+        FaultyDisk.overwrite(file, 100_000, noise(29 * PAGE));
+        assertThat(parities.repair(file)).isTrue();
+        FaultyDisk.truncate(file, sound.length - 50_000);
+        assertThat(parities.repair(file)).isTrue();
+        assertThat(file).hasBinaryContent(sound);
+    }
+
+    @Test
+    void theParitiesOfAnOlderFolderStillRepair() throws IOException {
+        byte[] sound = noise(2 * PAGE);
+        ByteBuffer bytes = ByteBuffer.wrap(sound);
+        Path file = Files.write(folder.resolve("f"), sound);
+        ByteBuffer stripe = ByteBuffer.allocate(PAGE + 1024)
+                .put(Parity.of(bytes, PAGE))
+                .putInt(Parity.checksum(bytes.slice(0, PAGE)))
+                .putInt(Parity.checksum(bytes.slice(PAGE, PAGE)));
+        Files.write(Files.createDirectory(folder.resolve("parities")).resolve("f.parity"), stripe.array());
+        FaultyDisk.overwrite(file, PAGE, noise(PAGE));
+        assertThat(Parities.ofTables(folder).repair(file)).isTrue();
+
+        ByteBuffer list = ByteBuffer.allocate(15 + Parity.BYTES)
+                .put(new byte[] {0, 1, 'f'})
+                .putInt(sound.length)
+                .putInt(Parity.checksum(bytes))
+                .put(Parity.of(bytes, Parity.BYTES));
+        list.putInt(Parity.checksum(list.slice(0, list.position())));
+        Files.write(folder.resolve(ParityFile.NAME), list.array());
+        FaultyDisk.flipBit(file, 600, 4);
         assertThat(new ParityFile(folder).repair(sound.length)).isTrue();
         assertThat(file).hasBinaryContent(sound);
-        assertThat(new ParityFile(folder).repair(sound.length)).isFalse();
     }
 
     @Test
     void theParityOfAFileGoesWithIt() throws IOException {
         Path file = Files.writeString(folder.resolve("file"), "a deleted value");
-        ParityFile parity = new ParityFile(folder);
-        parity.cover(List.of(file));
-        parity.cover(List.of());
-        assertThat(folder.resolve(ParityFile.NAME)).hasSize(Integer.BYTES);
+        Parities parities = Parities.ofState(folder);
+        parities.cover(List.of(file));
+        parities.cover(List.of());
+        assertThat(folder.resolve("state_parities")).isEmptyDirectory();
     }
 }

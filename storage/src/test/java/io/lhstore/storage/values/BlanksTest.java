@@ -22,7 +22,8 @@ class BlanksTest {
         blanks.add(0, 2000);
         Disk disk = new Disk(folder);
         disk.stopWaiting();
-        assertThatThrownBy(() -> blanks.writeInto(file, disk)).hasMessage("The disk of " + folder + " is full");
+        assertThatThrownBy(() -> blanks.writeInto(file, disk, () -> {}))
+                .hasMessage("The disk of " + folder + " is full");
         file.close();
     }
 }

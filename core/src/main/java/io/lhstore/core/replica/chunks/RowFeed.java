@@ -113,7 +113,8 @@ public final class RowFeed {
                 return;
             }
             Chunk chunk = found.get();
-            isSpoiled = !chunk.holes.stream().allMatch(context.rows.mending()::isLost);
+            isSpoiled = !chunk.holes.stream()
+                    .allMatch(hole -> context.rows.mending().isLost(hole) && !context.rows.mayRegain(hole));
             if (resume()) {
                 done.accept(isSpoiled ? null : chunk.encoded);
             }
