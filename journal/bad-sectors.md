@@ -1,4 +1,4 @@
-# A sector that can't be read is zeros
+# What can't be read is not given up
 
 ## The problem
 
@@ -6,26 +6,25 @@ Parities, holes and mends all began at a failed checksum. But a disk's commonest
 
 ## One rule
 
-`BadSectors` turns such a page into zeros, and all that follows exists already.
+No test proves that a sector stays unreadable, and a fault may hit all replicas at once. So nothing that is needed of a lost page is given up, or written over, before its replacement is in hand.
 
-| who meets it | what happens |
+| where | what happens |
 |---|---|
-| A read of the log, a value file, a checkpoint or a small file | It gets zeros. Nothing is written, so `node rescue` does the same. |
-| A write to a part of that page | The kernel would read it first. So the whole page is written with zeros, which makes a disk replace the sector. |
-| RocksDB, in a table | The table's lost pages are written as its parity gives them. Without one they become zeros, and the block a hole. |
-| A start, in the manifest | Damage: the loop's data is set aside. RocksDB would take zeros for padding, and could skip records in silence. |
+| A table or a checkpoint | The pages are written as the parity gives them, which makes a disk replace the sectors. |
+| The manifest | It is written anew from its copy. |
+| The log | The page counts as zeros, and its frame's parity or `LOG_END` makes up for it. |
+| One of those, beyond repair | The node stops, and keeps its data. So it does if both `LOG_END` and a segment have lost pages, which could hide a batch. |
+| A small file that can be made anew | It counts as zeros. |
+| A value file | Its values there are holes that are not saved. A mend writes them elsewhere, and only then is the page cleared. Every tenth round of clean-up tries again, and ends the holes if it can read the page. |
+| The cleaner and erasure | They pass over it. The file is not freed. |
+| An append behind it | The file's last page is kept in memory for that. After a start, another file takes the values. |
+| A snapshot or a move | It waits, even if all replicas have said that they lack the value. |
 
 ## Telling a sector from a device
 
 A cable or a network disk that is away gives the same error, and has lost nothing. To take that for damage would erase sound values, perhaps the only ones.
 So a page is lost only if it fails eight times more within a second, each time just after 16 good reads of another page of its file. [Three failures and one good read](bugs/flaky-reads-erase-sound-pages.md) were too few. Those reads bypass the cache, which reads many pages together and fails them together.
 If other reads fail too, the node stops, and changes nothing. It also stops if a table's sector stays unreadable after it was written.
-
-## The only copy
-
-No test proves that a sector stays unreadable. So data is given up only in a folder that has the file `REPLICATED`. The node keeps that while each of its groups is also on a node that is up, and a start needs it before it has a table.
-Without it the node stops, and keeps its data. Tables with a parity, and the small files that can be made anew, are repaired in any folder.
-To keep serving beside the sector would need holes that end by themselves, and compactions that go round a block. That was not tried.
 
 ## Fields with no checksum
 
@@ -34,10 +33,12 @@ would have written is that format's. If its two salts differ, `LOG_END` has the 
 
 ## Options that lost
 
-None was built.
+Only the first was built.
 
 | option | against it |
 |---|---|
+| Give pages up while other nodes seem to have the data | Built, and removed. It [lost the last survivor's copy](bugs/last-survivor-gives-up-only-copy.md), and [all three at once](bugs/passing-fault-erases-all-copies.md). |
+| Ask the peers first, for a table | A start can't ask, and a table of level 0 would have them read all their rows. |
 | Set the folder aside at any `EIO` | One sector would cost all replicas, and an outage of shared storage every node's. |
 | Treat `EIO` as a failed checksum, and write nothing | RocksDB could never compact that table, and blanking a block writes parts of pages. |
 | Copy the file without the page | It needs room, and a restart for RocksDB to open the copy. It would help only a disk that has no spare sectors. |
@@ -47,7 +48,10 @@ None was built.
 
 `FailingDeviceTest` preloads a library that fails reads. The rows' own lookups call the C library directly and pass it by, which first made one case read on with the device away.
 
-Once each on ext4 and XFS, one node of three ran on a loop device whose sectors were made to fail until written: in a table, in the middle and at the end of a value file, and after a stop in a table's end, `FORMAT`, `PARITY`, `GENERATION` and `CURRENT`.
+With the first design, once each on ext4 and XFS, one node of three ran on a loop device whose sectors were made to fail until written: in a table, in the middle and at the end of a value file, and after a stop in a table's end, `FORMAT`, `PARITY`, `GENERATION` and `CURRENT`.
 The node kept running and kept its folder, and `verify` passed. No physical disk was tried. There each try may take seconds, and hold up the node's other reads and syncs.
 
-The mark goes by the table [and by the groups' leaders](bugs/last-survivor-gives-up-only-copy.md), and is up to a few seconds behind. If the same keys' sectors fail on all replicas at once, each gives them up.
+## Limits
+
+- While a needed value is unreadable, dead values that share its stretch are not erased, and its file's garbage stays.
+- If two replicas lack different versions of a key, one may take the other's and keep a lasting hole for the older ones. With over 2,048 unreadable values in one file, that can cover newest versions too. The other replica keeps its own.

@@ -101,7 +101,8 @@ was either in the block, or deleted and collected.
 |---|---|
 | Ask the table's filter whether the key was there | Wrong for about one deleted key in a hundred. |
 | Compare the table's count of entries with the candidates | A block may have several versions of one key, and tombstones. |
-| **A parity page for each MiB, and a checksum for each page** | Chosen, and the only one built. It takes 0.5% of the tables' room, needs no peer, and knows no format, so it also saves a table whose footer is lost. |
+| A parity page for each MiB, and a checksum for each page | Built first, and still read. It takes 0.5% of the tables' room, needs no peer, and knows no format, so it also saves a table whose footer is lost. But two lost pages in a MiB are too many. |
+| **Two crossed sets of parity pages** | Chosen. No two pages share both their sums, so any three can be rebuilt, and a run of 512 KiB in a table of 64 MiB. It takes 1.7% there, and 6.4% of 4 MiB. |
 
 A thread reads each new table once, from the page cache. Tables that have none at a start get theirs at 32 MiB a second at most. Neither cost was timed.
 The trap is a parity that outlasts a blanked block: it would bring back keys that a mend has left deleted. So it is deleted first, durably.
@@ -141,4 +142,4 @@ Writes were 3 to 8% dearer in each pair. These runs are too short and too noisy 
 - A replica that is so far behind that it needs a snapshot is no donor for a table's hole, or for over 2,048 values of one file: nothing shows that it has all that was lost. If the bucket needs it for a majority, the bucket waits. Nor is one that a recovery passes over.
 - A key's history [travels in parts](mends-of-any-size.md), and is written in one step. It needs room on the disk twice, and the node's other writes wait for that step.
 - A node of the last release does not answer, so during an upgrade a mend waits for a second new replica. Below level 5, a replica that has missed a split does not ask before it gives up its rows.
-- A read that fails with an error of the device, and a flipped bit in a table's format version, still stop the node with its data kept.
+- Sectors of a table that can be neither read nor rebuilt [stop the node](bad-sectors.md), with its data kept.

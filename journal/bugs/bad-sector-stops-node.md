@@ -6,11 +6,10 @@
 
 **Cause.** Only a failed checksum counted as damage. Those two fields had none, so damage passed for a newer format.
 
-**Fix.** A lost page counts as zeros, `FORMAT` has a checksum, and a table's version is set back if one bit is wrong. [The design, and the options that lost](../bad-sectors.md).
+**Fix.** A lost page is rebuilt or mended, `FORMAT` has a checksum, and a table's version is set back if one bit is wrong. [The design, and the options that lost](../bad-sectors.md).
 
 **Test.** `FailingDeviceTest`, `DataFolderTest.noBitOfTheFormatFileMatters` and `DamagedRowsTest.noBitOfATableCostsMoreThanAMend` failed without the fix.
 
 **Cost.** The first read of a bad sector takes a second more. Each salvage reads its table once more, and each start the end of every table. The tests need gcc.
 
-**Not covered.** A node with the only copy still stops, unless a parity has the page: going on [lost data](flaky-reads-erase-sound-pages.md). `known-issues/disks/bad-sector-stops-node.sh` shows that.
-A bad sector in the manifest, the node's own state or a needed part of the log costs that loop's replicas, as any lost block there does.
+**Not covered.** A node still stops at sectors of a table, a checkpoint or the log that no parity rebuilds: going on [lost data](passing-fault-erases-all-copies.md). `FailingDeviceTest.aNodeGoesOnBesideATableThatItCannotRead` is expected to fail.

@@ -6,8 +6,8 @@
 
 **Cause.** A page counted as lost after three failures, and one good read of any file vouched for the device. Among thousands of pages, some fail three times by chance. The journal had even named passing faults as a cost, which traded a wait for a loss.
 
-**Fix.** Three rules. No data is given up unless the folder is marked as replicated. A page that a parity gives is written back as it was, and never as zeros. And a page must fail nine times, while another of its file is read 128 times without a failure.
+**Fix.** Three rules. No data is given up [before its replacement is in hand](passing-fault-erases-all-copies.md). A page that a parity gives is written back as it was, and never as zeros. And a page must fail nine times, while another of its file is read 128 times without a failure.
 
-**Test.** `FailingDeviceTest`'s cases of an only copy and of random failures.
+**Test.** `FailingDeviceTest`'s cases of a sector that fails for a while, and of random failures.
 
-**Cost.** A node with the only copy stops at a bad sector that no parity covers, as in 0.5.0.
+**Cost.** A node stops at a bad sector in a table that no parity covers, as in 0.5.0.

@@ -1,6 +1,6 @@
 # The last survivor gave up the only copy for a failed read
 
-**Found by** a model tester of [the rule that keeps an only copy](../bad-sectors.md#the-only-copy). Two nodes of three were lost. A sector of the third failed for a few seconds, it erased the value, and the key was lost for good.
+**Found by** a model tester of [the rule that keeps an only copy](../bad-sectors.md#options-that-lost). Two nodes of three were lost. A sector of the third failed for a few seconds, it erased the value, and the key was lost for good.
 
 **Cause.** The rule went by the table. Without a majority nobody is called down, so the others seemed up just when they were gone.
 
@@ -8,6 +8,8 @@
 
 The first version set the mark during those 3 s, and so again after each restart. Another model tester lost the key that way. Now they only leave it as it is.
 
-**Test.** `OnlyCopyTest` failed without the fix, and with its first version.
+That mark [was not enough either](passing-fault-erases-all-copies.md), and is gone. No node gives up what it can't read.
 
-**Cost.** A node that meets a bad sector while it is cut off, or beside a leaderless group, stops and keeps its data.
+**Test.** `FailingDeviceTest` and `OnlyCopyTest`.
+
+**Cost.** See that bug.

@@ -69,6 +69,7 @@ public final class RescuedKeys {
             reader.write(version);
         }
         last.holes().forEach(hole -> reader.lostKeys(hole.span().positions()));
+        last.unfinished().forEach(work -> reader.doubt("the node stopped during " + work));
         last.unsettled()
                 .filter(key -> KeyKind.of(key) == KeyKind.USER)
                 .forEach(key ->

@@ -7,6 +7,8 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.node.LastChanges;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
@@ -14,7 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What a rescue makes of the log of a node that has stopped. */
-class LastChangesTest extends Script {
+class LastChangesTest extends LostSweepsScript {
     private static final ByteString KEY = Recorded.encode("a/");
 
     private static LastChanges afterCrash(Host host) {
@@ -31,6 +33,35 @@ class LastChangesTest extends Script {
         Host leader = leader(0);
         assertThat(afterCrash(leader).unsettled()).containsExactly(KEY);
         leader.start();
+    }
+
+    @Test
+    void aRestoreIsNamedUntilItHasEnded() {
+        start(3, 1);
+        ClusterJob restore = beginRestore(timestamp());
+        assertThat(unfinished()).singleElement().asString().contains("restore");
+        finishLoading(restore, List.of());
+        assertThat(unfinished()).isEmpty();
+    }
+
+    @Test
+    void soIsADeletionThatIsRepeated() {
+        controlNodes = 3;
+        start(3, 1);
+        store("old", KEYS);
+        var steps = loseBucketAfter(() -> end(submit(task(SweepTask.Action.DELETE))));
+        assertThat(unfinished()).singleElement().asString().contains("deletion");
+        steps.stopCatching();
+        seconds(30);
+        assertThat(unfinished()).isEmpty();
+    }
+
+    private List<String> unfinished() {
+        seconds(2);
+        var disk = leader(0).disk();
+        return LastChanges.replay(disk.rows().checkpoint(), disk.log()::replay, Range.ALL)
+                .unfinished()
+                .toList();
     }
 
     @Test

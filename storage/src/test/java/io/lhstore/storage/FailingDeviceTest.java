@@ -17,6 +17,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.FaultyDisk;
 import io.lhstore.storage.os.ReopenException;
@@ -47,6 +48,7 @@ class FailingDeviceTest {
     private static final int SMALL = 300;
     private static final int LARGE = 3000;
     private static final int PAGE = 4096;
+    private static final String GOES_ON = "what stops the node";
 
     @TempDir
     static Path built;
@@ -195,6 +197,12 @@ class FailingDeviceTest {
             node.restart();
             assertThat(node.refused()).isEmpty();
         }),
+        AND_ITS_NODE_GOES_ON(node -> {
+            node.write(SMALL);
+            node.restart();
+            spoil(node.largest(".sst"), 5);
+            assertThat(catchThrowable(node::refused)).as(GOES_ON).isNull();
+        }),
         VALUES_OUTLAST_IT_WHILE_THE_NODE_GOES_ON(node -> {
             node.write(LARGE);
             node.restart();
@@ -277,8 +285,13 @@ class FailingDeviceTest {
         run(new ProcessBuilder("gcc", "-shared", "-fPIC", "-o", "device.so", "device.c"), built);
     }
 
+    @KnownIssue(GOES_ON)
+    void aNodeGoesOnBesideATableThatItCannotRead(@TempDir Path scratch) throws Exception {
+        holds(Case.AND_ITS_NODE_GOES_ON, scratch);
+    }
+
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "AND_ITS_NODE_GOES_ON")
     void holds(Case test, @TempDir Path scratch) throws Exception {
         ProcessBuilder java = new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),

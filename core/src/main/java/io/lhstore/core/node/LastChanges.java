@@ -1,6 +1,7 @@
 package io.lhstore.core.node;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Availability;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.Holes;
 import io.lhstore.core.io.RowChange;
@@ -14,6 +15,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogRecord;
@@ -39,6 +41,7 @@ public final class LastChanges {
     private final NavigableMap<ByteString, Version> newest = new TreeMap<>(Keys.ORDER);
     private final List<Span> cleared = new ArrayList<>();
     private final Set<ByteString> unsettled = new TreeSet<>(Keys.ORDER);
+    private final Set<String> unfinished = new TreeSet<>();
     private Holes holes = Holes.NONE;
     private boolean isCommitted = true;
 
@@ -68,6 +71,11 @@ public final class LastChanges {
                 node, replica -> replica.raft().configuration().getVotersList().equals(alone));
         changes.isCommitted = false;
         changes.applyRest(node, _ -> true);
+        if (node.context.layout.jobs().stream()
+                .anyMatch(job ->
+                        SweepPlans.isRunning(job) && job.getSweep().getTask().getAgain())) {
+            changes.unfinished.add("a deletion that a recovery repeats");
+        }
         return changes;
     }
 
@@ -93,6 +101,11 @@ public final class LastChanges {
         return unsettled.stream();
     }
 
+    /** For people: the work that was yet to add or remove keys. */
+    public Stream<String> unfinished() {
+        return unfinished.stream();
+    }
+
     private void applyRest(Node node, Predicate<Replica> chosen) {
         for (Replica replica : List.copyOf(node.replicas.all())) {
             if (replica.machine() instanceof Bucket && chosen.test(replica)) {
@@ -107,6 +120,11 @@ public final class LastChanges {
             Range range = replica.range();
             if (replica.machine() instanceof Bucket bucket) {
                 bucket.locks().map(Command::getKey).filter(wanted::contains).forEach(unsettled::add);
+                Availability availability = bucket.availability();
+                if (wanted.overlaps(Span.of(bucket.range()))
+                        && (availability.isClosed() || availability.isSettling())) {
+                    unfinished.add("a restore, or a standby's copy");
+                }
             } else if (range != null) {
                 holes = holes.with(new Hole(Span.of(range), Long.MAX_VALUE));
             }

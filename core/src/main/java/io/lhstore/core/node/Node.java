@@ -37,7 +37,6 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
-import java.util.Optional;
 
 /**
  * One node, as a single-threaded state machine. Frames, ticks and finished disk work go in; frames and disk work come
@@ -60,7 +59,6 @@ public final class Node {
     private final Starts starts;
     private final OldCopies oldCopies;
     private final Reporter reporter;
-    private final OtherCopies otherCopies;
     private final Checkpoints checkpoints;
     private final Upkeep upkeep;
     private final Mender mender;
@@ -101,7 +99,6 @@ public final class Node {
                 (connection, frame) ->
                         environment.network().reply(connection, sign(frame).build()));
         succession = new Succession(context, membership, starts);
-        otherCopies = new OtherCopies(context, replicas);
         reporter = new Reporter(context, replicas, membership, directory, router, sweeper);
         checkpoints = new Checkpoints(
                 context, environment, replicas, membership, starts, oldCopies, highWater, admission.reserve);
@@ -285,11 +282,6 @@ public final class Node {
 
     public NodeInfo inspect(Request.Inspect what) {
         return inspection.describe(what);
-    }
-
-    /** See {@link OtherCopies#exist}. */
-    public Optional<Boolean> isReplicated() {
-        return isMember() ? otherCopies.exist() : Optional.of(false);
     }
 
     public Refill refill() {

@@ -305,10 +305,6 @@ public final class Host implements Wires.Endpoint {
         return Objects.requireNonNull(boot, "the node is down").node.refill();
     }
 
-    public Optional<Boolean> isReplicated() {
-        return Objects.requireNonNull(boot, "the node is down").node.isReplicated();
-    }
-
     /** Ends the node, and with that adds its counters to the world's. */
     public void retire() {
         wanted = false;

@@ -1,0 +1,13 @@
+# A fault that passes erases every copy
+
+**Found by** a model, from reading.
+
+**How it showed.** REAL
+
+**Cause.** A node wrote zeros over a page that it could not read if the other replicas were up. That says nothing of their disks. A start also went by what was true before the stop.
+
+**Fix.** [Nothing unreadable is given up before its replacement is in hand](../bad-sectors.md#one-rule). The mark that said whether others have the data is gone.
+
+**Test.** `FailingDeviceTest`'s cases of a sector that fails for a while, and `OnlyCopyTest`.
+
+**Cost.** A node stops at sectors of a table, a checkpoint or the log that no parity rebuilds, even if others have the data. The [larger parities](lost-block-empties-node.md) make that rarer. A bucket sends no snapshot while its leader can't read a value that no replica gives.
