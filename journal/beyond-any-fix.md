@@ -36,6 +36,12 @@ A node is down while an observer is defined, and is then the only one left. Its 
 To a node, a peer that is cut off and one that is destroyed look the same. A recovery must work in the second case, so it works in the first, on both sides. Nodes that were given up, and that have majorities of their own, serve until their first contact.
 They could be stopped only by a lease from the others, and then every minority's failure would stop the cluster. The same holds for a promoted standby and a source that it can't reach.
 
+## Tables that are damaged beyond their parities
+
+Each replica has lost a block of the same stretch. In the first history the blocks had different keys, and the replicas' union is whole. In the second, a later write of one key was in all those blocks, and the union has an old value.
+Nothing says what a lost block had, so the stretch is refused in both. A replica that needs a snapshot is no help for the same reason: the lost block may have had a write that it missed.
+A list of each block's keys would tell, but that is one more parity, and some damage exceeds any. [The present one](mending.md#tables-repair-themselves) takes four lost pages in one table of each replica. `LostRowsTest` has both cases as expected failures.
+
 ## Others
 
 | limit | why it stays |
@@ -53,5 +59,4 @@ They could be stopped only by a lease from the others, and then every minority's
 
 | bug | what a fix takes | expected to fail |
 |---|---|---|
-| A lost block of the log empties a node. So do two bad places in a checkpoint, and damage to the manifest's newest part. | A larger parity or a second copy, in [a new format](damaged-logs.md). Some damage exceeds any. | `SegmentedLogTest.aLostBlockCostsNothing` |
 | Two backups claim one place on a server that ignores `If-None-Match` and lists late. | Ballots under names that rivals can read without a listing. If reads are late too, the rivals can't see each other at all, and nothing helps. | `S3FaultsTest.soItIsIfTheServerAlsoListsLate` |

@@ -383,7 +383,7 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | `PointFaultsTest` | A tidy place may have one more file, and the full place first loses its spare catalog. | That file is the fix: a spare that makes room. |
 | `LoopsTest`, eight loops | The expected failure at 512 MiB became a refusal there, and the old assertion at 608 MiB. | The fix is the refusal. |
 | `BoundedWorkTest` | A page may pass 16 times as many keys as in its first version. | [Shorter pages never caught up](bugs/listing-chases-appends.md). |
-| `FailingDeviceTest` | Against its first version, reads need not go on at a quota, random failures leave out value files and may stop the node, and the cases set `REPLICATED` themselves. | It follows [the rework](bugs/flaky-reads-erase-sound-pages.md). The value files are not yet put back. |
+| `FailingDeviceTest` | Against its first version, reads need not go on at a quota, random failures leave out value files and may stop the node, and the cases set `REPLICATED` themselves. | It follows [the rework](bugs/flaky-reads-erase-sound-pages.md). The value files are back since. |
 | `RescueCommandTest` | Its wait for keys in the tables is now also ended by the log. | The assertions are the same, but this case may no longer read tables. `RescueTest` does. |
 
 ## With the tracing of old seeds
@@ -395,3 +395,15 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | The check that no current disk is taken for an old copy | It goes by node, and not by a run's totals. A rollback explains accusations until one verdict is in the log. | A crash can take a verdict, and the copy is rightly caught again. `AccusationsTest` tests the check. |
 | `MemoryLog` | A flipped bit in the last batch is damage, and no torn write. | [So it is](bugs/flipped-bit-loses-commit.md) in the real log. |
 | `Sweeping` | It stamps its orders. | The client does. Without a stamp, the echo of a refused order can be granted. |
+
+## With the larger parities
+
+[A lost block](bugs/lost-block-empties-node.md) is now repaired, and [an unreadable one](bugs/passing-fault-erases-all-copies.md) is not given up.
+
+| test | change | why |
+|---|---|---|
+| `SegmentedLogTest`, `LogFuzzTest`, `SpoiledFilesTest`, `DamagedRowsTest` | Damage that must be beyond repair takes more blocks, and offsets follow the new frame. | The old damage is repaired. |
+| `DataFolderTest`, `SpoiledFilesTest`, `RescueTest` | Cases that expect damage first delete the manifest's copy, and some the state's parities. | The same. Without its copy, only the log shows a rescue that the manifest was cut. |
+| `ParityTest` | The case of a growing file is gone. | No parity covers one. |
+| `FailingDeviceTest` | The scrub and the compaction meet a table with a parity, and must leave no hole. A value's page is cleared only after its mend. A bad sector in the manifest must cost nothing. | They expected pages to be given up. A table without a parity now stops its node, which is a known issue. |
+| `OnlyCopyTest`, `FlippedBitsTest` | The checks of the mark `REPLICATED` are gone. The first now checks that a drain waits. | The mark is gone. |

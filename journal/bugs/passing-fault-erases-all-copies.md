@@ -2,7 +2,7 @@
 
 **Found by** a model, from reading.
 
-**How it showed.** REAL
+**How it showed.** On three real nodes, reads of one value failed on all disks for about 20 s. The value never came back. With the fix it did, as it did on a single node, which served other keys meanwhile. One run of each.
 
 **Cause.** A node wrote zeros over a page that it could not read if the other replicas were up. That says nothing of their disks. A start also went by what was true before the stop.
 

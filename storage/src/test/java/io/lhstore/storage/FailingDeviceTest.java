@@ -201,7 +201,7 @@ class FailingDeviceTest {
             node.write(SMALL);
             node.restart();
             spoil(node.largest(".sst"), 5);
-            assertThat(catchThrowable(node::refused)).as(GOES_ON).isNull();
+            assertThat(node.refused()).hasSizeBetween(1, KEYS / 4);
         }),
         VALUES_OUTLAST_IT_WHILE_THE_NODE_GOES_ON(node -> {
             node.write(LARGE);
@@ -287,7 +287,9 @@ class FailingDeviceTest {
 
     @KnownIssue(GOES_ON)
     void aNodeGoesOnBesideATableThatItCannotRead(@TempDir Path scratch) throws Exception {
-        holds(Case.AND_ITS_NODE_GOES_ON, scratch);
+        Throwable failure = catchThrowable(() -> holds(Case.AND_ITS_NODE_GOES_ON, scratch));
+        assertThat(String.valueOf(failure)).as(GOES_ON).doesNotContain("can't be read or rebuilt");
+        assertThat(failure).isNull();
     }
 
     @ParameterizedTest

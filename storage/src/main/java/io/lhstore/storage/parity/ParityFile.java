@@ -32,12 +32,10 @@ public final class ParityFile {
         int checksum;
     }
 
-    private final Path folder;
     private final Map<Path, Entry> entries = new TreeMap<>();
 
     /** It is empty unless the folder has a sound one. */
     public ParityFile(Path folder) throws IOException {
-        this.folder = folder;
         byte[] saved = Disk.exists(folder.resolve(NAME)) ? BadSectors.readAll(folder.resolve(NAME)) : new byte[0];
         int length = saved.length - Integer.BYTES;
         ByteBuffer bytes = ByteBuffer.wrap(saved);

@@ -152,7 +152,7 @@ public final class ValueFile {
     synchronized boolean beginAppending() throws IOException {
         byte[] page = new byte[PAGE_BYTES];
         int used = length % PAGE_BYTES;
-        lastPageAt = length - used;
+        lastPageAt = (long) length - used;
         LongList lost = new LongArrayList();
         read(length - used, ByteBuffer.wrap(page, 0, used), lost::add);
         lastPage = lost.isEmpty() ? page : null;
