@@ -33,6 +33,7 @@ import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +67,7 @@ public final class Simulation {
     private final Dice dice;
     private final Scenario scenario;
     private final Cluster cluster;
+    private final Map<Integer, Long> firstLedIn = new HashMap<>();
     private long copiedAt;
 
     private Simulation(World world, Function<Dice, Scenario> scenarios) {
@@ -180,7 +182,7 @@ public final class Simulation {
         world.after(8 * SECOND, operator::keepRemovingTheDead);
 
         world.await(Cluster.PATIENCE, restorer::unfinished);
-        world.await(Cluster.PATIENCE, workload::unfinished);
+        LastJobs.await(cluster, workload);
         workload.check();
         if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
             world.count("runs that lost a majority", 1);
@@ -200,7 +202,7 @@ public final class Simulation {
         // Before the audit, which would resolve the locks that it met.
         awaitRest();
         workload.audit();
-        world.await(Cluster.PATIENCE, workload::unfinished);
+        LastJobs.await(cluster, workload);
         observing.ifPresent(Observing::awaitIdle);
         awaitRest();
         workload.check();
@@ -269,7 +271,7 @@ public final class Simulation {
         operator.keepRemovingTheDead();
         restorer.rejoin();
         world.await(Cluster.PATIENCE, restorer::unfinished);
-        world.await(Cluster.PATIENCE, workload::unfinished);
+        LastJobs.await(cluster, workload);
         serveAgain(new Rescuer(cluster), restorer);
         auditLosses(workload, observing);
         if (losses.check(restorer, _ -> false)) {
@@ -287,7 +289,7 @@ public final class Simulation {
         awaitRest();
         workload.expectLosses();
         workload.audit();
-        world.await(Cluster.PATIENCE, workload::unfinished);
+        LastJobs.await(cluster, workload);
         observing.ifPresent(Observing::awaitIdle);
         // The commits of its secondaries linger, and reach the rows only after their locks are gone.
         awaitRest();
@@ -305,7 +307,12 @@ public final class Simulation {
     /** An election by timeout is a stall that no split, move or hand-over may cause. */
     private Frame forbidTimeouts(Frame frame) {
         for (RaftMessage message : frame.getRaftList()) {
-            boolean afterInit = message.getTerm() == 1 && message.getGroup() < scenario.initialBuckets();
+            if (message.getKind() == RaftMessage.Kind.APPEND) {
+                firstLedIn.putIfAbsent(message.getGroup(), message.getTerm());
+            }
+            // The first election may be a tie.
+            boolean afterInit = message.getTerm() <= firstLedIn.getOrDefault(message.getGroup(), Long.MAX_VALUE)
+                    && message.getGroup() < scenario.initialBuckets();
             Violation.unless(
                     message.getKind() != RaftMessage.Kind.PRE_VOTED || afterInit,
                     () -> "a group lost its leader in a run without faults: " + FrameText.of(message));

@@ -11,6 +11,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
@@ -248,6 +249,32 @@ class CleanUpFaultsTest extends Script {
 
         recover();
         assertThat(List.of(peek(inLost), peek(stuck))).containsOnly("both");
+    }
+
+    /** The safe point has passed the lock for the sake of its primary, whose bucket is back when the lock's own is lost. */
+    @ParameterizedTest(name = "it committed: {0}")
+    @ValueSource(booleans = {false, true})
+    void aRecoveryListsNoTransactionThatAnExcusedPrimaryCanDecide(boolean committed) {
+        long start = lockBoth(inLost);
+        Hold<Request> questions = hold(Request.class, Request::hasCheck);
+        send(committed ? commit(inLost, start, timestamp()) : rollback(inLost, start));
+        overwrite(inLost);
+        pair.forEach(Host::crash);
+        eventually("the safe point passes it", () -> cluster.layout.safePoint() > start + (10_000L << 20));
+        cluster.layout.replicas(sound).stream()
+                .filter(id -> !cluster.layout.replicas(0).contains(id))
+                .limit(2)
+                .map(cluster::host)
+                .forEach(Host::destroy);
+        seconds(1);
+        pair.forEach(Host::start);
+        seconds(1);
+        Advice.trust(cluster, cluster.running());
+        seconds(3);
+        questions.stopCatching();
+
+        assertThat(recover().casualties).isEmpty();
+        assertThat(peek(inSound)).isEqualTo(committed ? "both" : "");
     }
 
     private Rescuer recover() {

@@ -425,6 +425,31 @@ class DiagnosisTest {
     }
 
     @Test
+    void soDoesASharedVoteThatRestartedBesideADeadOneOfFour() {
+        nodes.remove(3);
+        nodes.forEach((id, node) -> {
+            NodeInfo.Replica.Builder replica = replica(id == 2 || id == 5, 9, 3, 4, 5, 1, 2);
+            replica.getConfigurationBuilder().addSharedVotesBuilder().addAllVoters(List.of(4, 1));
+            node.addReplicas(replica);
+        });
+
+        assertThat(Diagnosis.outages(survey(), List.of()).restarted()).containsExactly(1, 4);
+    }
+
+    @Test
+    void soDoesAVoterThatRestartedBesideADeadSharedVote() {
+        nodes.remove(3);
+        nodes.remove(4);
+        for (int id : List.of(1, 5)) {
+            NodeInfo.Replica.Builder replica = replica(id == 1, 9, 3, 4, 5, 1);
+            replica.getConfigurationBuilder().addSharedVotesBuilder().addAllVoters(List.of(3, 4));
+            nodes.get(id).addReplicas(replica);
+        }
+
+        assertThat(Diagnosis.outages(survey(), List.of()).restarted()).containsExactly(5);
+    }
+
+    @Test
     void aLostMajorityIsNamedAndNothingIsSaidToNeedNoAction() {
         nodes.get(3).clearLeads().setRefilling(true).addEmptied(0);
         nodes.get(4).setRefilling(true).addEmptied(0).addReplicas(NodeInfo.Replica.getDefaultInstance());

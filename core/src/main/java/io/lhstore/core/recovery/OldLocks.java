@@ -19,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Ends the transactions that began before a recovery, as far as anybody knows their outcome. For one step. */
 final class OldLocks {
@@ -102,7 +103,8 @@ final class OldLocks {
                 .setAbort(Request.Check.Abort.ALWAYS)
                 .setRecovering(true)
                 // That the lock is here shows nothing: a rebuilt bucket may have missed its end.
-                .setHeld(context.layout.excused().remembers(Keys.position(lock.getKey()), start));
+                .setHeld(Stream.of(lock.getKey(), lock.getPrimary())
+                        .anyMatch(key -> context.layout.excused().remembers(Keys.position(key), start)));
         context.questions.add(new PeerContext.Question(check.build(), answer -> {
             if (answer.getCode() == Code.OK || answer.getCode() == Code.ROLLED_BACK) {
                 outcomes.put(start, answer.getTimestamp());

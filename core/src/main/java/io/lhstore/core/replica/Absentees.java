@@ -41,8 +41,7 @@ final class Absentees {
         if (beats.isBeating(node)) {
             return false;
         }
-        boolean lastChance =
-                group.getVotersList().stream().anyMatch(voter -> voter != node && context.peers.isLeaving(voter));
+        boolean lastChance = group.getVotersList().stream().anyMatch(voter -> voter != node && isLeaving(voter));
         long silence = context.now() - Math.max(startedAt, beats.heardAt(node));
         long downMillis = context.settings.get(Setting.DOWN_MILLIS);
         // If only this node's link to it is cut, it can still take this node's place. So somebody else must miss it
@@ -86,7 +85,7 @@ final class Absentees {
         for (int i = 0; i < group.getVotersCount(); i++) {
             int voter = group.getVoters(i);
             boolean isOfPair = group.getBench().getPairList().contains(voter);
-            if (context.peers.isLeaving(voter) || (isOfPair && hasEnded(voter) && !isGivenUp(voter))) {
+            if (isLeaving(voter) || (isOfPair && hasEnded(voter) && !isGivenUp(voter))) {
                 return true;
             }
         }
@@ -115,7 +114,13 @@ final class Absentees {
     }
 
     private boolean hasEnded(int node) {
-        return context.peers.isGone(node) && !context.peers.isLeaving(node);
+        return context.peers.isGone(node) && !isLeaving(node);
+    }
+
+    /** Its machine may have died meanwhile, and nobody is suspected if many fall silent at once. */
+    private boolean isLeaving(int node) {
+        long silence = node == context.self() ? 0 : context.now() - context.peers.heardAt(node);
+        return context.peers.isLeaving(node) && silence < context.settings.get(Setting.DOWN_MILLIS);
     }
 
     private boolean isDown(int node) {

@@ -31,7 +31,12 @@ final class SnapshotSender {
     /** After so many election periods a copy is slow, and the rest of its rows is read ahead. */
     private static final int PERIODS_UNTIL_SLOW = 15;
 
+    /** At most so many small copies that wait only for a slow receiver's disk count as one. */
+    private static final int SETTLING_AS_ONE = 16;
+
     private record Destination(int group, int node) {}
+
+    private record Wish(Replica replica, long askedAt) {}
 
     private final Context context;
     private final int partBytes;
@@ -43,7 +48,7 @@ final class SnapshotSender {
     private final Map<Destination, Long> restingUntil = new HashMap<>();
 
     /** When each destination that found no room last asked, in the order in which they first did. */
-    private final Map<Destination, Long> waiting = new LinkedHashMap<>();
+    private final Map<Destination, Wish> waiting = new LinkedHashMap<>();
 
     /** By group, until when the receiver of its last snapshot may still be taking the entries after it. */
     private final Map<Integer, Long> catchingUpUntil = new HashMap<>();
@@ -58,7 +63,12 @@ final class SnapshotSender {
     }
 
     void start(Replica replica, int node) {
-        Destination destination = new Destination(replica.group(), node);
+        start(new Destination(replica.group(), node), new Wish(replica, context.now()));
+    }
+
+    private void start(Destination destination, Wish wish) {
+        Replica replica = wish.replica;
+        int node = destination.node;
         Leader leader = replica.raft().leading();
         Machine machine = replica.machine();
         if (leader != null
@@ -66,7 +76,7 @@ final class SnapshotSender {
                 && !restingUntil.containsKey(destination)
                 && transfers.stream().noneMatch(transfer -> transfer.destination.equals(destination))
                 && !awaitsMend(replica)
-                && hasTurn(destination)
+                && hasTurn(destination, wish)
                 && isChecked(replica.range(), leader, node)) {
             waiting.remove(destination);
             leader.snapshotOffered(node);
@@ -82,13 +92,39 @@ final class SnapshotSender {
         return range != null && context.rows.mending().awaitsMend(Span.of(range));
     }
 
-    /** * Groups ask in the same order at every heartbeat. Without a queue, a few whose offers are refused until their parent
+    /**
+     * Groups ask in the same order at every heartbeat. Without a queue, a few whose offers are refused until their parent
      * has had its snapshot could keep the parent out for ever.
      */
-    private boolean hasTurn(Destination destination) {
-        waiting.put(destination, context.now());
-        long room = context.settings.get(Setting.SNAPSHOTS_AT_ONCE) - transfers.size();
-        return waiting.keySet().stream().limit(room).anyMatch(destination::equals);
+    private boolean hasTurn(Destination destination, Wish wish) {
+        waiting.put(destination, wish);
+        return waiting.keySet().stream().limit(room()).anyMatch(destination::equals);
+    }
+
+    private long room() {
+        long taken = transfers.stream().mapToLong(Transfer::weight).sum() / partBytes;
+        return Math.max(0, context.settings.get(Setting.SNAPSHOTS_AT_ONCE) - taken);
+    }
+
+    /** What a slow node's answers may take, if its group serves nobody until it has the snapshot. Otherwise 0. */
+    private long urgentAllowance(Replica replica, int node) {
+        long allowed = context.pace.answerAllowance(node);
+        Leader leader = replica.raft().leading();
+        return allowed > 0 && leader != null && leader.misses(node) ? allowed : 0;
+    }
+
+    /** A slow node asks only once a sync, so it keeps its place for longer, and need not ask again when its turn comes. */
+    private void serveWaiting() {
+        long patience = 3 * context.settings.get(Setting.HEARTBEAT_MILLIS);
+        waiting.entrySet()
+                .removeIf(each -> context.now() - each.getValue().askedAt
+                        > patience + urgentAllowance(each.getValue().replica, each.getKey().node));
+        for (Destination next : waiting.keySet().stream().limit(room()).toList()) {
+            Wish wish = waiting.get(next);
+            if (wish != null && urgentAllowance(wish.replica, next.node) > 0) {
+                start(next, wish);
+            }
+        }
     }
 
     /** Only a voter that has kept its disk has rows to lose. */
@@ -155,8 +191,7 @@ final class SnapshotSender {
         long limit = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
         allowance.earn(context.now(), Math.min(limit, context.copyPace.bytesPerSecond()), partBytes);
         if (!waiting.isEmpty()) {
-            long patience = 3 * context.settings.get(Setting.HEARTBEAT_MILLIS);
-            waiting.values().removeIf(askedAt -> context.now() - askedAt > patience);
+            serveWaiting();
         }
         if (!restingUntil.isEmpty()) {
             restingUntil.values().removeIf(until -> until <= context.now());
@@ -203,6 +238,14 @@ final class SnapshotSender {
             this.leader = leader;
             this.destination = destination;
             unsentState = state;
+        }
+
+        /** A part's size is one turn. Small copies that have been sent whole share a turn, and so the receiver's syncs. */
+        long weight() {
+            boolean settling = unacknowledged != null
+                    && unacknowledged.getLast()
+                    && urgentAllowance(replica, destination.node) > 0;
+            return settling ? Math.clamp(bytesSent, Math.ceilDiv(partBytes, SETTLING_AS_ONE), partBytes) : partBytes;
         }
 
         void offer(Machine machine) {

@@ -14,7 +14,11 @@ public final class TablePages {
     /** The page of the first listing, above those of all placements. */
     public static final int LISTINGS = 1 << 30;
 
+    /** After so many older pages in a row, the nodes that had the first page's table are taken to be gone. */
+    private static final int OLDER_PAGES = 16;
+
     private Table.@Nullable Builder begun;
+    private int olderPages;
 
     /** How many placements a page of about that size has. */
     public static int placementsIn(int bytes) {
@@ -40,6 +44,7 @@ public final class TablePages {
         }
         if (page.getPage() == 0 && (begun == null || !isOfSameTable(begun, page))) {
             begun = page.toBuilder();
+            olderPages = 0;
         } else if (begun != null
                 && isOfSameTable(begun, page)
                 && page.getPage() == begun.getNextPage()
@@ -48,6 +53,9 @@ public final class TablePages {
                     .addAllPackedPlacements(page.getPackedPlacementsList())
                     .addAllListings(page.getListingsList())
                     .setNextPage(page.getNextPage());
+            olderPages = 0;
+        } else if (begun != null && page.getVersion() < begun.getVersion() && ++olderPages >= OLDER_PAGES) {
+            begun = null;
         }
         if (begun == null || begun.getNextPage() != 0) {
             return null;

@@ -63,6 +63,37 @@ class TablePagesTest {
     }
 
     @Test
+    void aTableWhoseOnlyHolderIsGoneGivesWayToAnOlderOne() {
+        Layout older = beginNewerTable();
+        for (int asked = 0; asked < 100 && copy.version() == 0; asked++) {
+            take(older.page(0, pages.wanted(0), 40));
+        }
+
+        assertThat(copy.version()).isEqualTo(older.version());
+        assertThat(copy.since(0)).isEqualTo(older.since(0));
+    }
+
+    @Test
+    void pagesFromNodesThatLagDoNotStopOneThatIsArriving() {
+        Layout older = beginNewerTable();
+        for (int asked = 0; asked < 100 && copy.version() == 0; asked++) {
+            take((asked % 4 == 0 ? source : older).page(0, pages.wanted(0), 40));
+        }
+
+        assertThat(copy.version()).isEqualTo(source.version());
+    }
+
+    /** Returns the one before it. */
+    private Layout beginNewerTable() {
+        change(IntStream.range(Groups.ORACLE, 500));
+        Layout older = new Layout();
+        older.apply(source.whole());
+        change(IntStream.of(1));
+        take(nextPage(40));
+        return older;
+    }
+
+    @Test
     void moreBucketsThanFitInAFrameArriveInSmallPages() {
         int buckets = 1_500_000;
         for (int from = 0; from < buckets; from += 100_000) {

@@ -20,6 +20,7 @@ import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StrandedTransaction;
+import io.lhstore.protocol.wire.Table;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.world.Clock;
@@ -107,14 +108,16 @@ public final class LossCheck {
             frame.getResponsesList().forEach(response -> answers(to, frame.getCluster(), response));
         }
         for (PeerMessage message : frame.getPeerList()) {
-            note(message.getDirective().getTable().getRecovery());
-            listings.addAll(message.getDirective().getTable().getListingsList());
+            note(message.getDirective().getTable());
+            note(message.getWelcome());
         }
-        frame.getResponsesList().forEach(response -> note(response.getTable().getRecovery()));
+        frame.getResponsesList().forEach(response -> note(response.getTable()));
         return frame;
     }
 
-    private void note(RecoveryPlan plan) {
+    private void note(Table table) {
+        listings.addAll(table.getListingsList());
+        RecoveryPlan plan = table.getRecovery();
         if (plan.hasLineage()) {
             plans.merge(RecoveryPlans.id(plan), plan, (one, other) -> one.getStep() > other.getStep() ? one : other);
             if (plan.getStageValue() >= RecoveryPlan.Stage.REBUILDING_VALUE) {
