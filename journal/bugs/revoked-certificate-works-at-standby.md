@@ -14,6 +14,9 @@ The list is not in `plan.json`, where older programs refuse unknown fields.
 **What is left.** A backup can't know of later revocations, and one of 0.5.0 knows of none. A standby that has stopped, or whose own key was revoked, hears of no more, and `revoke` names it.
 The feed shows what the standby's control group has recorded, not what each of its nodes has.
 
-**Cost.** `revoke` fails while a standby is cut off, far behind or in its first copy. If the two lists together exceed 256, a restore is refused, and a standby waits and says why.
+**Cost.** `revoke` fails while a standby is cut off, far behind or in its first copy.
+
+**A bug of this fix.** If the two lists together exceeded 256, a restore was refused, and a standby waited for good. Inherited revocations now pass that limit.
+`RevocationFaultsTest.aStandbyTakesOverRevocationsBeyondItsOwnLimit` failed without that. A restore has no such test.
 
 **Tests.** `RevocationFaultsTest.aStandbyRecordsItsSourcesRevocationsBeforeItHasALaterSnapshot`, `RestoredRevocationsTest`.

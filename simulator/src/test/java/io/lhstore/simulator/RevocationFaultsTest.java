@@ -21,13 +21,13 @@ import org.junit.jupiter.api.Test;
 
 /** How far the list of revoked certificates gets. The simulator has no certificates themselves. */
 class RevocationFaultsTest extends Script {
+    private static final List<String> MOST =
+            IntStream.rangeClosed(1, 256).mapToObj(Integer::toHexString).toList();
+
     @Test
     void aStandbyRecordsItsSourcesRevocationsBeforeItHasALaterSnapshot() {
         start(3, 1);
-        Cluster standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
-        IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.ANY));
-        standby.init(cluster.layout.parameters().toBuilder());
-        world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
+        Cluster standby = standby(List.of());
         Sites sites = new Sites(cluster, standby, 40 * World.MILLI);
 
         revoke(List.of("a1"));
@@ -57,14 +57,32 @@ class RevocationFaultsTest extends Script {
         assertThat(isUnsynced(slow)).isFalse();
     }
 
+    @Test
+    void aStandbyTakesOverRevocationsBeyondItsOwnLimit() {
+        start(3, 1);
+        Cluster standby = standby(MOST);
+        Sites sites = new Sites(cluster, standby, 40 * World.MILLI);
+        revoke(List.of("fff"));
+        sites.start();
+        sites.awaitCaughtUp();
+        assertThat(standby.layout.parameters().getRevokedList())
+                .containsAll(MOST)
+                .contains("fff");
+    }
+
     @KnownIssue("one more revocation")
     void anyNumberOfCertificatesCanBeRevoked() {
         start(3, 1);
-        assertThat(revoke(IntStream.rangeClosed(1, 256)
-                        .mapToObj(Integer::toHexString)
-                        .toList()))
-                .isEqualTo(Response.Code.OK);
+        assertThat(revoke(MOST)).isEqualTo(Response.Code.OK);
         assertThat(revoke(List.of("fff"))).as("one more revocation").isEqualTo(Response.Code.OK);
+    }
+
+    private Cluster standby(List<String> revoked) {
+        Cluster standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
+        IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.ANY));
+        standby.init(cluster.layout.parameters().toBuilder().addAllRevoked(revoked));
+        world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
+        return standby;
     }
 
     private boolean isUnsynced(Host host) {

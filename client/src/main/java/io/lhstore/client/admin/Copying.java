@@ -238,7 +238,9 @@ public final class Copying {
     public void revoke(List<String> serials) {
         if (!serials.isEmpty()) {
             cluster.order(AdminRequest.newBuilder()
-                    .setConfigure(AdminRequest.Configure.newBuilder().addAllRevoke(serials)));
+                    .setConfigure(AdminRequest.Configure.newBuilder()
+                            .addAllRevoke(serials)
+                            .setInherited(true)));
         }
     }
 }

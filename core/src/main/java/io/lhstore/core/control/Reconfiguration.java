@@ -43,7 +43,7 @@ final class Reconfiguration {
         }
         Set<String> revoked = new LinkedHashSet<>(parameters.getRevokedList());
         revoked.addAll(change.getRevokeList());
-        if (revoked.size() > MOST_REVOKED) {
+        if (revoked.size() > Math.max(MOST_REVOKED, parameters.getRevokedCount()) && !change.getInherited()) {
             return "at most " + MOST_REVOKED + " certificates can be revoked: make a new authority";
         }
         changed.clearRevoked().addAllRevoked(revoked);

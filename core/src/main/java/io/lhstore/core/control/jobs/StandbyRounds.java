@@ -199,7 +199,9 @@ final class StandbyRounds {
     /** No snapshot is begun or confirmed until this is done, so the source can tell from the feed that it is. */
     private void revoke(List<String> serials) {
         Request.Builder order = admin(AdminRequest.newBuilder()
-                .setConfigure(AdminRequest.Configure.newBuilder().addAllRevoke(serials)));
+                .setConfigure(AdminRequest.Configure.newBuilder()
+                        .addAllRevoke(serials)
+                        .setInherited(true)));
         context.questions.add(new PeerContext.Question(order.build(), whenReviewed(answer -> {
             if (answer.getCode() == Response.Code.OK) {
                 askAt = Long.MIN_VALUE;
