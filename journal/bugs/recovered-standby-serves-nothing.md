@@ -8,7 +8,7 @@
 
 **Fix.** The horizon does not count while a bucket is closed with a whole copy: its own log says what it has. It is still recorded, and counts once the bucket opens, since the lost replicas may have been promoted and written to. A survivor that is some rounds behind refuses the later snapshots, and names its own. It copies no further round, with which it would seem to have those between.
 
-**Not covered.** A promotion keeps what each bucket has, so transactions between the two snapshots may be there in part. Taking all buckets back to the older one would drop commits that survivors have, and clean-up may have passed it.
+Its promotion had [a bug of its own](recovered-standby-has-parts-of-transactions.md).
 
 **Test.** In `StandbyFaultsTest`, `aRecoveredOneServesItsSnapshot` and `aBucketThatARecoverySetBackRefusesTheSnapshotsThatItLacks`. Both failed without the fix.
 

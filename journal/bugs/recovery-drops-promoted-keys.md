@@ -8,7 +8,7 @@
 
 **Fix.** A rebuilt bucket whose own log says that it has a whole snapshot of that job takes the missed step, and opens. An ordinary restore's closed survivor may lack pages, and stays closed.
 
-**Not covered.** If clean-up has passed the promotion's snapshot by then, the bucket keeps what it had copied of the next one, and lacks the source's pending notifications. Both lie within what the recovery reports as in doubt.
+Clean-up could [pass the promotion's snapshot by then](recovered-standby-has-parts-of-transactions.md).
 
 **Test.** `StandbyFaultsTest.aSurvivorThatMissedThePromotionKeepsItsKeys`, which failed without the fix.
 

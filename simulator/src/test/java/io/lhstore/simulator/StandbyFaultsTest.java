@@ -455,10 +455,92 @@ class StandbyFaultsTest extends Script {
         eventually("only its table is current", () -> survivor.inspect().getTableVersion() >= ended);
         news.stopCatching();
         loseTwoReplicasOf(standby, 0);
-        seconds(1);
 
+        assertThat(valuesAtStandby()).containsOnly("old");
+    }
+
+    @Test
+    void itTakesBackItsPartOfALaterSnapshotThoughCleanUpHasPassedThat() {
+        follow();
+        long later = copyOnlyTheLowerHalfOf("new");
+        Host survivor = standby.host(standby.layout.replicas(0).get(2));
+        Hold<RaftMessage> news = leaveBehind(survivor);
+        sites.cut = _ -> true;
+        sites.beginPromotion();
+        eventually("clean-up passes both", () -> survivor.inspect().getSafePoint() > later);
+        seconds(3);
+        survivor.kill();
+        survivor.start();
+        seconds(3);
+        news.stopCatching();
+        loseTwoReplicasOf(standby, 0);
+
+        assertThat(valuesAtStandby()).containsOnly("old");
+    }
+
+    @Test
+    void aRecoveredOneIsPromotedWithTheLastSnapshotThatAllBucketsHave() {
+        setBackTheLowerHalf(20_000, 1);
+
+        assertThat(valuesAtStandby()).containsOnly("old");
+        assertThat(status().trouble()).contains("gone back");
+    }
+
+    @Test
+    void itSaysSoIfCleanUpHasLeftNone() {
+        setBackTheLowerHalf(2000, 20);
+
+        assertThat(status().trouble()).contains("in part");
+        assertThat(valuesAtStandby()).containsExactly("old", "new");
+    }
+
+    /** Promotes a standby that lost a majority long before, and whose survivor had lagged so long in one bucket. */
+    private void setBackTheLowerHalf(int keptMillis, int lagSeconds) {
+        standby.admin(
+                standby.hosts().getFirst(),
+                AdminRequest.newBuilder()
+                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(keptMillis)));
+        sites.start();
+        sites.awaitCaughtUp();
+        seconds(30);
+        Host leader = standby.leader(0).orElseThrow();
+        List<Host> lost = new ArrayList<>(standby.hosts());
+        Host survivor = lost.remove(lost.getLast().equals(leader) ? 0 : 2);
+        Hold<RaftMessage> news = new Hold<>(
+                        standby.wires, RaftMessage.class, sent -> sent.getGroup() == 0 && sent.getEntriesCount() > 0)
+                .to(survivor.port());
+        Hold<PeerMessage> copies =
+                new Hold<>(standby.wires, PeerMessage.class, PeerMessage::hasSnapshotPart).to(survivor.port());
+        await(write(someone, "new", LOW, HIGH));
+        sites.awaitCaughtUp();
+        seconds(lagSeconds);
+        lost.forEach(Host::destroy);
+        news.stopCatching();
+        copies.stopCatching();
+        seconds(60);
+        new Rescuer(standby).recover();
+        lost.forEach(_ -> standby.add(Member.Role.ANY));
+        askStandby(Request.newBuilder()
+                .setAdmin(
+                        AdminRequest.newBuilder().setHold(HoldOrder.newBuilder().setName("recovery"))));
+        seconds(60);
+        sites.beginPromotion();
+        eventually("it is promoted", () -> sites.job().getState() == ClusterJob.State.DONE);
+    }
+
+    /** It restarts, and hears no more of its buckets. */
+    private Hold<RaftMessage> leaveBehind(Host host) {
+        host.kill();
+        Hold<RaftMessage> news =
+                new Hold<>(standby.wires, RaftMessage.class, sent -> Groups.isBucket(sent.getGroup())).to(host.port());
+        host.start();
+        return news;
+    }
+
+    private List<String> valuesAtStandby() {
+        seconds(1);
         Client later = new Client(standby, new History(), "later", Options.DEFAULT);
-        assertThat(List.of(await(read(later, LOW)), await(read(later, HIGH)))).containsOnly("old");
+        return List.of(await(read(later, LOW)), await(read(later, HIGH)));
     }
 
     @Test
@@ -477,10 +559,7 @@ class StandbyFaultsTest extends Script {
         long earlier = status().timestamp();
         seconds(1);
         Host survivor = standby.host(standby.layout.replicas(0).get(2));
-        survivor.kill();
-        Hold<RaftMessage> news = new Hold<>(standby.wires, RaftMessage.class, sent -> Groups.isBucket(sent.getGroup()))
-                .to(survivor.port());
-        survivor.start();
+        Hold<RaftMessage> news = leaveBehind(survivor);
         put(LOW, "new");
         sites.awaitCaughtUp();
         seconds(1);

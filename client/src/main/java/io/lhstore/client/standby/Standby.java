@@ -133,6 +133,9 @@ public final class Standby {
             if (after.generation() != job.getRestore().getStandby().getGeneration()) {
                 throw new RefusedException(
                         "the cursor " + after + " is not of the source that this standby has copied");
+            } else if (StandbyPlans.isRecovered(cluster.confirmedLayout())) {
+                throw new RefusedException(
+                        "this standby was recovered, and may lack commits from before that cursor, so nothing was changed");
             } else if (status.timestamp() >= after.timestamp()) {
                 return status;
             }

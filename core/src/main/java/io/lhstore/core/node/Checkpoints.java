@@ -104,7 +104,7 @@ final class Checkpoints {
         checkpoint.getStartsList().forEach(starts::restore);
         oldCopies.restore(checkpoint.getFolders());
         follow(checkpoint.getTable());
-        context.raiseSafePoint(checkpoint.getSafePoint(), checkpoint.getDeletionsFrom());
+        context.raiseSafePoint(checkpoint.getSafePoint(), checkpoint.getDeletionsFrom(), checkpoint.getPinned());
         highWater.restore(checkpoint.getHighWater());
         savedReplicas.forEach(this::restoreReplica);
         lockBytesAtLast = lockBytes();
@@ -167,6 +167,7 @@ final class Checkpoints {
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setTable(context.layout.whole())
                 .setSafePoint(context.safePoint())
+                .setPinned(context.pinned())
                 .setDeletionsFrom(context.deletionsFrom())
                 .setHighWater(highWater.save())
                 .setLineage(context.lineage())
@@ -266,7 +267,7 @@ final class Checkpoints {
             } else if (record.hasHighWater()) {
                 highWater.restore(record.getHighWater());
             } else if (record.hasSafePoint()) {
-                context.raiseSafePoint(record.getSafePoint(), record.getDeletionsFrom());
+                context.raiseSafePoint(record.getSafePoint(), record.getDeletionsFrom(), record.getPinned());
             } else {
                 if (record.hasVote()) {
                     membership.ownership.witness(

@@ -51,6 +51,7 @@ final class Upkeep {
         this.log = log;
         this.oracle = oracle;
         keeper = new CommitKeeper(context, reserve);
+        context.limitCleanUp(() -> TakeBack.pin(replicas, context.layout.jobs()));
         period = context.every(Setting.REPORT_MILLIS);
         reserve.observeFreeSpace(log.freeBytes());
     }
@@ -66,6 +67,7 @@ final class Upkeep {
             return;
         }
         keeper.tick();
+        context.raiseSafePoint(context.safePoint(), context.deletionsFrom());
         long appliedThrough = catchUp.lastCaughtUp(context.clock.wall());
         context.rows.maybeAfterWritten(() -> writtenThroughMillis = appliedThrough);
         if (!collecting && keeper.collectable() > 0) {
@@ -82,7 +84,7 @@ final class Upkeep {
     /** A restart must not forget a safe point that versions were removed under, so the log goes first. */
     private void collect() {
         collecting = true;
-        long safePoint = keeper.collectable();
+        long safePoint = Math.min(keeper.collectable(), context.cleanUpLimit());
         long now = context.clock.wall();
         boolean isBusy = transactionsRun.getAsBoolean();
         long keptFrom = keeper.keptFrom();

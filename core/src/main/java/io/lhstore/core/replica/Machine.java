@@ -35,6 +35,11 @@ public interface Machine {
         return false;
     }
 
+    /** Whether it is a standby's bucket, whose promotion may read versions below the safe point. */
+    default boolean readsOldVersions() {
+        return false;
+    }
+
     /** Of a bucket: the memory that its locks take. */
     default long lockBytes() {
         return 0;

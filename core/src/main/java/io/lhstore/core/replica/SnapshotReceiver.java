@@ -280,6 +280,10 @@ final class SnapshotReceiver {
                     .setPoint(install.offer.getPoint())
                     .setState(install.state)
                     .build());
+            if (Objects.requireNonNull(replica.machine()).readsOldVersions()) {
+                // The sender may have removed them, whatever is pinned here.
+                context.raiseSafePoint(part.getSafePoint(), part.getDeletionsFrom(), 0);
+            }
             // It may lead before it is measured, and a size of 0 would set the balancer moving it back.
             replica.estimate(install.offer.getBytes());
             replica.advance();

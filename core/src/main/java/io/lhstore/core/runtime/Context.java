@@ -5,6 +5,7 @@ import io.lhstore.core.io.Surroundings;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.LogRecord;
+import java.util.function.LongSupplier;
 
 /** All that the parts of a node share, for those that also use its disk. */
 public final class Context extends PeerContext {
@@ -25,6 +26,8 @@ public final class Context extends PeerContext {
     public Surroundings surroundings = Surroundings.NONE;
 
     private long safePoint;
+    private long cleanUpLimit;
+    private LongSupplier pin = () -> Long.MAX_VALUE;
     private long deletionsFrom;
 
     /** The locks that are over, and that only the snapshots which this node is sending still keep. */
@@ -59,17 +62,40 @@ public final class Context extends PeerContext {
         return deletionsFrom;
     }
 
+    /** The safe point, or less if a replica pins older versions. This node itself has removed none that is needed from here on. */
+    public long cleanUpLimit() {
+        return cleanUpLimit;
+    }
+
+    public void limitCleanUp(LongSupplier oldestPinned) {
+        pin = oldestPinned;
+    }
+
     /** For {@code deletions}, 0 stands for the same timestamp. */
     public void raiseSafePoint(long timestamp, long deletions) {
+        // A replay goes by the records alone.
+        raiseSafePoint(timestamp, deletions, log.isReplaying() ? 1 : pin.getAsLong());
+    }
+
+    /** So it does for {@code pinned}. */
+    public void raiseSafePoint(long timestamp, long deletions, long pinned) {
         long kept = deletions == 0 ? timestamp : deletions;
-        if (timestamp > safePoint || kept > deletionsFrom) {
+        long limit = pinned == 0 ? timestamp : Math.min(timestamp, pinned);
+        if (timestamp > safePoint || kept > deletionsFrom || limit > cleanUpLimit) {
             safePoint = Math.max(safePoint, timestamp);
             deletionsFrom = Math.max(deletionsFrom, kept);
+            cleanUpLimit = Math.max(cleanUpLimit, limit);
             log.append(LogRecord.newBuilder()
                     .setSafePoint(safePoint)
                     .setDeletionsFrom(deletionsFrom)
+                    .setPinned(pinned())
                     .build());
         }
+    }
+
+    /** The limit of clean-up as it is recorded: 0 if that is the safe point. */
+    public long pinned() {
+        return cleanUpLimit < safePoint ? cleanUpLimit : 0;
     }
 
     /** The bytes that are on their way to the log and the rows. */

@@ -149,9 +149,9 @@ public final class Settler {
         }
     }
 
-    /** Only if a recovery has set the bucket back after the promotion's end. What it has of the source then stays. */
+    /** Only if a recovery has set the bucket back after the promotion's end, and it came here since. What it has then stays. */
     private boolean lacksKeptSnapshot() {
-        return at.getKept() <= context.safePoint();
+        return at.getKept() <= context.cleanUpLimit();
     }
 
     private Pass pass() {

@@ -4,6 +4,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.CopyPage;
@@ -33,6 +34,19 @@ public final class TakeBack {
             }
         }
         return bytes;
+    }
+
+    /** A node's clean-up must not pass this: a replica that has missed the promotion may be its bucket's only survivor. */
+    public static long pin(Replicas replicas, List<ClusterJob> jobs) {
+        return jobs.stream()
+                .filter(job ->
+                        Restorations.hasOpenedWhole(job) && job.getRestore().hasStandby())
+                .filter(job -> replicas.all().stream()
+                        .anyMatch(replica -> replica.machine() instanceof Bucket bucket
+                                && bucket.readsOldVersions()
+                                && bucket.availability().step().getRound() == job.getRound()))
+                .mapToLong(StandbyPlans::pin)
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     static long owed(CopyProgress bucket, long whole) {

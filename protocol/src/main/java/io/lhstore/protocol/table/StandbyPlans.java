@@ -63,9 +63,20 @@ public final class StandbyPlans {
 
     /** Clean-up must not pass this: a promotion reads the whole snapshot, and the notifications that were noted with it. */
     public static long pin(ClusterJob job) {
-        return whole(job) != 0
-                ? commitOf(whole(job)) - 2
-                : Math.max(1, job.getRestore().getTimestamp());
+        return whole(job) != 0 ? pin(whole(job)) : Math.max(1, job.getRestore().getTimestamp());
+    }
+
+    public static long pin(long snapshot) {
+        return commitOf(snapshot) - 2;
+    }
+
+    /** Whether it is a standby with a whole snapshot, and has had a recovery since it began to copy. */
+    public static boolean isRecovered(Layout table) {
+        ClusterJob job = running(table.jobs());
+        return job != null
+                && whole(job) != 0
+                && job.getRestore().getPhase() == RestorePlan.Phase.LOADING
+                && job.getRestore().getStandby().getRecovery() != RecoveryPlans.id(table.recovery());
     }
 
     public static long commitOf(long snapshot) {

@@ -1,9 +1,11 @@
 package io.lhstore.protocol.table;
 
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.StandbyPlan;
+import io.lhstore.protocol.wire.SweepPlan;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,6 +31,25 @@ public final class StandbySnapshots {
             from = gap.getFrom() <= timestamp ? gap.getTo() : from;
         }
         return timestamp >= from && timestamp <= plan.getWhole().getTimestamp();
+    }
+
+    /** The last that it {@linkplain #has has} at or below that timestamp, or 0. */
+    public static long lastUpTo(StandbyPlan plan, long timestamp) {
+        return has(plan, timestamp)
+                ? timestamp
+                : plan.getListedList().stream().filter(any -> any < timestamp).reduce(0L, Math::max);
+    }
+
+    /** Makes an earlier one the last. Nothing says how far the backfills were then. */
+    public static void goBack(StandbyPlan.Builder plan, long earlier) {
+        StandbyPlan.Snapshot.Builder whole = plan.getWholeBuilder();
+        whole.setMillis(Math.max(0, whole.getMillis() - Timestamps.millis(whole.getTimestamp() - earlier)))
+                .setTimestamp(earlier)
+                .getBackfillsBuilderList()
+                .forEach(SweepPlan.Builder::clearPosition);
+        List<Long> listed =
+                plan.getListedList().stream().filter(any -> any <= earlier).toList();
+        plan.clearListed().addAllListed(listed);
     }
 
     /** Those that it has and that are held, in order. */

@@ -50,7 +50,7 @@ public final class Jobs {
         horizons = sweep.horizons;
         this.layout = layout;
         this.roster = roster;
-        restore = new RestorePhases(layout, catalog);
+        restore = new RestorePhases(layout, catalog, horizons::fence);
         layout.jobs().forEach(job -> jobs.add(job.toBuilder()));
         freshRounds.add(newestRound());
     }

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Takes a restore to its next phase once every bucket of its ranges has reported the step of the present one. */
@@ -39,6 +40,7 @@ final class RestorePhases implements JobKind {
 
     private final Layout layout;
     private final ObserverCatalog catalog;
+    private final LongSupplier fence;
     private StandbyLoading standby;
     private Hearing hearing = new Hearing(0, Phase.CLOSING);
 
@@ -60,7 +62,8 @@ final class RestorePhases implements JobKind {
         }
     }
 
-    RestorePhases(Layout layout, ObserverCatalog catalog) {
+    RestorePhases(Layout layout, ObserverCatalog catalog, LongSupplier fence) {
+        this.fence = fence;
         this.layout = layout;
         this.catalog = catalog;
         standby = new StandbyLoading(layout);
@@ -231,7 +234,8 @@ final class RestorePhases implements JobKind {
                 } else if (hearing.kinds.contains(Kind.RELEASED)) {
                     stop(job, "");
                 } else if (StandbyPlans.whole(job) != 0) {
-                    if (plan.getStandby().getPromoting()) {
+                    if (plan.getStandby().getPromoting()
+                            && standby.findCommonSnapshot(plan.getStandbyBuilder(), fence.getAsLong())) {
                         openPromoted(job, ask);
                     }
                 } else if (spoiled || hearing.kinds.contains(Kind.OPENED)) {

@@ -6,6 +6,7 @@ import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.table.StandbySnapshots;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.CopyProgress;
 import io.lhstore.protocol.wire.RestoreStep;
@@ -16,6 +17,11 @@ import org.jspecify.annotations.Nullable;
 final class StandbyLoading {
     private final Layout layout;
     private final StandbyProgress progress = new StandbyProgress();
+    private final RangeSet heard = new RangeSet();
+
+    /** The earliest last snapshot of any bucket, since the standby's own recovery. */
+    private long earliest = Long.MAX_VALUE;
+
     private RangeSet copied = new RangeSet();
     private long copying;
     private boolean left;
@@ -28,6 +34,10 @@ final class StandbyLoading {
     void hear(int bucket, RestoreStep step, Range range) {
         CopyProgress copy = step.getCopy();
         progress.hear(bucket, copy);
+        heard.add(range);
+        if (copy.getWhole() != 0 && StandbyPlans.isRecovered(layout)) {
+            earliest = Math.min(earliest, copy.getWhole());
+        }
         if (copy.getWhole() > copying) {
             copying = copy.getWhole();
             copied = new RangeSet();
@@ -45,7 +55,9 @@ final class StandbyLoading {
             if (!plan.hasWhole()) {
                 return "the standby was recovered during its first copy";
             }
-            plan.setStopped("it was recovered, so the buckets that were rebuilt may lack a part of its snapshot");
+            if (!plan.getPromoting()) {
+                plan.setStopped("it was recovered, so the buckets that were rebuilt may lack a part of its snapshot");
+            }
         }
         if (plan.getPromoting() || !plan.getStopped().isEmpty()) {
             job.clearTrouble();
@@ -61,6 +73,31 @@ final class StandbyLoading {
             rounds.complete();
         }
         return rounds.review();
+    }
+
+    /**
+     * For a promotion: goes back to the last snapshot that a recovery has left in all buckets.
+     *
+     * @param fence as the table's next version has it
+     * @return false while that is not known
+     */
+    boolean findCommonSnapshot(StandbyPlan.Builder plan, long fence) {
+        if (!StandbyPlans.isRecovered(layout)) {
+            return true;
+        } else if (RecoveryPlans.isRunning(layout.recovery()) || !heard.covers(Range.ALL)) {
+            return false;
+        } else if (earliest >= plan.getWhole().getTimestamp()) {
+            return true;
+        }
+        long common = StandbySnapshots.lastUpTo(plan.build(), earliest);
+        if (common != 0 && StandbyPlans.pin(common) >= fence) {
+            StandbySnapshots.goBack(plan, common);
+            plan.setStopped("it was recovered, and has gone back to the last snapshot that all buckets had");
+        } else {
+            plan.setStopped("it was recovered, and some buckets were left with the snapshot at " + earliest
+                    + ", which the others no longer had. Transactions since then may be there in part");
+        }
+        return true;
     }
 
     /** Not before the end of the loading is durable: another leader might else go on with it. */

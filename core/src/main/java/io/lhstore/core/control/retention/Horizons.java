@@ -31,6 +31,11 @@ public final class Horizons {
         }
     }
 
+    /** As the table's next version has it. */
+    public long fence() {
+        return fence.getAsLong();
+    }
+
     /** A new leader has yet to hear from the buckets. */
     public boolean areKnown() {
         return allHeard.getAsBoolean();
