@@ -14,8 +14,9 @@ Clearing the mark at every release lost: it would open a bucket that had lost it
 **A bucket without a survivor** has no step that says whether it served. So from feature level 6, the restore's record in the table keeps that a round found every bucket empty and none lost. `soItDoesIfTheBucketHadNoSurvivor` fails without that.
 If another range had lost its data before the restore, or the bucket is lost before its first closing, nothing is recorded, and it stays closed.
 
-**Still open.** If the restore is abandoned before it has closed all buckets again, a rebuilt bucket stays closed until `recover --open-empty`. A rebuilt control group may have forgotten that the restore had opened, and only that closing shows it.
-`soItDoesBeforeTheRestoreHasClosedTheBucketsAgain` is expected to fail. A fix would finish the closing before it undoes the restore, which takes another phase.
+**An abandon before all buckets had closed again** left a rebuilt bucket closed too. A rebuilt control group may have forgotten that the restore had opened, and only that closing shows it.
+So from feature level 6 the order is recorded, and carried out once the recovery and the closing are done. Until then no bucket serves, even if only one is down.
+The tests are `soItDoesBeforeTheRestoreHasClosedTheBucketsAgain` and the next, and the plant is `abandon-skips-second-closing`.
 
 The tester also saw once that a refill's count includes the keys that it leaves out for a later `delete`. The loader counts what it sends. That is unchanged.
 

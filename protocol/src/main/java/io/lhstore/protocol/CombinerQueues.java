@@ -41,8 +41,12 @@ public final class CombinerQueues {
     /** Whether that trigger is for a whole queue of its observer. An addition's is only for its slot. */
     public static boolean isForWholeQueue(ByteString trigger) {
         ByteString subject = Notices.subject(trigger);
-        return subject.size() == Keys.HEADER_BYTES + Keys.rowLength(subject)
-                && Notices.observer(trigger).equals(ownerOf(Keys.row(subject)));
+        return subject.size() == Keys.HEADER_BYTES + Keys.rowLength(subject) && isForQueue(trigger);
+    }
+
+    /** Whether that trigger or notice tells a combiner of additions in one of its queues. */
+    public static boolean isForQueue(ByteString key) {
+        return Notices.observer(key).equals(ownerOf(Keys.row(Notices.subject(key))));
     }
 
     /** Whether that key is of a record of additions. */
@@ -59,7 +63,7 @@ public final class CombinerQueues {
     /** Whether a write of this valid key may end additions: it is in a queue, or notifies a combiner of one. */
     public static boolean holdsAdditions(ByteString key) {
         return KeyKind.of(key) == KeyKind.NOTICE
-                ? Notices.observer(key).equals(ownerOf(Keys.row(Notices.subject(key))))
+                ? isForQueue(key)
                 : KeyKind.of(key) == KeyKind.USER
                         && isQueue(key.substring(Keys.HEADER_BYTES, Keys.HEADER_BYTES + Keys.rowLength(key)));
     }

@@ -8,7 +8,6 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
@@ -420,13 +419,33 @@ class RestoreFaultsTest extends Script {
         assertServesNothingButNewKeys();
     }
 
-    @KnownIssue("the bucket serves")
+    @Test
     void soItDoesBeforeTheRestoreHasClosedTheBucketsAgain() {
         List<Hold<Request>> timestamps = new ArrayList<>();
         ClusterJob first = recoverAllWhileLoading(() ->
                 timestamps.add(hold(Request.class, request -> request.getAdmin().hasAdvanceOracle())));
         abandon(reach(now -> now.getRound() > first.getRound()));
         timestamps.forEach(Hold::release);
+
+        assertServesNothingButNewKeys();
+    }
+
+    @Test
+    void soItDoesIfItIsAbandonedDuringTheRecovery() {
+        controlNodes = 3;
+        replicas = 1;
+        start(2, 2);
+        ClusterJob job = loading();
+        restartEmpty(leader(0));
+        seconds(5);
+        Rescuer rescuer = new Rescuer(cluster);
+        Hold<Request> reports =
+                hold(Request.class, request -> request.getAdmin().hasRecoveryReport());
+        rescuer.begin(rescuer.recovery.plan(rescuer.recovery.suspects()).orElseThrow());
+        order(job, JobOrder.newBuilder().setAbandon(true));
+        reports.release();
+        reach(now -> now.getState() == State.ABANDONED);
+        awaitRest();
 
         assertServesNothingButNewKeys();
     }

@@ -13,7 +13,6 @@ import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
@@ -151,13 +150,26 @@ class ShelfFaultsTest extends Script {
         assertASuccessorHasNothing();
     }
 
-    @KnownIssue("the successor's backlog")
+    @Test
     void norIsOneThatIsDefinedBeforeTheDropReturns() {
         start(3, 2);
         define("c");
         commitOnlyThePrimary();
         drop();
         assertASuccessorHasNothing();
+    }
+
+    @Test
+    void butItIsToldOfALaterCommitWhoseLockIsFromBeforeTheDrop() {
+        start(3, 2);
+        define("c");
+        long start = timestamp();
+        send(prewrite("page/c", start, "page/c", ""));
+        drop();
+        define("c");
+        assertThat(send(commit("page/c", start, timestamp())).getCode()).isEqualTo(Response.Code.OK);
+
+        assertThat(pending()).isOne();
     }
 
     private void assertASuccessorHasNothing() {

@@ -158,7 +158,8 @@ public final class Restores {
         ClusterJob last = newest().orElse(ClusterJob.getDefaultInstance());
         boolean joinable = last.hasRestore()
                 && last.getState() == State.RUNNING
-                && last.getRestore().getPhase() != RestorePlan.Phase.UNDOING;
+                && last.getRestore().getPhase() != RestorePlan.Phase.UNDOING
+                && !last.getRestore().getAbandoning();
         return errand.toBuilder()
                 .setRestore(errand.getRestore().toBuilder().setFirstJob(last.getId() + (joinable ? 0 : 1)))
                 .build();

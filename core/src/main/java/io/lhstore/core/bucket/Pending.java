@@ -3,6 +3,7 @@ package io.lhstore.core.bucket;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.runtime.SharedRows;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
@@ -188,16 +189,22 @@ public final class Pending implements BucketListener {
         if (!KeyKind.of(key).isInternal()) {
             List<String> notified = new ArrayList<>();
             for (ObserverDefinition observer : observers.getObserversList()) {
-                if (observes(observer, key)) {
+                if (observes(observer, key) && wasDefinedAt(observer.getName(), commit)) {
                     notified.add(observer.getName());
                 }
             }
             changed(key, notified, commit);
         } else if (!KeyKind.of(key).notifies()) {
             ran(key, start, commit);
-        } else if (isDefined(Notices.observer(key))) {
+        } else if (isDefined(Notices.observer(key))
+                // Additions outlive a drop, and the search for them may have come before this lock.
+                && (wasDefinedAt(Notices.observer(key), commit) || CombinerQueues.isForQueue(key))) {
             changed(Notices.subject(key), List.of(Notices.observer(key)), commit);
         }
+    }
+
+    private boolean wasDefinedAt(String observer, long commit) {
+        return commit > observers.getSinceOrDefault(observer, 0);
     }
 
     private void committedBeforeDrop(ByteString key, long commit) {

@@ -70,12 +70,12 @@ public final class Controller {
     private final Balancer balancer;
     private final LeaderBalancer leaderBalancer;
     private final Retirement retirement;
-    private final ObserverCatalog catalog;
     private final BulkLoadDetector bulkLoad = new BulkLoadDetector();
 
     private final Holdups holdups;
     private final SlowNodes slowNodes;
     private final Reconfiguration reconfiguration;
+    final ObserverCatalog catalog;
     final Holds holds;
     final FeedCatalog feeds;
     final ClusterClock clock;

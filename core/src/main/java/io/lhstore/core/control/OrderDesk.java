@@ -3,6 +3,7 @@ package io.lhstore.core.control;
 import io.lhstore.core.control.jobs.Archives;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
@@ -15,6 +16,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Moment;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.ArrayList;
@@ -24,6 +26,8 @@ import java.util.List;
 final class OrderDesk {
     /** Every node hears of each change of the table, so readers' acknowledgements share one this often, for each node. */
     private static final long ACKNOWLEDGE_MILLIS_PER_NODE = 2;
+
+    private static final int DATING_LEVEL = 6;
 
     private record Waiting(Call call, Response.Builder answer) {}
 
@@ -66,9 +70,43 @@ final class OrderDesk {
             // Every worker repeats the definition as it starts, and they must not hold each other up.
             receipts.overtake(order);
             undrafted.add(new Waiting(call, Response.newBuilder()));
+        } else if (order.hasDefineObserver()
+                && controller.catalog.observers().getLastDrop() != 0
+                && layout.featureLevel() >= DATING_LEVEL) {
+            defineAfterDrop(call);
         } else {
             undrafted.add(new Waiting(call, receipts.admit(order, moment(), () -> carryOut(order))));
         }
+    }
+
+    /** Transactions that committed before the drop may still have locks. */
+    private void defineAfterDrop(Call call) {
+        AdminRequest order = call.request().getAdmin();
+        long lastDrop = controller.catalog.observers().getLastDrop();
+        Request.Builder one = Request.newBuilder();
+        one.getTimestampsBuilder().setCount(1);
+        tenure.context().questions.add(new PeerContext.Question(one.build(), tenure.whileLasting(answer -> {
+            if (call.isAnswered()) {
+                return;
+            }
+            if (answer.getCode() == Response.Code.OK
+                    && lastDrop == controller.catalog.observers().getLastDrop()) {
+                undrafted.add(new Waiting(
+                        call, receipts.admit(order, moment(), () -> define(order, answer.getTimestamp()))));
+            } else {
+                call.reply(Response.Code.RETRY, "the definition needs a timestamp from after the last drop");
+            }
+        })));
+    }
+
+    private Response.Builder define(AdminRequest order, long timestamp) {
+        String name = order.getDefineObserver().getName();
+        boolean isNew = !controller.catalog.has(name);
+        Response.Builder answer = carryOut(order);
+        if (isNew && controller.catalog.has(name)) {
+            controller.catalog.date(name, timestamp);
+        }
+        return answer;
     }
 
     /** They need no receipts, since a copy that comes late moves nothing. */

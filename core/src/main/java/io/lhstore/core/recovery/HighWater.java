@@ -78,6 +78,7 @@ public final class HighWater {
                 highest = Math.max(highest, hold.getTimestamp());
             }
         }
+        highest = context.layout.observers().getSinceMap().values().stream().reduce(highest, Math::max);
         for (ClusterJob job : context.layout.jobs()) {
             highest = Math.max(highest, job.getRestore().getTimestamp());
             highest = Math.max(highest, job.getSweep().getLease());

@@ -31,7 +31,12 @@ public final class ObserverCatalog {
         return objection;
     }
 
-    boolean has(String name) {
+    /** For one that has just been defined. */
+    public void date(String name, long timestamp) {
+        observers = observers.toBuilder().putSince(name, timestamp).build();
+    }
+
+    public boolean has(String name) {
         return without(name).size() < observers.getObserversCount();
     }
 
@@ -56,6 +61,7 @@ public final class ObserverCatalog {
             observers = next().clearObservers()
                     .addAllObservers(rest)
                     .removeBirths(name)
+                    .removeSince(name)
                     .build();
         }
     }

@@ -19,6 +19,7 @@ import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
@@ -91,8 +92,11 @@ final class RestorePhases implements JobKind {
 
     @Override
     public @Nullable String admit(ClusterJob.Builder job, List<ClusterJob.Builder> running) {
-        RestorePlan.Builder plan =
-                job.getRestoreBuilder().clearPhase().clearTimestamp().clearFoundEmpty();
+        RestorePlan.Builder plan = job.getRestoreBuilder()
+                .clearPhase()
+                .clearTimestamp()
+                .clearFoundEmpty()
+                .clearAbandoning();
         if (plan.hasStandby() && catalog.observers().getObserversCount() > 0) {
             return "a standby gets its observers from the source: drop this cluster's own first";
         } else if (plan.hasStandby()) {
@@ -118,7 +122,9 @@ final class RestorePhases implements JobKind {
 
     @Override
     public @Nullable String join(ClusterJob.Builder running, ClusterJob wanted) {
-        if (running.getRestore().getPhase() == Phase.UNDOING && running.getCommand() != wanted.getCommand()) {
+        if ((running.getRestore().getPhase() == Phase.UNDOING
+                        || running.getRestore().getAbandoning())
+                && running.getCommand() != wanted.getCommand()) {
             return "nothing was started, since the cluster is still undoing "
                     + Restorations.describe(running.getRestore())
                     + ": run this again when `lhstore status` no longer shows that";
@@ -146,7 +152,9 @@ final class RestorePhases implements JobKind {
 
     @Override
     public boolean hasWork(ClusterJob.Builder job) {
-        return job.getRestore().getPhase() == Phase.LOADING && !job.getRestore().hasStandby();
+        return job.getRestore().getPhase() == Phase.LOADING
+                && !job.getRestore().hasStandby()
+                && !job.getRestore().getAbandoning();
     }
 
     @Override
@@ -194,17 +202,38 @@ final class RestorePhases implements JobKind {
             return "the restore is whole already, and buckets may be serving it";
         } else if (plan.getStandby().getPromoting()) {
             return "the standby is being promoted";
+        } else if (failure.isEmpty() && mustCloseAgain(job)) {
+            plan.setAbandoning(true);
         } else if (plan.getPhase() != Phase.UNDOING) {
-            if (plan.getTimestamp() != 0 || job.getRound() != job.getId()) {
-                // An operator may have given the name to another observer since.
-                plan.getObserversList().stream()
-                        .filter(catalog.observers().getObserversList()::contains)
-                        .forEach(observer -> catalog.drop(observer.getName()));
-            }
-            plan.setPhase(Phase.UNDOING);
-            job.setFailure(failure);
+            undo(job, failure);
         }
         return null;
+    }
+
+    /** Only a closing of all buckets after a recovery shows that the rebuilt ones lack no keys, and may serve. */
+    private boolean mustCloseAgain(ClusterJob.Builder job) {
+        RestorePlan plan = job.getRestore();
+        RecoveryPlan recovery = layout.recovery();
+        return Restorations.isWhole(plan)
+                && StandbyPlans.whole(job) == 0
+                && layout.featureLevel() >= FOUND_EMPTY_LEVEL
+                && switch (plan.getPhase()) {
+                    case CLOSING -> recovery.hasLineage() && job.getRound() != job.getId();
+                    case LOADING -> RecoveryPlans.isRunning(recovery) || plan.getTimestamp() < recovery.getTimestamp();
+                    case OPENING, UNDOING, UNRECOGNIZED -> false;
+                };
+    }
+
+    private void undo(ClusterJob.Builder job, String failure) {
+        RestorePlan.Builder plan = job.getRestoreBuilder();
+        if (plan.getTimestamp() != 0 || job.getRound() != job.getId()) {
+            // An operator may have given the name to another observer since.
+            plan.getObserversList().stream()
+                    .filter(catalog.observers().getObserversList()::contains)
+                    .forEach(observer -> catalog.drop(observer.getName()));
+        }
+        plan.setPhase(Phase.UNDOING);
+        job.setFailure(failure);
     }
 
     @Override
@@ -232,21 +261,28 @@ final class RestorePhases implements JobKind {
                     // This and the next: the control group was rebuilt, and has forgotten what it decided.
                     finish(job);
                 } else if (hearing.kinds.contains(Kind.RELEASED)) {
-                    stop(job, "");
+                    undo(job, "");
                 } else if (StandbyPlans.whole(job) != 0) {
                     if (plan.getStandby().getPromoting()
                             && standby.findCommonSnapshot(plan.getStandbyBuilder(), fence.getAsLong())) {
                         openPromoted(job, ask);
                     }
-                } else if (spoiled || hearing.kinds.contains(Kind.OPENED)) {
+                } else if (spoiled
+                        || hearing.kinds.contains(Kind.OPENED)
+                        || (plan.getAbandoning() && plan.getPhase() == Phase.LOADING)) {
                     return REBUILT;
                 } else if (plan.getPhase() == Phase.CLOSING && allStepped) {
                     // The lost history may have loaded in this round, and its carrier would go on from its own
                     // checkpoint.
                     if (Generations.isReplaced(job.getRound(), layout.version())) {
                         return "the control group was recovered during the restore";
+                    } else if (!plan.getAbandoning()) {
+                        beginLoading(job, ask);
+                    } else if (!RecoveryPlans.isRunning(layout.recovery())) {
+                        // By this the rebuilt buckets know that the round is from after their recovery.
+                        plan.setTimestamp(layout.recovery().getTimestamp() + 1);
+                        undo(job, "");
                     }
-                    beginLoading(job, ask);
                 }
             }
             case OPENING -> {
