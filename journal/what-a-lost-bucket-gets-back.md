@@ -25,7 +25,7 @@ A model made these changes. Only the chosen designs were built, and the others l
 
 ## What is left
 
-- **A survivor brings back what an unfinished sweep took in its period in doubt.** A sweep that goes on takes it again, and one that was stopped does not. Only the lost replicas knew which keys those were.
+- **A survivor brings back what an unfinished sweep took in its period in doubt.** A sweep that goes on takes it again, and one that was stopped is [repeated only up to its position](bugs/stopped-deletion-keys-come-back.md). Only the lost replicas knew which keys it took beyond that.
   Two histories, in which the sweep did and did not reach a key before its stop, leave the survivor the same. To delete the key loses data in one, and to keep it revives it in the other.
   So these deletions are lost like any other write of that period. `RevivedKeysFaultsTest.aSurvivorLacksWhatAStoppedDeletionTook` shows it.
 - So it does with a deletion that no surviving node has heard of, or that it has missed together with 1,024 later jobs.

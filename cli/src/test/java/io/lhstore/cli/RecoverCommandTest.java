@@ -13,6 +13,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -188,6 +189,21 @@ class RecoverCommandTest {
                 .filteredOn(row -> !left.contains(row + "\t"))
                 .hasSizeBetween(1, 39)
                 .allMatch(row -> report.contains("(" + row + ", )"));
+    }
+
+    @Test
+    void itDoesNotWaitForAnUnfinishedRestore() throws IOException {
+        startEmpty(1);
+        try (var store = cluster.builder().connect()) {
+            ClusterJob.Builder stalled = ClusterJob.newBuilder().setCommand(1).setAttended(true);
+            stalled.getRestoreBuilder().setUrl(folder.resolve("saved").toUri().toString());
+            store.admin().restores().submit(stalled.build());
+        }
+        empty(3);
+
+        assertThat(cli.run("recover", "--lost", "3", "--accept-loss").ok())
+                .contains("were rebuilt")
+                .doesNotContain("were not listed");
     }
 
     private void empty(int node) throws IOException {

@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
@@ -12,6 +13,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
 import java.util.Set;
@@ -182,16 +184,59 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         assertThat(values(OTHERS)).containsOnly(ABSENT);
     }
 
+    @Test
+    void aStoppedDeletionKeepsTheBucketsThatItHadFinishedAndNoOthers() {
+        controlNodes = 3;
+        settings = settings.with(Setting.LOCK_EXPIRY_MILLIS, 60_000);
+        start(3, 2);
+        store("old", KEYS);
+        seconds(2);
+        List<Host> doomed = List.copyOf(cluster.hosts().subList(3, 5));
+        Host survivor = cluster.hosts().getLast();
+        survivor.crash();
+        seconds(8);
+        String locked = keyIn(1, 2, "site-locked");
+        long start = timestamp();
+        send(prewrite(locked, start, locked, "in the way"));
+        ClusterJob deletion = submit(task(Action.DELETE));
+        stop(reach(deletion, now -> now.getSweep().getPosition() != 0));
+        send(rollback(locked, start));
+        assertThat(values(KEYS)).contains("old", ABSENT);
+        doomed.forEach(Script::restartEmpty);
+        survivor.start();
+        new Rescuer(cluster).recover();
+
+        for (int wait : List.of(0, 20)) {
+            seconds(wait);
+            assertThat(values(KEYS))
+                    .isEqualTo(KEYS.stream()
+                            .map(key -> bucketOf(key) == 0 ? ABSENT : "old")
+                            .toList());
+        }
+    }
+
+    @Test
+    void soItDoesThoseThatAreReportedAfterTheOrderToStop() {
+        assertAStoppedDeletionsKeysStayGone(true);
+    }
+
     @KnownIssue("the deleted keys")
     void aSurvivorLacksWhatAStoppedDeletionTook() {
+        assertAStoppedDeletionsKeysStayGone(false);
+    }
+
+    private void assertAStoppedDeletionsKeysStayGone(boolean reported) {
         loseBucketAfter(() -> {
                     Hold<PeerMessage> reports = hold(
                             PeerMessage.class, message -> message.getReport().getSweepsCount() > 0);
                     ClusterJob deletion = submit(task(Action.DELETE));
                     eventually("they are gone", () -> values(KEYS).stream().allMatch(ABSENT::equals));
                     order(JobOrder.newBuilder().setRound(deletion.getRound()).setAbandon(true));
-                    reports.stopCatching();
+                    if (reported) {
+                        reports.stopCatching();
+                    }
                     stop(deletion);
+                    reports.stopCatching();
                 })
                 .release();
         assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);

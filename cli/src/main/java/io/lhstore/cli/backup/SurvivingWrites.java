@@ -9,6 +9,7 @@ import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.driver.Pager;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
@@ -46,6 +47,13 @@ final class SurvivingWrites {
     static void print(Store store, Recovery.Plan done) {
         try {
             List<ClusterJob> jobs = store.admin().copying().confirmedLayout().jobs();
+            ClusterJob restore = Restorations.running(jobs);
+            if (restore != null
+                    && Restorations.isWhole(restore.getRestore())
+                    && !Restorations.hasOpenedWhole(restore)) {
+                // No transaction has written here, and a read would wait for the restore.
+                return;
+            }
             doubtBegins(done.losses(), refilledAsOf(done, jobs))
                     .ifPresent(since -> new SurvivingWrites(since, done.timestamp()).print(store));
         } catch (StoreException e) {

@@ -108,7 +108,10 @@ public record Sweep(
         public String toString() {
             String name = wire.getName().matches("[\\w.:/-]*") ? wire.getName() : quoted(wire.getNameBytes());
             String command = switch (wire.getAction()) {
-                case DELETE -> name.isEmpty() ? "delete" : "(what the rule " + name + " had expired)";
+                case DELETE ->
+                    wire.getBelow() != 0
+                            ? "(what a stopped delete is known to have taken)"
+                            : name.isEmpty() ? "delete" : "(what the rule " + name + " had expired)";
                 case REWIND -> "rewind --to " + wire.getTo();
                 case EXPIRE -> "expire set " + name + " --after " + format(Duration.ofMillis(wire.getAfterMillis()));
                 case BACKFILL -> "observers backfill " + name;

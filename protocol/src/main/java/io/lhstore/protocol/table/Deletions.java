@@ -73,9 +73,31 @@ public final class Deletions {
                 plan.toBuilder().clearDeletions().clearUndone().addAllUndone(undone);
         listed.clearRewound().addAllRewound(mayRevive(plan) ? rewoundTasks() : List.of());
         if (mayRevive(plan)) {
-            listed.addAllDeletions(merged(Stream.concat(finished().map(Deletions::reach), wholePasses(rules(0)))));
+            Stream<SweepPlan> taken = Stream.concat(finished(), stoppedParts(plan));
+            listed.addAllDeletions(merged(Stream.concat(taken.map(Deletions::reach), wholePasses(rules(0)))));
         }
         return listed.build();
+    }
+
+    /** What the stopped deletions are known to have done. A rebuilt control group stops those that were running. */
+    private Stream<SweepPlan> stoppedParts(RecoveryPlan plan) {
+        boolean stopsAll = RecoveryPlans.find(plan, Groups.CONTROL).isPresent();
+        return deletionsSince(0)
+                .filter(deletion -> canSpare
+                        && deletion.getEnded() == 0
+                        && !deletion.getTask().getAgain())
+                .filter(deletion -> deletion.getStage() == SweepPlan.Stage.STOPPING
+                        || (stopsAll && deletion.getStage() == SweepPlan.Stage.SWEEPING))
+                .map(Deletions::donePart)
+                .filter(part -> part.getTask().getBelow() != 0)
+                .flatMap(part -> lessRewinds(part, 0));
+    }
+
+    /** While it counts, its position moves on over keys that it has spared. */
+    private static SweepPlan donePart(SweepPlan deletion) {
+        SweepPlan.Builder part = deletion.toBuilder();
+        part.getTaskBuilder().setBelow(deletion.getCountAt() != 0 ? deletion.getStoppedAt() : deletion.getPosition());
+        return part.build();
     }
 
     private List<SweepTask> rewoundTasks() {

@@ -84,6 +84,7 @@ public final class SweepPlans {
                 && (task.getAction() == SweepTask.Action.REWIND || !RowCounts.includes(key))
                 && (!CombinerQueues.includes(row) || CombinerQueues.includes(task.getRowPrefix()))
                 && KeyKind.of(key) == KeyKind.USER
+                && (task.getBelow() == 0 || Long.compareUnsigned(Keys.position(key), task.getBelow()) < 0)
                 && (task.getSparedCount() == 0
                         || task.getSparedList().stream().noneMatch(rewind -> takes(rewind, key)));
     }

@@ -3,6 +3,7 @@ package io.lhstore.protocol.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.LostGroup;
@@ -107,6 +108,37 @@ class DeletionsTest {
             assertThat(recovery(deletion, rewind).getRewoundList())
                     .containsExactly(deletion.getSweep().getTask());
         }
+    }
+
+    @Test
+    void itRepeatsAStoppedDeletionOnlyAsFarAsThatHadDeleted() {
+        ClusterJob.Builder counting = unfinished(SweepPlan.Stage.STOPPING);
+        counting.getSweepBuilder().setCountAt(40);
+        assertThat(listed(counting.build())).isEmpty();
+        counting.getSweepBuilder().setStoppedAt(5);
+        assertThat(listed(counting.build()))
+                .map(part -> part.getTask().getBelow())
+                .containsExactly(5L);
+    }
+
+    @Test
+    void soItDoesARunningOneThatARebuiltControlGroupStops() {
+        ClusterJob running = unfinished(SweepPlan.Stage.SWEEPING).build();
+        assertThat(listed(running)).isEmpty();
+        RecoveryPlan withControl = recovery(running).toBuilder()
+                .addGroups(LostGroup.newBuilder().setGroup(Groups.CONTROL).setHost(1))
+                .build();
+        assertThat(new Deletions(List.of(running), FeatureLevel.SUPPORTED)
+                        .listedIn(withControl)
+                        .getDeletionsList())
+                .map(part -> part.getTask().getBelow())
+                .containsExactly(9L);
+    }
+
+    private static ClusterJob.Builder unfinished(SweepPlan.Stage stage) {
+        ClusterJob.Builder job = deletion("a", 20).toBuilder().setState(ClusterJob.State.RUNNING);
+        job.getSweepBuilder().clearEnded().setLease(30).setStage(stage).setPosition(9);
+        return job;
     }
 
     private static List<SweepPlan> listed(ClusterJob... jobs) {

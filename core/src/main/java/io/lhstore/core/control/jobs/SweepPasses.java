@@ -132,7 +132,7 @@ public final class SweepPasses implements JobKind {
         job.clearProgress()
                 .setSweep(SweepPlan.newBuilder()
                         .setWrittenBefore(SweepPlans.countsFromOrder(task) && Timestamps.isValid(ordered) ? ordered : 0)
-                        .setTask(task.toBuilder().clearAgain().clearSpared())
+                        .setTask(task.toBuilder().clearAgain().clearSpared().clearBelow())
                         .setRecovery(recovery()));
         boolean rule = SweepPlans.isRule(task);
         long alike = running.stream()
