@@ -8,6 +8,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
@@ -327,6 +328,16 @@ class LostSweepsFaultsTest extends LostSweepsScript {
 
     @Test
     void aRepeatedDeletionGoesBeyondALostStretchAndEndsOnlyWhenThatIsBack() {
+        assertThat(repeatBesideALostStretch()).isEqualTo(State.RUNNING);
+    }
+
+    @KnownIssue("the repeated deletion")
+    void itEndsWithoutThatStretchAndStillKeepsItsKeysDeleted() {
+        assertThat(repeatBesideALostStretch()).as("the repeated deletion").isNotEqualTo(State.RUNNING);
+    }
+
+    /** Returns its state before the stretch is mended. */
+    private State repeatBesideALostStretch() {
         Hold<Request> starts = loseBucketAfter(() -> end(submit(task(Action.DELETE))));
         seconds(10);
         ClusterJob repeat = order(JobOrder.newBuilder()).getLast();
@@ -342,12 +353,13 @@ class LostSweepsFaultsTest extends LostSweepsScript {
         seconds(30);
 
         assertThat(deleted).containsAll(keys.subList(1, keys.size())).doesNotContain(keys.getFirst());
-        assertThat(reach(repeat, _ -> true).getState()).isEqualTo(State.RUNNING);
+        State whileLost = reach(repeat, _ -> true).getState();
 
         holders.forEach(host -> host.disk().rows().write(0, List.of(mend)));
         assertThat(end(repeat).getProgress().getKeys()).isEqualTo(keys.size());
         eventually("the last key leaves the disks", () -> deleted.contains(keys.getFirst()));
         assertThat(values(KEYS)).containsOnly(ABSENT);
+        return whileLost;
     }
 
     @Test

@@ -607,9 +607,21 @@ class RecoveryFaultsTest extends Script {
 
     @KnownIssue("the listed transactions")
     void aTransactionThatWasRolledBackLongAgoIsNotListed() {
+        assertAnOldRollbackIsNotListed(false);
+    }
+
+    @Test
+    void norIsOneWhosePrimaryStillHasAnOlderValue() {
+        assertAnOldRollbackIsNotListed(true);
+    }
+
+    private void assertAnOldRollbackIsNotListed(boolean hasValue) {
         retentionMillis = 1000;
         startWith(8, BUCKETS);
         List<String> keys = List.of(keyIn(safeBucket(), BUCKETS, "p"), keyIn(0, BUCKETS, "stale"));
+        if (hasValue) {
+            commitAlone(keys.getFirst(), "older");
+        }
         long start = timestamp();
         keys.forEach(key -> send(prewrite(key, start, keys.getFirst(), "v")));
         world.run(SECOND / 5);

@@ -1,6 +1,8 @@
 package io.lhstore.core.txn;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.HoleException;
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
@@ -101,8 +103,26 @@ final class Primaries {
         } else if (start < cells.oldest() && neverCommits(call.request())) {
             // No marker: the question may be late, and about a commit that needed no remembering.
             cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
+        } else if (call.request().getCheck().getRecovering() && cells.hasForgotten(start)) {
+            cells.readPinned(cell, call, rows -> hasOlderValue(rows, cell.key, start), (Boolean older) -> {
+                if (older) {
+                    call.reply(Code.ROLLED_BACK);
+                } else {
+                    var _ = SafePoint.refuses(call, cells.oldest(), context);
+                }
+            });
         } else if (!SafePoint.refuses(call, cells.oldest(), context) && !refusesInDoubt(call)) {
             decideAbsent(call, cell, mayWait);
+        }
+    }
+
+    /** A commit would have replaced that, whatever clean-up has removed since. */
+    private static boolean hasOlderValue(Rows rows, ByteString primary, long start) {
+        try {
+            RowChange.Version newest = rows.read(primary, Long.MAX_VALUE);
+            return newest != null && newest.value() != null && newest.commit() < start;
+        } catch (HoleException lost) {
+            return false;
         }
     }
 

@@ -187,6 +187,11 @@ public final class Cells {
                 && start >= Math.max(bucket.doubt(), bucket.availability().readableFrom());
     }
 
+    /** Whether one that has no lock here can get none, and only clean-up can have taken its record. */
+    public boolean hasForgotten(long start) {
+        return start < Math.min(context.safePoint(), bucket.fence()) && start >= bucket.doubt();
+    }
+
     public long doubt() {
         return bucket.doubt();
     }
