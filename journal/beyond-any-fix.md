@@ -42,6 +42,21 @@ Each replica has lost a block of the same stretch. In the first history the bloc
 Nothing says what a lost block had, so the stretch is refused in both. A replica that needs a snapshot is no help for the same reason: the lost block may have had a write that it missed.
 A list of each block's keys would tell, but that is one more parity, and some damage exceeds any. [The present one](mending.md#tables-repair-themselves) takes four lost pages in one table of each replica. `LostRowsTest` has both cases as expected failures.
 
+### A second opinion
+
+A model that had not written these arguments tried to refute each. That too is reasoning, but for the fixes, which have tests.
+
+| argument | verdict |
+|---|---|
+| Half a transaction | It holds. A sound bucket's log names a lock's primary for a while, which could mark some commits as torn, but has no lost value. Only going back in all buckets makes it whole. A [standby now does so](bugs/recovered-standby-has-parts-of-transactions.md), since it has acknowledged nothing. |
+| A value that was read | It holds, even if the survivor's log has the commit: [a later leader may have overruled that](bugs/recovery-rolls-back-last-commit.md). |
+| A listed transaction | Too wide. If the primary's value is older than the lock, the second history is ruled out. [That is fixed](bugs/recovery-lists-old-rollback.md). It holds if the primary is absent, or was written since. |
+| Runs | It holds. A backfill after every recovery would replace lost runs with repeated ones, and would not bring back a lost trigger. |
+| Orders | It holds for a node that was down, as in the tester's script. It does not for an order in the unconfirmed end of a surviving control replica's log, which a recovery ignores. That could be named, though not known to be acknowledged. No fix was tried. |
+| Two sides | It holds. A lease from the control group would not help, since the given-up side may have that group's majority. |
+
+Two such arguments elsewhere were also too wide: those on [fast clocks](bugs/doubt-starts-late-if-all-clocks-are-ahead.md) and on [stopped deletions](bugs/stopped-deletion-keys-come-back.md).
+
 ## Others
 
 | limit | why it stays |

@@ -407,3 +407,4 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | `ParityTest` | The case of a growing file is gone. | No parity covers one. |
 | `FailingDeviceTest` | The scrub and the compaction meet a table with a parity, and must leave no hole. A value's page is cleared only after its mend. A bad sector in the manifest must cost nothing. | They expected pages to be given up. A table without a parity now stops its node, which is a known issue. |
 | `OnlyCopyTest`, `FlippedBitsTest` | The checks of the mark `REPLICATED` are gone. The first now checks that a drain waits. | The mark is gone. |
+| `RevivedKeysFaultsTest.aSurvivorLacksWhatAStoppedDeletionTook` | The expected failure holds the nodes' reports back until the stop has ended. | Its old form [passes now](bugs/stopped-deletion-keys-come-back.md), and stays as the test before it. |
