@@ -5,8 +5,6 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Response;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,6 +30,9 @@ final class AnswerFlow {
     /** More than an id and a timestamp take. */
     private static final int BARE_ANSWER_BYTES = 24;
 
+    /** A request may end without any answer, as when a recovery cuts it short. */
+    private static final int RESERVATION_MILLIS = 10_000;
+
     enum Verdict {
         SEND,
         HELD,
@@ -41,11 +42,13 @@ final class AnswerFlow {
 
     private record Held(int bytes, int keptBytes, Runnable serveAgain) {}
 
+    private record Reservation(int bytes, long until) {}
+
     /** The large answers for one destination that the network does not have yet, by the ids of their requests. */
     private static final class Line {
         final long destination;
         final Long2ObjectLinkedOpenHashMap<Held> held = new Long2ObjectLinkedOpenHashMap<>(0);
-        final Long2LongMap reserved = new Long2LongOpenHashMap(0);
+        final Long2ObjectLinkedOpenHashMap<Reservation> reserved = new Long2ObjectLinkedOpenHashMap<>(0);
         long heldBytes;
         long reservedBytes;
         long draftedBytes;
@@ -69,6 +72,7 @@ final class AnswerFlow {
     private int heldCount;
     private long keptBytes;
     private boolean leastGoesFirst = true;
+    private long now;
 
     /**
      * @param queuedFor the bytes that the network holds for a destination
@@ -122,6 +126,16 @@ final class AnswerFlow {
         }
     }
 
+    /** Takes back the room of answers that have not come. One that still does may have to wait again. */
+    void tick(long now) {
+        this.now = now;
+        for (Line line : lines.values()) {
+            while (!line.reserved.isEmpty() && line.reserved.get(line.reserved.firstLongKey()).until <= now) {
+                endReservation(line, line.reserved.firstLongKey());
+            }
+        }
+    }
+
     private boolean resumeSome() {
         List<Runnable> resumed = new ArrayList<>();
         List<Line> order = new ArrayList<>(lines.values());
@@ -139,7 +153,7 @@ final class AnswerFlow {
                 line.heldBytes -= held.bytes;
                 keptBytes -= held.keptBytes;
                 endReservation(line, id);
-                line.reserved.put(id, held.bytes);
+                line.reserved.put(id, new Reservation(held.bytes, now + RESERVATION_MILLIS));
                 line.reservedBytes += held.bytes;
                 promisedBytes += held.bytes;
                 lines.getAndMoveToLast(line.destination);
@@ -168,7 +182,8 @@ final class AnswerFlow {
     }
 
     private boolean endReservation(Line line, long id) {
-        long bytes = line.reserved.remove(id);
+        Reservation ended = line.reserved.remove(id);
+        int bytes = ended == null ? 0 : ended.bytes;
         line.reservedBytes -= bytes;
         promisedBytes -= bytes;
         return bytes > 0;

@@ -200,6 +200,7 @@ public final class Outbox {
 
     /** Serves again what was held back and has room now. */
     public void resumeHeld() {
+        flow.tick(clock.now());
         flow.resume();
     }
 

@@ -2,6 +2,7 @@ package io.lhstore.core.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.settings.Settings;
@@ -73,6 +74,24 @@ class OutboxTest implements Network {
         clock.tick(40, 40);
         outbox.flush(frame -> frame);
         assertThat(answersByFrame).containsExactly(1);
+    }
+
+    @Test
+    void aHeldRequestThatIsNeverAnsweredKeepsItsRoomOnlyForAWhile() {
+        Response.Builder large = Response.newBuilder().setValue(ByteString.copyFrom(new byte[AnswerFlow.WINDOW_BYTES]));
+        List<Integer> servedAgain = new ArrayList<>();
+        for (int id : List.of(1, 2, 3)) {
+            outbox.reply(CLIENT, large.setId(id).build(), Request.getDefaultInstance(), () -> servedAgain.add(id));
+        }
+        for (int millis = 0; millis <= 11_000; millis += 100) {
+            clock.tick(millis, millis);
+            outbox.flush(frame -> frame);
+            outbox.resumeHeld();
+            if (millis == 9000) {
+                assertThat(servedAgain).containsExactly(2);
+            }
+        }
+        assertThat(servedAgain).containsExactly(2, 3);
     }
 
     @Override
