@@ -10,7 +10,8 @@ The [restart rule](restarts.md) survives one old disk without knowing which it i
 - The folder keeps the batch at which each of its last 32 starts found the log. If the first start after the one that was heard found less, the folder is an old copy.
   Its node then marks all replicas as emptied, keeps their data, takes a new id, and warns. An emptied replica completes no quorum, and can't be trusted.
 - `node trust --lost C` makes every node that gets the order remember a batch of C that no folder has.
-- So does, for a node's other folders, a start that found its folder empty and has since been proven in all its groups.
+- A folder keeps the start in which it began, empty or caught, and the one in which it was first proven in all its groups. Whoever has heard the latter accuses all folders of that node that began earlier.
+- A node tells each start on a used folder the highest start that it knows of every node, since an old copy has forgotten which processes were overtaken.
 - A start that finds no logged history counts as having found no batch, since none is told of before the history is synced.
 - A frame with a lower batch than its start has named before draws the same question. It is not dropped, since it is nearly always just late.
 
@@ -29,11 +30,11 @@ Such evidence accuses, and never acquits: a copy may be from after the last that
 
 - A caught disk is as bad as an empty one. If the other replicas have restarted too, their buckets wait for `node trust --all`, where they served before. With `--replicas 1` or `2`, or two caught disks of three, they wait for the true disks or a recovery.
   That includes a whole cluster that is put back from images of different moments.
-- About 20 bytes in each frame between nodes, and as many in the log for each peer and second. The first frame to a node that was not met in a start's first 10 s is dropped. Speed was not measured.
+- About 40 bytes in each frame between nodes, and as many in the log for each peer and second. The first frame to a node that was not met in a start's first 10 s is dropped. Speed was not measured.
 - A copy that has served alone may have a table of its own, which is not undone. If it does not catch up, its folder must be emptied.
-- Nothing is remembered before feature level 6. A copy from before it is caught by what was heard since, unless 0.6.0 began that folder before level 6 and the copy lacks its id, which only a checkpoint keeps then.
+- Nothing is remembered before feature level 6, not even a folder's id. A copy from before it is caught by what was heard since.
 - A start counts for the length of its folder only [once it is proven](bugs/slow-clock-hides-old-copies.md).
-- A former disk passes if its replacement restarted before it was filled, if the witness did not hear that start afterwards, or if it was replaced before level 6.
+- A former disk passes until its replacement has been [filled in all its groups](bugs/replaced-disks-return-uncaught.md), and a witness has heard that.
 
 ## What no rule can do
 
@@ -49,6 +50,17 @@ Each case has two runs in which all nodes that are up have the same disks and ge
 | A is benched, B goes down, A returns | B and C commit x, and C returns old. Or A and C go on, and C returns from a copy that still has the bench, beside B. | C is current. | If A and C could go on, B could never trust a restarted C, which is what the bench is for. Only needless benches can go. |
 | A machine is rolled back with its memory | It has acknowledged x, and is put back to before. | It was paused at that moment, and x never reached it. | A paused node must count when it resumes. A peer that heard a later batch asks, but the machine may have answered by then, or have passed that batch. |
 | A disk ignores `fdatasync`, or the only replica is lost | x was acknowledged, and is on no disk. | x was never written. | Nothing can bring x back. A node that remembers a later batch now makes the bucket wait. |
+
+### A second opinion
+
+Another model tried to refute these, by reasoning alone. The first, third, fifth and last two stand. So does the second for a cluster that had one node.
+Three hold only if a group may use nothing but its own replicas' folders and messages. They are choices, and none of the ways out was built:
+
+| case | what could tell the runs apart | its price |
+|---|---|---|
+| Both copies of a benched pair, out of the others' reach | A bucket's restarted pair could wait for word from the control group, which has mostly heard its nodes since. | It would not serve while that group is down. That group and the oracle have nobody to ask. |
+| A restart before the bench | A record in the machine's memory, outside the folder, shows that a restarted process has its true disk. | A write before each answer, and a loss if that record is ever copied too. It does not help after a reboot. |
+| A is benched, B goes down, A returns | If C never restarted, it has every commit. The control group could record that the bench is over, and B would ask it before trusting a restarted C. | Every restart in a pair would need the control group, and on three nodes that group is stopped by the same fault. |
 
 ## Checks
 

@@ -12,7 +12,7 @@ The loop that had the older rows deleted them, since the table no longer named i
 The model had no violation, in [the same searches](one-old-and-one-empty-disk-lose-commits.md), nor in three million runs beside the quorums of 0.5.0.
 
 **Tried first:** the same for a disk that is really empty. The model allows it, but has no twin processes. By reasoning, an empty disk has forgotten that its partner was overtaken by a twin,
-and would commit with the overtaken process, which still thinks itself proven. That would trade a wait for a loss, so such a pair still waits for the benched node. A twin beside an old copy in a pair was unsafe before, and still is: the overtaken process is a second old copy, with its memory.
+and would commit with the overtaken process, which still thinks itself proven. That would trade a wait for a loss, so such a pair still waits for the benched node. A twin beside an old copy in a pair is unsafe [until a witness is met](twin-serves-with-old-copy.md): the overtaken process is a second old copy, with its memory.
 
 **Tests.** `aBenchedBucketServesWithADiskFromBeforeItMovedThere`, and the planted bugs `bench-emptied-pair`, `bench-empty-disk-in-pair` and `bench-half-a-pair`.
 

@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Disk;
@@ -95,28 +97,68 @@ class OldCopiesTest extends Script {
         assertThat(get(KEY)).isEqualTo("acknowledged");
     }
 
-    @Test
-    void formerDisksAreCaughtOnceTheirReplacementsWereFilled() {
+    @ParameterizedTest(name = "restarted before that: {0}")
+    @ValueSource(booleans = {false, true})
+    void formerDisksAreCaughtOnceTheirReplacementsWereFilled(boolean restarted) {
         start(3, 1);
         put(KEY, "old");
         List<Disk> former = holders().stream().map(Host::disk).toList();
         for (Host host : holders()) {
-            host.crash();
-            host.replaceDisk(Disk.empty());
-            host.start();
+            restartEmpty(host);
+            if (restarted) {
+                Hold<RaftMessage> filling = hold(RaftMessage.class, _ -> true).to(host.port());
+                seconds(2);
+                host.crash();
+                filling.stopCatching();
+                host.start();
+            }
             seconds(10);
             awaitRest();
         }
-        seconds(4);
-        cluster.host(3).crash();
-        put(KEY, "acknowledged");
-        List<Disk> current = replaceDisks(former);
-        cluster.hosts().forEach(Host::start);
 
-        assertNoAnswer();
-        replaceDisks(current);
+        assertTheyWaitForTheTrueDisks(former);
+    }
+
+    /** No folder's id is logged before the upgrade ends. */
+    @ParameterizedTest(name = "the former disks: {0}, a checkpoint every {1} bytes")
+    @CsvSource({"true, 1048576", "true, 1", "false, 1048576", "false, 1"})
+    void twoDisksAreReplacedDuringTheUpgrade(boolean formerReturn, int checkpointBytes) {
+        settings = settings.with(Setting.CHECKPOINT_BYTES, checkpointBytes);
+        featureLevel = 5;
+        start(3, 1);
+        put(KEY, "old");
+        holders().forEach(this::upgrade);
+        List<Disk> former = holders().stream().map(Host::disk).toList();
+        for (Host host : holders()) {
+            restartEmpty(host);
+            seconds(20);
+        }
+        List<Disk> copies = holders().stream().map(host -> host.disk().copy()).toList();
+        upgrade(cluster.host(3));
+
+        assertTheyWaitForTheTrueDisks(formerReturn ? former : copies);
+    }
+
+    /** For all that a witness knows, the former disks hold the only copy of the other bucket. */
+    @KnownIssue("the former disks that are caught")
+    void formerDisksAreCaughtIfTheirReplacementsWereFilledInPart() {
+        start(3, 2);
+        List<Disk> former = holders().stream().map(Host::disk).toList();
+        Hold<RaftMessage> other = hold(RaftMessage.class, sent -> sent.getGroup() == 1);
+        for (Host host : holders()) {
+            restartEmpty(host);
+            seconds(20);
+        }
+        assertThat(holders()).allMatch(host -> replica(host, 0).orElseThrow().getProven());
+
+        replaceDisks(former);
+        other.stopCatching();
         cluster.hosts().forEach(Host::start);
-        assertThat(get(KEY)).isEqualTo("acknowledged");
+        seconds(5);
+
+        assertThat(counter("old_copies_caught"))
+                .as("the former disks that are caught")
+                .isEqualTo(2);
     }
 
     @Test
@@ -335,6 +377,19 @@ class OldCopiesTest extends Script {
         cluster.host(3).crash();
         put(KEY, "acknowledged");
         return copies;
+    }
+
+    private void assertTheyWaitForTheTrueDisks(List<Disk> old) {
+        seconds(4);
+        cluster.host(3).crash();
+        put(KEY, "acknowledged");
+        List<Disk> current = replaceDisks(old);
+        cluster.hosts().forEach(Host::start);
+
+        assertNoAnswer();
+        replaceDisks(current);
+        cluster.hosts().forEach(Host::start);
+        assertThat(get(KEY)).isEqualTo("acknowledged");
     }
 
     private void upgrade(Host host) {

@@ -62,14 +62,7 @@ class TwinFaultsTest extends Script {
 
         // From here on the witness hears only the older, and reaches it at the shared address.
         isolate(witness.port());
-        cluster.wires.tap((from, to, frame) -> {
-            if (from.equals(older.port()) && to.equals(witness.port())) {
-                world.after(200, () -> cluster.wires.inject(from, to, frame));
-            } else if (from.equals(witness.port()) && (to.equals(newer.port()) || to.equals(older.port()))) {
-                world.after(200, () -> cluster.wires.inject(from, older.port(), frame));
-            }
-            return frame;
-        });
+        link(witness, older, newer);
         put("k/", "new");
         assertThat(isProven(leader)).isTrue();
         for (int i = 0; i < 30; i++) {
@@ -77,6 +70,39 @@ class TwinFaultsTest extends Script {
             assertThat(witness.inspect().getLeadsList()).isEmpty();
             assertThat(older.isUp() ? older.inspect().getLeadsList() : List.of())
                     .isEmpty();
+        }
+    }
+
+    /** Only the control nodes have heard the newer, and the older does not reach them. */
+    @Test
+    void norWithAnOldCopyOfItsPartnerInAPair() {
+        controlNodes = 3;
+        start(3, 1);
+        put("k/", "old");
+        Host older = leader(0);
+        Host partner = followers(0).getFirst();
+        followers(0).getLast().kill();
+        seconds(8);
+        Disk copy = partner.disk().copy();
+        Host newer = twinOf(older);
+        newer.crash();
+        newer.replaceDisk(older.disk().copy());
+        isolate(older.port());
+        newer.start();
+        seconds(5);
+        put("k/", "acknowledged");
+
+        isolate(newer.port());
+        partner.crash();
+        partner.replaceDisk(copy);
+        partner.start();
+        seconds(2);
+        link(partner, older, newer);
+
+        for (int i = 0; i < 30; i++) {
+            world.run(SECOND / 10);
+            assertThat(partner.inspect().getLeadsList()).isEmpty();
+            assertThat(older.inspect().getLeadsList()).isEmpty();
         }
     }
 
@@ -182,6 +208,18 @@ class TwinFaultsTest extends Script {
     private Host twinOf(Host older) {
         twinned = true;
         return cluster.twin(older);
+    }
+
+    /** Whatever is cut, those two reach each other. */
+    private void link(Host peer, Host older, Host newer) {
+        cluster.wires.tap((from, to, frame) -> {
+            if (from.equals(older.port()) && to.equals(peer.port())) {
+                world.after(200, () -> cluster.wires.inject(from, to, frame));
+            } else if (from.equals(peer.port()) && (to.equals(newer.port()) || to.equals(older.port()))) {
+                world.after(200, () -> cluster.wires.inject(from, older.port(), frame));
+            }
+            return frame;
+        });
     }
 
     private void cut(Host one, Host other) {

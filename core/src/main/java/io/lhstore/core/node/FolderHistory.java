@@ -1,5 +1,6 @@
 package io.lhstore.core.node;
 
+import io.lhstore.protocol.wire.FolderWord;
 import io.lhstore.protocol.wire.Folders;
 import io.lhstore.protocol.wire.Footprint;
 import java.util.ArrayList;
@@ -21,9 +22,28 @@ final class FolderHistory {
     private int id;
 
     private int caughtBy;
+    private long began;
+    private long filled;
+
+    FolderWord identity() {
+        return FolderWord.newBuilder().setId(id).setBegan(began).build();
+    }
 
     int id() {
         return id;
+    }
+
+    /** The start in which it was first proven in all its groups, or 0. */
+    long filled() {
+        return filled;
+    }
+
+    boolean isFilling() {
+        return began != 0 && filled == 0;
+    }
+
+    void noteFilled() {
+        filled = starts.getLast().getStart();
     }
 
     /** The node that showed this folder to be an old copy, or 0. */
@@ -32,8 +52,10 @@ final class FolderHistory {
     }
 
     /** Nothing that was heard so far is of this folder, whose replicas all count as emptied. */
-    void beginAnew(int newId, int witness) {
+    void beginAnew(int newId, long start, int witness) {
         id = newId;
+        began = start;
+        filled = 0;
         caughtBy = witness;
         starts.clear();
     }
@@ -43,6 +65,10 @@ final class FolderHistory {
     }
 
     void add(long start, long foundBatches) {
+        // A start that was refused for its low number must not make a new folder look older than the last.
+        if (isFilling() && starts.stream().allMatch(Footprint::getUnproven)) {
+            began = start;
+        }
         starts.add(Footprint.newBuilder()
                 .setStart(start)
                 .setFound(foundBatches)
@@ -97,12 +123,18 @@ final class FolderHistory {
     }
 
     Folders.Builder save() {
-        return Folders.newBuilder().setId(id).setCaughtBy(caughtBy).addAllStarts(starts);
+        return Folders.newBuilder()
+                .setId(id)
+                .setBegan(began)
+                .setFilled(filled)
+                .setCaughtBy(caughtBy)
+                .addAllStarts(starts);
     }
 
     void restore(Folders saved) {
         if (saved.getStartsCount() > 0 || saved.getId() != 0) {
-            beginAnew(saved.getId(), saved.getCaughtBy());
+            beginAnew(saved.getId(), saved.getBegan(), saved.getCaughtBy());
+            filled = saved.getFilled();
             starts.addAll(saved.getStartsList());
         }
     }

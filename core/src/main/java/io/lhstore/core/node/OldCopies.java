@@ -11,8 +11,12 @@ import io.lhstore.protocol.wire.Folders;
 import io.lhstore.protocol.wire.Footprint;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.Start;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
 import org.slf4j.Logger;
@@ -37,11 +41,18 @@ final class OldCopies {
     /** For so long after a start, its frames spare most peers the question. */
     private static final int VOLUNTEER_MILLIS = 10_000;
 
+    private record Briefing(long start, long connection) {}
+
     private final Context context;
     private final Replicas replicas;
     private final BiConsumer<Long, Frame.Builder> replies;
     private final FolderHistory history = new FolderHistory();
     private final Witness witness = new Witness();
+
+    /** By node: the start that was last told the numbers of all others. */
+    private final Int2ObjectMap<Briefing> briefings = new Int2ObjectOpenHashMap<>();
+
+    private Supplier<List<Start>> knownStarts = List::of;
 
     /** Whether this start or an earlier one has logged the history. No batch of a folder is told of before that. */
     private boolean everLogged;
@@ -50,7 +61,6 @@ final class OldCopies {
     private long replayedBatches;
 
     private boolean startedEmpty;
-    private boolean replacesOthers;
     private long start;
     private long volunteerUntil;
     private long noteAt;
@@ -58,7 +68,7 @@ final class OldCopies {
     private boolean durable;
 
     /** Frames name this folder. It lags behind the history's until all is out of the way that was said as the old one. */
-    private int shownId;
+    private FolderWord shown = FolderWord.getDefaultInstance();
 
     /** @param replies sends on a connection, since the address may lead to another process, or be in no table here */
     OldCopies(Context context, Replicas replicas, BiConsumer<Long, Frame.Builder> replies) {
@@ -73,8 +83,9 @@ final class OldCopies {
         saved.getHeardList().forEach(witness::restore);
     }
 
+    /** All folders with no history have one id, so that any of them is compared with the one that comes to have one. */
     Folders save() {
-        Folders.Builder own = everLogged ? history.save() : history.save().clearStarts();
+        Folders.Builder own = everLogged ? history.save() : Folders.newBuilder();
         return own.addAllHeard(witness.all()).build();
     }
 
@@ -87,13 +98,14 @@ final class OldCopies {
     void begin(Starts starts) {
         if (start == 0) {
             start = starts.own().getNumber();
+            knownStarts = starts::all;
             volunteerUntil = context.now() + VOLUNTEER_MILLIS;
             if (startedEmpty) {
-                history.beginAnew(newId(), 0);
+                history.beginAnew(newId(), start, 0);
             }
             history.add(start, replayedBatches);
             replicas.noteCaught(context.self(), isCaught());
-            shownId = history.id();
+            shown = history.identity();
         }
     }
 
@@ -107,7 +119,10 @@ final class OldCopies {
         }
         if (context.now() >= noteAt) {
             noteAt = context.now() + NOTE_MILLIS;
-            replacesOthers = replacesOthers || (startedEmpty && isProvenEverywhere());
+            if (history.isFilling() && isProvenEverywhere()) {
+                history.noteFilled();
+                logHistory();
+            }
             if (history.isUnproven()
                     && replicas.all().stream()
                             .anyMatch(replica -> replica.raft().isProven())) {
@@ -123,7 +138,10 @@ final class OldCopies {
         int[] groups = IntStream.range(Groups.ORACLE, context.layout.buckets())
                 .filter(group -> context.layout.replicas(group).contains(context.self()))
                 .toArray();
-        return groups.length > 0 && IntStream.of(groups).allMatch(this::isProven);
+        return groups.length > 0
+                && IntStream.of(groups).allMatch(this::isProven)
+                // The table of an old copy may lack some of the node's groups.
+                && (startedEmpty || replicas.fullDisks.areAllRefilled());
     }
 
     private boolean isProven(int group) {
@@ -160,6 +178,7 @@ final class OldCopies {
         }
         if (frame.hasFolder()) {
             replicas.noteCaught(frame.getFrom(), frame.getFolder().getCaught());
+            brief(connection, frame);
         }
         Footprint question = witness.hear(frame);
         if (question != null && !frame.getFolder().getAnswers()) {
@@ -169,6 +188,19 @@ final class OldCopies {
                     Frame.newBuilder().setFolder(FolderWord.newBuilder().setAsks(question)));
         }
         return !witness.doubts(frame.getFrom()) && !frame.getFolder().getAnswers();
+    }
+
+    /** A folder that an earlier start has used may be an old copy, which has forgotten that some process was overtaken. */
+    private void brief(long connection, Frame frame) {
+        Briefing last = briefings.get(frame.getFrom());
+        FolderWord word = frame.getFolder();
+        boolean isUsed = word.getFound() > 0 || word.getCaught() || word.getId() == 0;
+        if (isUsed
+                && frame.getStart() != 0
+                && (last == null || last.start != frame.getStart() || last.connection != connection)) {
+            briefings.put(frame.getFrom(), new Briefing(frame.getStart(), connection));
+            reply(connection, frame, Frame.newBuilder().addAllStarts(knownStarts.get()));
+        }
     }
 
     boolean isCaught() {
@@ -187,7 +219,7 @@ final class OldCopies {
 
     private void answer(long connection, Frame frame) {
         Footprint asked = frame.getFolder().getAsks();
-        if (shownId != history.id() || asked.getNode() != context.self()) {
+        if (shown.getId() != history.id() || asked.getNode() != context.self()) {
             return;
         }
         if (history.lacks(asked, context.log.durableSequence())) {
@@ -206,13 +238,13 @@ final class OldCopies {
         context.count(Counter.OLD_COPIES_CAUGHT);
         replicas.countAsEmptied();
         replicas.noteCaught(context.self(), true);
-        history.beginAnew(newId(), accuser);
+        history.beginAnew(newId(), start, accuser);
         history.add(start, context.log.durableSequence());
         LOG.warn("This node's {}", verdict());
         logHistory();
         context.log.afterSync(() -> {
             context.outbox.dropRaft();
-            shownId = history.id();
+            shown = history.identity();
         });
     }
 
@@ -228,9 +260,8 @@ final class OldCopies {
     }
 
     private FolderWord.Builder word() {
-        return FolderWord.newBuilder()
-                .setId(shownId)
-                .setReplaces(replacesOthers)
+        return shown.toBuilder()
+                .setFilled(history.filled())
                 .setCaught(isCaught())
                 .setFound(replayedBatches)
                 .setBatch(durable ? context.log.durableSequence() : 0);

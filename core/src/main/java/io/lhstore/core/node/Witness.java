@@ -3,8 +3,6 @@ package io.lhstore.core.node;
 import io.lhstore.protocol.wire.FolderWord;
 import io.lhstore.protocol.wire.Footprint;
 import io.lhstore.protocol.wire.Frame;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -26,8 +24,8 @@ final class Witness {
     /** By node: what it has yet to say that it holds. */
     private final Int2ObjectMap<Footprint> doubts = new Int2ObjectOpenHashMap<>();
 
-    /** By node: the last start whose folder has replaced the others. */
-    private final Int2LongMap replacers = new Int2LongOpenHashMap();
+    /** By node: the folder that was filled last. Those that began before that are old, heard or not. */
+    private final Int2ObjectMap<Footprint> replacements = new Int2ObjectOpenHashMap<>();
 
     /** Returns what the sender should be asked about, if anything. */
     @Nullable
@@ -38,6 +36,16 @@ final class Witness {
         }
         FolderWord word = frame.getFolder();
         Footprint last = heard.get(key(node, word.getId()));
+        Footprint replacement = replacements.getOrDefault(node, Footprint.getDefaultInstance());
+        if (frame.getStart() < replacement.getFilled()) {
+            forgetReplacements(node);
+        } else if (word.getId() != replacement.getFolder() && word.getBegan() < replacement.getFilled()) {
+            last = Footprint.newBuilder()
+                    .setNode(node)
+                    .setFolder(word.getId())
+                    .setBatch(GIVEN_UP)
+                    .build();
+        }
         boolean sameStart = last != null && last.getStart() == frame.getStart();
         if (last != null && (last.getBatch() == GIVEN_UP || !(sameStart || covers(word.getHolds(), last)))) {
             doubts.put(node, last);
@@ -45,9 +53,6 @@ final class Witness {
         }
         if (doubts.remove(node) == null && last == null && word.getBatch() > 0) {
             forgetCaught(node, frame.getStart());
-        }
-        if (word.getReplaces() && replacers.put(node, frame.getStart()) != frame.getStart()) {
-            change(other -> other.getNode() == node && other.getFolder() != word.getId(), GIVEN_UP);
         }
         if (last != null && sameStart && word.getBatch() <= last.getBatch()) {
             // Only the sender can tell a late frame from a machine that was rolled back with its memory.
@@ -60,9 +65,18 @@ final class Witness {
                     .setStart(frame.getStart())
                     .setBatch(word.getBatch())
                     .setFound(word.getFound())
+                    .setFilled(word.getFilled())
                     .build());
         }
         return null;
+    }
+
+    /** So low a start is admitted only if a recovery has given that id to another node. */
+    private void forgetReplacements(int node) {
+        replacements.remove(node);
+        all().stream()
+                .filter(last -> last.getNode() == node)
+                .forEach(last -> note(last.toBuilder().clearFilled().build()));
     }
 
     /** A start that names a second folder has been caught by somebody else. What it said must not tell against the true disk. */
@@ -102,6 +116,12 @@ final class Witness {
 
     void restore(Footprint footprint) {
         heard.put(key(footprint.getNode(), footprint.getFolder()), footprint);
+        if (footprint.getFilled()
+                > replacements
+                        .getOrDefault(footprint.getNode(), Footprint.getDefaultInstance())
+                        .getFilled()) {
+            replacements.put(footprint.getNode(), footprint);
+        }
     }
 
     private void note(Footprint footprint) {

@@ -40,7 +40,8 @@ public final class DiskLoss {
     /** In half of the runs no node can tell a copy's age, so that the restart rule alone must hold. */
     public void beginCopying() {
         if (dice.nextBoolean()) {
-            FolderWord unknown = FolderWord.newBuilder().setId(-1).build();
+            FolderWord unknown =
+                    FolderWord.newBuilder().setId(-1).setBegan(Long.MAX_VALUE).build();
             cluster.wires.tap((_, _, frame) ->
                     frame.hasFolder() ? frame.toBuilder().setFolder(unknown).build() : frame);
         }
