@@ -46,6 +46,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -500,11 +501,17 @@ class StandbyFaultsTest extends Script {
                 standby.hosts().getFirst(),
                 AdminRequest.newBuilder()
                         .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(keptMillis)));
+        IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.CONTROL));
+        eventually(
+                "clean-up will outlive the loss",
+                () -> Stream.of(Groups.CONTROL, Groups.ORACLE)
+                        .allMatch(
+                                group -> standby.layout.replicas(group).stream().allMatch(id -> id > 3)));
         sites.start();
         sites.awaitCaughtUp();
         seconds(30);
         Host leader = standby.leader(0).orElseThrow();
-        List<Host> lost = new ArrayList<>(standby.hosts());
+        List<Host> lost = new ArrayList<>(standby.hosts().subList(0, 3));
         Host survivor = lost.remove(lost.getLast().equals(leader) ? 0 : 2);
         Hold<RaftMessage> news = new Hold<>(
                         standby.wires, RaftMessage.class, sent -> sent.getGroup() == 0 && sent.getEntriesCount() > 0)
@@ -517,12 +524,9 @@ class StandbyFaultsTest extends Script {
         lost.forEach(Host::destroy);
         news.stopCatching();
         copies.stopCatching();
-        seconds(60);
+        seconds(200);
         new Rescuer(standby).recover();
         lost.forEach(_ -> standby.add(Member.Role.ANY));
-        askStandby(Request.newBuilder()
-                .setAdmin(
-                        AdminRequest.newBuilder().setHold(HoldOrder.newBuilder().setName("recovery"))));
         seconds(60);
         sites.beginPromotion();
         eventually("it is promoted", () -> sites.job().getState() == ClusterJob.State.DONE);
