@@ -11,19 +11,19 @@
 
 **Fix.**
 
-1. A promotion waits for the recovery's end, and goes back to the last snapshot that all buckets have. So that this is still there, a standby's fence stands while a bucket is silent, and after its recovery.
-   It does rise if disks are nearly full, or the bucket only waits for room. `promote --after` is refused, since it promises to lose nothing.
+1. A promotion waits for the recovery's end, and goes back to the last snapshot that all buckets have. A standby keeps a retention time before its last snapshot, and its fence now stands after a recovery.
+   `promote --after` is refused, since it promises to lose nothing.
 2. A node's own clean-up stays at the kept snapshot while it has a replica that has not settled. It logs how far it has cleaned up, and a bucket goes by that.
 
 | also weighed | why not |
 |---|---|
 | Refuse the promotion | The source may be gone, and the standby the only copy. |
-| Always keep a retention time before the last snapshot | A full standby would never get that room back. |
+| Stop the fence as soon as a bucket is silent | Built first. Its plant was not caught, since a stalled standby's retention time stands still anyway. |
 | Trust that all nodes have kept the snapshot | Built first. One that gets the replica later has not, and would take each missing version for a deletion. |
 
 **What is left.** If the survivor was behind by more than the retention time, or is behind the kept snapshot of a promotion that others have served, no snapshot is whole. That is [half a transaction](../beyond-any-fix.md#half-a-transaction), and `promote` or `recover` says so.
 A bucket also keeps its part of the next snapshot if a new replica takes over before the survivor has taken it back. The observers are those of the later snapshot, and a backfill that ended between the two is not resumed.
 
-**Test.** In `StandbyFaultsTest`, `itTakesBackItsPartOfALaterSnapshotThoughCleanUpHasPassedThat` and the two after it, with four plants.
+**Test.** In `StandbyFaultsTest`, `itTakesBackItsPartOfALaterSnapshotThoughCleanUpHasPassedThat` and the two after it, with three plants.
 
-**Cost.** Such a promotion drops the commits between the two snapshots from the sound buckets too, and the source's feed may no longer list them. Values that were deleted in the last retention time stay on the disks while clean-up waits. One field in the log and the checkpoint.
+**Cost.** Such a promotion drops the commits between the two snapshots from the sound buckets too, and the source's feed may no longer list them. A recovered standby cleans up nothing until it is promoted or abandoned. One field in the log and the checkpoint.

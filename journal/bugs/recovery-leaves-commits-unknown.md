@@ -12,4 +12,7 @@ and Java's `Commit.decide` takes the `Voided` answer as unknown. The [wire forma
 But the start may come from an oracle that was given up, and the primary knows a transaction only by its start. That this answer is always about
 the right transaction, at every stage of a recovery, was not shown. Unknown is never wrong, so it stays.
 
+By reasoning, it is unsafe if the oracle was rebuilt: two oracles can give one start to two transactions with the same primary. `store.outcome` has that risk too, which nobody has reproduced.
+It is safe if the oracle was kept. So a fix would have each generation say so, and both clients ask only then.
+
 **Test.** `GenerationFaultsTest.aCommitInFlightOnASoundBucketLearnsItsOutcome`, expected to fail. Python has no test of it.

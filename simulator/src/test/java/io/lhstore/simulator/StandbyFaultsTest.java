@@ -524,7 +524,7 @@ class StandbyFaultsTest extends Script {
         lost.forEach(Host::destroy);
         news.stopCatching();
         copies.stopCatching();
-        seconds(200);
+        seconds(90);
         new Rescuer(standby).recover();
         lost.forEach(_ -> standby.add(Member.Role.ANY));
         seconds(60);

@@ -231,7 +231,7 @@ public final class Controller {
             place();
         }
         safePoint.hearCollectable(collectable.beside(Pins.oldest(holds.all(), jobs.all())));
-        safePoint.advance(plan, now, roster::isShortOfRoom);
+        safePoint.advance(plan, now);
         feeds.dropIf(jobs::hasLeft);
         feeds.review(clock.wallMillis(), clock.steadyMillis(), roster::isShortOfRoom);
         holdups.review(isOracleSilent(), oracleWaits, clock.lacksWitness() && hasAnythingToExpire());

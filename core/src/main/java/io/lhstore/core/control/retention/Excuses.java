@@ -46,10 +46,6 @@ public final class Excuses {
         return excusal.getBucketsList().stream().mapToInt(Excusal.Bucket::getNumber);
     }
 
-    IntStream stillSilent() {
-        return buckets().filter(bucket -> !heard.get(bucket));
-    }
-
     void hear(int bucket) {
         heard.set(bucket);
     }

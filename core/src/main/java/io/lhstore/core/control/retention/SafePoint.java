@@ -8,7 +8,6 @@ import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.GroupFact;
 import io.lhstore.protocol.wire.Placement;
 import java.util.BitSet;
-import java.util.function.BooleanSupplier;
 
 /** Advances the safe point in two steps: a fence is raised, and becomes safe once the whole hash space is clean at it. */
 public final class SafePoint {
@@ -22,7 +21,6 @@ public final class SafePoint {
     /** The table's buckets, at the table's levels, that are clean at the fence or excused. They never overlap. */
     private final BitSet clean = new BitSet();
 
-    private final BitSet waitsForRoom = new BitSet();
     private int cleanCount;
     private long fence;
     private long safe;
@@ -53,7 +51,6 @@ public final class SafePoint {
 
     /** A fact from a deeper level than the table's speaks for only a part of the entry's range. */
     public void hear(GroupFact fact, Placement placement) {
-        waitsForRoom.set(fact.getGroup(), fact.getWaitsForRoom());
         // Such a leader can't become clean, and the room that it waits for may come only from clean-up.
         if (!fact.getWaitsForRoom()) {
             excuses.hear(fact.getGroup());
@@ -76,7 +73,7 @@ public final class SafePoint {
         }
     }
 
-    public void advance(Plan plan, long now, BooleanSupplier isShortOfRoom) {
+    public void advance(Plan plan, long now) {
         if (safe < fence && excuses.excuseSilent(plan.extent(), plan::find, clean, safe, now)) {
             excuses.buckets().forEach(this::mark);
         }
@@ -84,10 +81,11 @@ public final class SafePoint {
             safe = fence;
             excuses.roundEnded();
         }
+        // A recovered standby's promotion may have to go back to an earlier snapshot.
         if (safe == fence
                 && collectable > fence
                 && now - raisedAt >= roundMillis()
-                && (!standbyMayGoBack() || isShortOfRoom.getAsBoolean())) {
+                && !StandbyPlans.isRecovered(layout)) {
             fence = collectable;
             raisedAt = now;
             clean.clear();
@@ -95,16 +93,6 @@ public final class SafePoint {
             excuses.recallHeard();
             excuses.buckets().forEach(this::mark);
         }
-    }
-
-    /**
-     * A lost bucket's survivor may have only an earlier snapshot, which a promotion then needs of all. The standby
-     * completes no other meanwhile, so old versions don't pile up.
-     */
-    private boolean standbyMayGoBack() {
-        return StandbyPlans.isRecovered(layout)
-                || (StandbyPlans.shown(layout.jobs()) != 0
-                        && !excuses.stillSilent().allMatch(waitsForRoom::get));
     }
 
     /** The first bucket from this one on that is not known to be clean at the fence. */
