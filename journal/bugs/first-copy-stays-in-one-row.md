@@ -16,5 +16,5 @@ But the listing then leaves the row within 40 ms, and the first copy is whole at
 
 **Cost.** A page of notifications may take 250 ms longer. Pages of keys can chase a row in the same way. They did not here, since a key has several rows of notifications.
 
-**Still open.** Seed 1000000005015 at a9fcb447, one of 150 with two sites, fails alike in a later round. For its last 80 s one bucket pages through a single row's shelved notifications, about three pages a second.
-The last answer was empty. Whether it would have caught up, and whether real pages are ever that short, was not found out.
+**A later seed.** 1000000005015 at a9fcb447 chased a row in a later round, for its last 80 s. With 100 rows a read from 125 s on, and not seven, it had caught up at 155 s.
+Real reads pass thousands of rows, so nothing was changed. A row that grows faster than its disk can read it would still hold a listing up, [as it does one of keys](listing-chases-appends.md).

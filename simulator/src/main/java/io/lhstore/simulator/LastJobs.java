@@ -2,7 +2,6 @@ package io.lhstore.simulator;
 
 import static io.lhstore.simulator.world.World.SECOND;
 
-import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
@@ -15,7 +14,8 @@ import java.util.Set;
 
 /** Waits for the jobs that clients have begun. Each call has a timeout, but a job may have many calls. */
 final class LastJobs implements Wires.Tap {
-    private record Page(long timestamp, ByteString from) {}
+    /** A page that is asked for again keeps its id. */
+    private record Page(int client, long id) {}
 
     private final Cluster cluster;
     private final long began;
@@ -48,7 +48,7 @@ final class LastJobs implements Wires.Tap {
             if (from.endpoint() instanceof Client
                     && (request.hasScan() || request.hasChanges())
                     && request.getScan().getPrefix().isEmpty()
-                    && pages.add(new Page(request.getTimestamp(), request.getKey()))) {
+                    && pages.add(new Page(from.number(), request.getId()))) {
                 pagedAt = cluster.world.now();
             }
         }

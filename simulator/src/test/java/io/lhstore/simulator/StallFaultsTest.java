@@ -8,12 +8,14 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.cluster.Slowness;
 import io.lhstore.simulator.world.Host;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +71,43 @@ class StallFaultsTest extends Script {
         boolean isDamaged = damaged.disk().rows().isDamagedIn(all);
         speedUps.forEach(Runnable::run);
         assertThat(isDamaged).isFalse();
+    }
+
+    @Test
+    void aBusyBucketDoesNotKeepAnotherOffACongestedDisk() {
+        int buckets = 8;
+        controlNodes = 3;
+        settings = settings.with(Setting.BACKLOG_BYTES, 1024);
+        start(3, buckets);
+        Host leader = leader(0);
+        Host congested = followers(0).getLast();
+        int busy = IntStream.range(1, buckets)
+                .filter(bucket -> leader(bucket).equals(leader))
+                .findFirst()
+                .orElseThrow();
+        Hold<RaftMessage> entries =
+                hold(RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() > 0);
+        // Bucket 0 needs that disk, and its entries always come just after a large one.
+        cluster.wires.tap((from, to, frame) -> {
+            if (!to.equals(congested.port())
+                    || frame.getRaftList().stream().allMatch(message -> message.getSerializedSize() < 3000)) {
+                return frame;
+            }
+            Frame.Builder both = frame.toBuilder();
+            entries.caught.stream()
+                    .filter(each -> each.from().equals(from) && each.to().equals(to))
+                    .forEach(each -> both.addRaft(each.message()));
+            entries.caught.clear();
+            return both.build();
+        });
+        CompletableFuture<Long> commit = write(client(), "v", keyIn(0, buckets, "k"));
+        while (!commit.isDone()) {
+            put(keyIn(busy, buckets, "k"), world.now() + "v".repeat(3000));
+            world.run(100 * MILLI);
+        }
+        entries.release();
+
+        assertThat(commit).isCompleted();
     }
 
     @ParameterizedTest

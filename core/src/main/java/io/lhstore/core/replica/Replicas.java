@@ -68,7 +68,7 @@ public final class Replicas {
     private final SnapshotReceiver receiver;
     private final Tails tails;
     private final Period heartbeat;
-    private final long backlogLimit;
+    private final Congestion congestion;
 
     private final List<Replica> all = new ArrayList<>();
     private final Int2ObjectMap<Replica> byGroup = new Int2ObjectOpenHashMap<>();
@@ -105,7 +105,7 @@ public final class Replicas {
         fullDisks = new FullDisks(context, this);
         lastForwards = new LastForwards(context, this);
         heartbeat = context.every(Setting.HEARTBEAT_MILLIS);
-        backlogLimit = 2 * context.settings.get(Setting.BACKLOG_BYTES);
+        congestion = new Congestion(context);
     }
 
     /** Tombstones included, oldest first. */
@@ -206,8 +206,7 @@ public final class Replicas {
             // The candidate must know this node's pace, though an old configuration here may not have it.
             beats.share(from);
         }
-        // A disk that can't keep up slows its groups down: the leader sends these entries again.
-        boolean congested = message.getEntriesCount() > 0 && context.backlogBytes() > backlogLimit;
+        boolean congested = message.getEntriesCount() > 0 && congestion.dropsEntriesOf(message.getGroup());
         if (!congested && message.getGroup() >= Groups.ORACLE) {
             Replica replica = encounter(message.getGroup());
             replica.receive(from, message);
