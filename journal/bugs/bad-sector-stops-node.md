@@ -10,6 +10,8 @@
 
 **Test.** `FailingDeviceTest`, `DataFolderTest.noBitOfTheFormatFileMatters` and `DamagedRowsTest.noBitOfATableCostsMoreThanAMend` failed without the fix.
 
+A model tester then found that a bad sector in `rows/IDENTITY`, or in both pages of a small table, failed every start. A start now deletes that file, which RocksDB writes anew, and another file can show that the device works.
+
 **Cost.** The first read of a bad sector takes a second more. Each salvage reads its table once more, and each start the end of every table. The tests need gcc.
 
 **Not covered.** A node still stops at sectors of a table, a checkpoint or the log that no parity rebuilds: going on [lost data](passing-fault-erases-all-copies.md). `FailingDeviceTest.aNodeGoesOnBesideATableThatItCannotRead` is expected to fail.

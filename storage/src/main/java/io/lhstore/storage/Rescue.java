@@ -22,6 +22,7 @@ import io.lhstore.storage.rocks.State;
 import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.salvage.LostKeys;
+import io.lhstore.storage.salvage.SavedHoles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -105,6 +106,9 @@ public final class Rescue {
             reader.doubt("the tables can't be compared with the log (" + e.getMessage() + ")");
         }
         try {
+            if (SavedHoles.areForgotten(contents, versions.read(State.PROGRESS))) {
+                reader.doubt("the tables are older than the last mend");
+            }
             return new Holes(HoleLedger.decode(versions.read(State.HOLES)));
         } catch (RocksDBException e) {
             reader.doubt("the list of keys that were damaged earlier is unreadable");

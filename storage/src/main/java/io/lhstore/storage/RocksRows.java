@@ -38,6 +38,7 @@ import io.lhstore.storage.rows.Staging;
 import io.lhstore.storage.rows.ValueSalvage;
 import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.salvage.HoleLedger;
+import io.lhstore.storage.salvage.SavedHoles;
 import io.lhstore.storage.salvage.TableSalvage;
 import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
@@ -114,6 +115,10 @@ final class RocksRows implements Rows, AutoCloseable {
         ledger = new HoleLedger(State.HOLES.read(database), State.PROGRESS.read(database));
         CheckpointFiles checkpoints;
         try {
+            if (SavedHoles.areForgotten(folder, State.PROGRESS.read(database))) {
+                throw new DamagedException(
+                        folder.resolve(INDEX).toString(), "has gone back to before some keys were mended");
+            }
             tables = new TableSalvage(folder.resolve(INDEX), disk, ledger);
             kept = new KeptFiles(folder.resolve("kept"));
             checkpoints = new CheckpointFiles(folder.resolve(CHECKPOINTS), database, disk);
@@ -362,7 +367,11 @@ final class RocksRows implements Rows, AutoCloseable {
     @Override
     public synchronized void collect(long safePoint) {
         tend(() -> {
-            tables.handOver(writer::flush);
+            tables.handOver(() -> {
+                long stamp = writer.skipStamp();
+                writer.flush();
+                return stamp;
+            });
             values.salvageSuspects();
             burials.finish();
             raiseFloor(safePoint);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Hole;
@@ -249,6 +250,38 @@ class DamagedRowsTest {
         assertThat(files(table.getFileName() + ".parity")).isEmpty();
         mend();
         assertWhole();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aManifestThatLosesAMendDoesNotMakeKeysAbsent(boolean hasItsCopy) throws IOException {
+        Path table = writeTwoTables();
+        restart();
+        Path manifest = path.resolve(
+                "current/rows",
+                Files.readString(path.resolve("current/rows/CURRENT")).strip());
+        long before = Files.size(manifest);
+        FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
+        assertThat(refusedKeys()).isNotEmpty();
+        Map<Path, byte[]> tables = new HashMap<>();
+        for (Path file : files(".sst")) {
+            tables.put(file, Files.readAllBytes(file));
+        }
+        mend();
+        rows.collect(1);
+        folder.close();
+        FaultyDisk.truncate(manifest, before + 3);
+        if (hasItsCopy) {
+            restart();
+            assertWhole();
+            return;
+        }
+        // As if no compaction had followed, whose missing tables would be noticed.
+        for (Map.Entry<Path, byte[]> file : tables.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        Files.delete(Path.of(manifest.toString().replace("MANIFEST", "COPY")));
+        assertThatThrownBy(this::restart).isInstanceOf(DamagedException.class);
     }
 
     @Test

@@ -130,6 +130,10 @@ class FailingDeviceTest {
             }
             spoil(node.largest("LOG_END"), 1);
             spoil(node.largest(".segment"), 5);
+            // RocksDB's own read of this one passes the preloaded library by, so it must fail in another way.
+            Path identity = node.largest("IDENTITY");
+            Files.delete(identity);
+            Files.createDirectory(identity);
             node.restart().label(7);
             assertThat(node.refused()).isEmpty();
         }),

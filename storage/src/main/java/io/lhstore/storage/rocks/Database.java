@@ -123,6 +123,8 @@ public final class Database {
             ManifestCopy.mend(folder);
             Manifest.check(folder);
             TableVersions.mend(folder);
+            // RocksDB writes it anew if it is missing, but stops if it is unreadable.
+            Files.deleteIfExists(folder.resolve("IDENTITY"));
         }
         try {
             tuning = new Tuning(memoryBytes, disk.totalBytes(), create ? 0 : Disk.bytesIn(folder));

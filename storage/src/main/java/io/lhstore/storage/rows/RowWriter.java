@@ -388,7 +388,7 @@ public final class RowWriter {
     }
 
     /** A stamp that no change has. All later ones are above it, also after a crash once this is flushed. */
-    synchronized long skipStamp() {
+    public synchronized long skipStamp() {
         return nextStamp(0);
     }
 

@@ -154,14 +154,22 @@ public final class TableSalvage {
         }
     }
 
-    /** Runs the flush if there are holes that only the file makes durable, and then deletes that. */
-    public void handOver(Database.Action flush) throws RocksDBException {
+    /**
+     * Runs the flush if there are holes that only the file makes durable, and then deletes that.
+     *
+     * @param flush gives a stamp that no earlier flush has reached
+     */
+    public void handOver(Database.Call<Long> flush) throws RocksDBException {
         List<Span> before;
         synchronized (this) {
             before = unflushed;
         }
         if (!before.isEmpty()) {
-            flush.run();
+            try {
+                SavedHoles.mark(folder.resolveSibling("."), flush.call(), disk);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
             synchronized (this) {
                 write(unflushed.subList(before.size(), unflushed.size()));
             }
