@@ -144,7 +144,7 @@ class LargeMendsTest extends Script {
         seconds(1);
         List<RowChange> before = contents(leader);
         dead.crash();
-        assertThat(rows(leader).holes().list()).containsExactly(new Hole(SPAN, first.commit()));
+        assertThat(rows(leader).holes().list()).containsExactly(Hole.ofValue(first.key(), first.commit()));
         reconnect.run();
         questions.stopCatching();
         assertIsMendedTo(leader, before);

@@ -59,18 +59,28 @@ class LostRowsTest extends SweepScript {
         assertBecomesReadable(key, 0);
     }
 
-    @KnownIssue(READABLE)
+    @Test
     void aVersionBeforeALostOneStaysReadable() {
         start(3, 1);
         store("first", keys("site", 1));
+        long between = timestamp();
         store("second", keys("site", 1));
         seconds(1);
         ByteString key = leader(0).disk().rows().keys().getFirst();
-        long second = leader(0).disk().rows().read(key, Long.MAX_VALUE).commit();
-        long first = leader(0).disk().rows().read(key, second).commit();
+        RowChange.Version first = leader(0).disk().rows().read(key, between);
         // With this seed, the newest value goes.
         cluster.hosts().forEach(host -> host.disk().rows().rot(Span.of(key), 2));
-        assertBecomesReadable(key, first);
+        cluster.hosts().forEach(host -> host.disk().rows().scrub());
+        seconds(20);
+        restartEmpty(followers(0).getFirst());
+        seconds(20);
+
+        String name = keys("site", 1).getFirst();
+        assertThat(send(getAt(name, between)).getValue()).isEqualTo(first.value());
+        assertThat(await(ask(leader(0), getAt(name, timestamp()))).getDetail()).contains("sound copy");
+        assertThat(cluster.hosts())
+                .allMatch(host -> first.equals(host.disk().rows().read(key, between)));
+        giveUp(Range.ALL);
     }
 
     private static void lose(Host host, int row, RowChange.Hole hole) {

@@ -112,7 +112,8 @@ final class RocksRows implements Rows, AutoCloseable {
         Clears clears = new Clears(State.CLEARS.read(database));
         sample = new SizeSample(State.SAMPLE.read(database), State.DELETED.read(database));
         floor = NativeLibrary.historyFloor(database.rocks, database.versions);
-        ledger = new HoleLedger(State.HOLES.read(database), State.PROGRESS.read(database));
+        ledger = new HoleLedger(
+                State.HOLES.read(database), State.HOLES_SINCE.read(database), State.PROGRESS.read(database));
         CheckpointFiles checkpoints;
         try {
             if (SavedHoles.areForgotten(folder, State.PROGRESS.read(database))) {
@@ -238,7 +239,7 @@ final class RocksRows implements Rows, AutoCloseable {
         HoleLedger.Moment began = ledger.now();
         Version version = database.call(() -> Optional.ofNullable(reader.read(reader.newest(key), before)))
                 .orElse(null);
-        ledger.since(began).check(key, version == null ? 0 : version.commit());
+        ledger.since(began).checkRead(key, before, version);
         return version;
     }
 

@@ -508,7 +508,7 @@ class DamagedRowsTest {
         assertThat(refusedKeys()).containsExactly(keyOf(7));
         rows.collect(5);
         restart();
-        assertThat(rows.holes().list()).containsExactly(new Hole(Span.of(keyOf(7)), 10));
+        assertThat(rows.holes().list()).containsExactly(Hole.ofValue(keyOf(7), 10));
 
         assertThat(rows.outcome(keyOf(7), newest.get(keyOf(7)).start())).isEqualTo(10);
         assertThat(rows.conflicts(keyOf(7), 11)).isFalse();
@@ -516,6 +516,27 @@ class DamagedRowsTest {
         assertThat(refusedKeys()).isEmpty();
         assertThatThrownBy(() -> rows.read(keyOf(7), 15)).isInstanceOf(HoleException.class);
         collectUntil(1 << 20, () -> rows.holes().isEmpty());
+    }
+
+    @Test
+    void onlyTheReadsThatNeedABadValueAreRefused() throws Exception {
+        ByteString key = keyOf(7);
+        List<Version> versions = IntStream.rangeClosed(1, 3)
+                .mapToObj(i -> version(key, 10L * i, noise(2000)))
+                .toList();
+        write(versions);
+        rows.flush();
+        flipBitIn(versions.get(1));
+        flipBitIn(versions.get(2));
+        for (int start = 0; start < 2; start++) {
+            assertThatThrownBy(() -> rows.read(key, 31)).isInstanceOf(HoleException.class);
+            assertThat(drain(rows.export(Range.ALL)))
+                    .containsExactly(versions.getFirst(), new Hole(Span.of(key), 20, 30));
+            assertThatThrownBy(() -> rows.read(key, 21)).isInstanceOf(HoleException.class);
+            assertThat(rows.read(key, 20)).isEqualTo(versions.getFirst());
+            rows.collect(5);
+            restart();
+        }
     }
 
     /** In the value, and in the record's lengths. */
@@ -532,7 +553,7 @@ class DamagedRowsTest {
             write(List.of(version(keyOf(0), commit, "time passes")));
             rows.collect(commit);
         }
-        assertThat(rows.holes().list()).containsExactly(new Hole(Span.of(keyOf(7)), 10));
+        assertThat(rows.holes().list()).containsExactly(Hole.ofValue(keyOf(7), 10));
         assertThat(refusedKeys()).containsExactly(keyOf(7));
     }
 

@@ -20,18 +20,18 @@ public record Holes(List<Hole> list) {
         return list.isEmpty();
     }
 
-    /** Where two overlap, the one that reaches later counts. */
+    /** Where two overlap, what either lacks is missing. */
     public Holes with(Hole added) {
         List<Hole> pieces = new ArrayList<>();
         Span rest = added.span();
         for (Hole known : within(added.span())) {
-            if (known.through() >= added.through()) {
-                pieces.add(new Hole(rest.endingAt(known.span().from()), added.through()));
-                pieces.add(known);
+            if (known.through() >= added.through() || known.since() < added.since()) {
+                pieces.add(added.in(rest.endingAt(known.span().from())));
+                pieces.add(known.and(added));
                 rest = rest.startingAt(known.span().to());
             }
         }
-        pieces.add(new Hole(rest, added.through()));
+        pieces.add(added.in(rest));
         return replace(added.span(), pieces);
     }
 
@@ -41,9 +41,9 @@ public record Holes(List<Hole> list) {
 
     private Holes replace(Span span, List<Hole> pieces) {
         List<Hole> all = new ArrayList<>();
-        list.forEach(hole -> all.add(new Hole(hole.span().endingAt(span.from()), hole.through())));
+        list.forEach(hole -> all.add(hole.in(hole.span().endingAt(span.from()))));
         all.addAll(pieces);
-        list.forEach(hole -> all.add(new Hole(hole.span().startingAt(span.to()), hole.through())));
+        list.forEach(hole -> all.add(hole.in(hole.span().startingAt(span.to()))));
         return new Holes(all.stream().filter(hole -> !hole.span().isEmpty()).toList());
     }
 
@@ -55,7 +55,7 @@ public record Holes(List<Hole> list) {
             if (common.isEmpty()) {
                 break;
             }
-            found.add(new Hole(common, list.get(i).through()));
+            found.add(list.get(i).in(common));
         }
         return found;
     }
@@ -81,6 +81,20 @@ public record Holes(List<Hole> list) {
         }
     }
 
+    /** Throws a {@link HoleException} if a read before that time may have missed a later version than it has found. */
+    public void checkRead(ByteString key, long before, RowChange.@Nullable Version found) {
+        Hole hole = at(key);
+        if (hole != null && before > hole.since()) {
+            check(key, found == null ? 0 : found.commit());
+        }
+    }
+
+    /** Whether that version may be missing. */
+    public boolean cover(ByteString key, long commit) {
+        Hole hole = at(key);
+        return hole != null && hole.since() <= commit && commit <= hole.through();
+    }
+
     /**
      * Throws a {@link HoleException} if the page may lack a key, or have a wrong version of one.
      *
@@ -97,6 +111,7 @@ public record Holes(List<Hole> list) {
                 return;
             }
             boolean isHarmless = query.since() > hole.through()
+                    || query.before() <= hole.since()
                     || (hole.span().isOneKey()
                             && (!query.wanted().test(key) || commits.applyAsLong(key) > hole.through()));
             if (!isHarmless) {

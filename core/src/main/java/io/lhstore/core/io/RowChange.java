@@ -30,8 +30,27 @@ public sealed interface RowChange {
     /**
      * In this span, versions that committed and markers that started up to that timestamp may be missing, and older
      * versions may show in their place. A clear or a mend of the span ends it.
+     *
+     * @param since no version that committed before this is missing
      */
-    record Hole(Span span, long through) implements RowChange {}
+    record Hole(Span span, long since, long through) implements RowChange {
+        public Hole(Span span, long through) {
+            this(span, 0, through);
+        }
+
+        public static Hole ofValue(ByteString key, long commit) {
+            return new Hole(Span.of(key), commit, commit);
+        }
+
+        public Hole in(Span other) {
+            return new Hole(other, since, through);
+        }
+
+        /** In this one's span, with the times of both. */
+        public Hole and(Hole other) {
+            return new Hole(span, Math.min(since, other.since), Math.max(through, other.through));
+        }
+    }
 
     /**
      * Replaces all versions and holes in the span by these versions and holes, and adds these markers. No read sees a part

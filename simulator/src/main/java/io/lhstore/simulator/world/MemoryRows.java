@@ -276,7 +276,7 @@ public final class MemoryRows implements Rows {
     public @Nullable Version read(ByteString key, long before) {
         notice(span -> span.contains(key));
         Version version = history(key).read(before);
-        holes.check(key, version == null ? 0 : version.commit());
+        holes.checkRead(key, before, version);
         return version;
     }
 

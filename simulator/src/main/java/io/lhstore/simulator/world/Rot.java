@@ -85,7 +85,7 @@ final class Rot {
             Version lost = left.remove(random.nextBoolean() ? 0 : random.nextInt(left.size()));
             keys.put(span.from(), history.withVersions(left));
             valueless.merge(span.from(), lost, (one, other) -> one.commit() > other.commit() ? one : other);
-            return new Hole(span, lost.commit());
+            return Hole.ofValue(lost.key(), lost.commit());
         }
         valueless.subMap(span.from(), span.to()).clear();
         keys.subMap(span.from(), span.to())

@@ -31,6 +31,8 @@ public enum State {
     BURIAL,
     /** See {@code HoleLedger}. */
     HOLES,
+    /** The first timestamp of each of those, unless an older lhstore wrote them. */
+    HOLES_SINCE,
     /** See {@code VersionReader#mended}. */
     MENDED,
     /** See {@code Sectors}. */

@@ -183,7 +183,7 @@ public final class RangeExport implements Rows.Export {
                 commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : stored.load(values);
         if (change != null) {
             chunk.add(change, stored.key);
-        } else if (pinned.holes().holes().isWholeFrom(stored.key, stored.commit())) {
+        } else if (!pinned.holes().holes().cover(stored.key, stored.commit())) {
             reader.noteLost(stored);
         }
     }

@@ -236,7 +236,7 @@ public final class RowWriter {
         List<Hole> left = new ArrayList<>();
         for (RowChange row : rows) {
             if (row instanceof Hole hole) {
-                left.add(new Hole(hole.span().within(span), hole.through()));
+                left.add(hole.in(hole.span().within(span)));
             } else if (RowChunks.isIn(span, row)) {
                 write(row);
             }
@@ -465,7 +465,7 @@ public final class RowWriter {
                         .array());
         ledger.noteNewestInTables(Math.max(through, newestStart));
         if (!ledger.isSaved()) {
-            stage(State.HOLES, ledger.save());
+            ledger.save(this::stage);
         }
         stage(State.CLEARS, clears.save());
         stage(State.MENDED, reader.saveMended());

@@ -2,7 +2,6 @@ package io.lhstore.storage.rows;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Hole;
-import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
@@ -117,7 +116,7 @@ public final class ValueSalvage {
                 for (Entry entry; (entry = stored.next(key)) != null; ) {
                     Stored version = entry.version();
                     if (version != null && version.isLarge() && isLost.test(version) && isRead(version)) {
-                        holes.add(new Hole(Span.of(key), version.commit()));
+                        holes.add(Hole.ofValue(key, version.commit()));
                     }
                 }
             }
@@ -125,8 +124,8 @@ public final class ValueSalvage {
         if (holes.size() <= MOST_HOLES) {
             return holes;
         }
-        long through = holes.stream().mapToLong(Hole::through).max().orElseThrow();
-        return List.of(new Hole(holes.getFirst().span().joined(holes.getLast().span()), through));
+        Hole all = holes.stream().reduce(Hole::and).orElseThrow();
+        return List.of(all.in(holes.getFirst().span().joined(holes.getLast().span())));
     }
 
     /** Not if its value has been moved, or its key has been cleared or mended. */

@@ -254,13 +254,13 @@ public final class VersionReader implements AutoCloseable {
 
     /** For a version whose value is not there. A table's hole may bring back one whose value is long gone. */
     void noteLost(Stored version) {
-        if (!ledger.since(ledger.now()).isWholeFrom(version.key, version.commit())) {
+        if (ledger.since(ledger.now()).cover(version.key, version.commit())) {
             return;
         } else if (!values.hasMetDamage()) {
             throw new IllegalStateException("The rows point to a value that was freed or erased");
         }
         // The file's salvage decides whether it lasts.
-        Hole hole = new Hole(Span.of(version.key), version.commit());
+        Hole hole = Hole.ofValue(version.key, version.commit());
         int file = ValueFile.idOf(version.address());
         ledger.addUnreadable(file, hole);
         if (!values.suspect(version.address())) {

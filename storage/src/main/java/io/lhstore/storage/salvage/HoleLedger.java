@@ -5,12 +5,14 @@ import io.lhstore.core.io.Holes;
 import io.lhstore.core.io.RowChange.Hole;
 import io.lhstore.core.io.Span;
 import io.lhstore.storage.rocks.Database;
+import io.lhstore.storage.rocks.State;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
@@ -44,11 +46,13 @@ public final class HoleLedger {
     private volatile long newestInTables;
 
     /** @param progress as {@code State.PROGRESS} has it: the numbers after the first bound all timestamps in the tables */
-    public HoleLedger(ByteBuffer saved, ByteBuffer progress) {
+    public HoleLedger(ByteBuffer saved, ByteBuffer since, ByteBuffer progress) {
         for (int at = Long.BYTES; at < progress.limit(); at += Long.BYTES) {
             newestInTables = Math.max(newestInTables, progress.getLong(at));
         }
-        lasting = new Holes(decode(saved));
+        lasting = new Holes(decode(saved).stream()
+                .map(hole -> since.hasRemaining() ? new Hole(hole.span(), since.getLong(), hole.through()) : hole)
+                .toList());
         now = new Moment(lasting);
     }
 
@@ -185,9 +189,12 @@ public final class HoleLedger {
         return isSaved;
     }
 
-    public synchronized byte[] save() {
+    public synchronized void save(BiConsumer<State, byte[]> into) {
         isSaved = true;
-        return encode(lasting.list());
+        ByteBuffer since = ByteBuffer.allocate(lasting.list().size() * Long.BYTES);
+        lasting.list().forEach(hole -> since.putLong(hole.since()));
+        into.accept(State.HOLES, encode(lasting.list()));
+        into.accept(State.HOLES_SINCE, since.array());
     }
 
     public static byte[] encode(List<Hole> holes) {

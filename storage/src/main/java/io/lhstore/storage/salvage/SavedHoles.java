@@ -25,7 +25,7 @@ public final class SavedHoles {
         }
     }
 
-    /** @param progress as {@code State.PROGRESS} has it */
+    /** By rows that have this as their {@code State.PROGRESS}. */
     public static boolean areForgotten(Path contents, ByteBuffer progress) throws IOException {
         long reached = progress.hasRemaining() ? progress.getLong(Long.BYTES) : 0;
         return stampsIn(contents).stream().anyMatch(stamp -> stamp > reached);

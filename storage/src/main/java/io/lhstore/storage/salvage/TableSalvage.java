@@ -73,8 +73,10 @@ public final class TableSalvage {
                 return false;
             }
             Parities.clearBadSectors(table.path());
-            TableSalvage salvage =
-                    new TableSalvage(folder, disk, new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0)));
+            TableSalvage salvage = new TableSalvage(
+                    folder,
+                    disk,
+                    new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0), ByteBuffer.allocate(0)));
             if (!salvage.parities.repair(table.path()) && !salvage.blankBadBlocks(table, refusal.getMessage())) {
                 LOG.warn("{} is damaged, and is given up: {}", table.path(), refusal.getMessage());
                 salvage.file.write(salvage.unflushedAnd(keysOf(table)));

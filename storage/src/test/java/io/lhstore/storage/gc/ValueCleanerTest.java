@@ -47,7 +47,7 @@ class ValueCleanerTest {
                         database, values, new CheckpointFiles(path.resolve("checkpoints"), database, disk));
                 NewestCache cache = new NewestCache(0)) {
             Clears clears = new Clears(NOTHING_SAVED);
-            HoleLedger ledger = new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0));
+            HoleLedger ledger = new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0), ByteBuffer.allocate(0));
             VersionReader reader =
                     new VersionReader(database, staging, clears, values, cache, new KeyFilter(database), ledger);
             RowWriter writer = new RowWriter(

@@ -67,7 +67,10 @@ public final class RowChunks {
                         .setCommit(marker.commit())
                         .setMarker(true);
             case RowChange.Hole hole ->
-                row.setKey(hole.span().from()).setHoleTo(hole.span().to()).setCommit(hole.through());
+                row.setKey(hole.span().from())
+                        .setHoleTo(hole.span().to())
+                        .setStart(hole.since())
+                        .setCommit(hole.through());
             case RowChange.Clear _, RowChange.Mend _, RowChange.SaveCheckpoint _ ->
                 throw new IllegalArgumentException("not part of an export: " + change);
         };
@@ -75,7 +78,7 @@ public final class RowChunks {
 
     private static RowChange change(RowChunk.Row row) {
         if (!row.getHoleTo().isEmpty()) {
-            return new RowChange.Hole(new Span(row.getKey(), row.getHoleTo()), row.getCommit());
+            return new RowChange.Hole(new Span(row.getKey(), row.getHoleTo()), row.getStart(), row.getCommit());
         } else if (row.getMarker()) {
             return new RowChange.CommitMarker(row.getKey(), row.getStart(), row.getCommit());
         }
