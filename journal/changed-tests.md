@@ -404,6 +404,7 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 |---|---|---|
 | `SegmentedLogTest`, `LogFuzzTest`, `SpoiledFilesTest`, `DamagedRowsTest` | Damage that must be beyond repair takes more blocks, and offsets follow the new frame. | The old damage is repaired. |
 | `DataFolderTest`, `SpoiledFilesTest`, `RescueTest` | Cases that expect damage first delete the manifest's copy, and some the state's parities. | The same. Without its copy, only the log shows a rescue that the manifest was cut. |
+| `LostRowsTest`, `LargeMendsTest`, `DamagedRowsTest` | The case of an older version reads it, in place of asking whether the key is whole from there on. Expected holes have a first timestamp. | The key is never whole, since its newest value is lost. A value's hole now [has both ends](bugs/lost-value-hides-older-versions.md). |
 | `ParityTest` | The case of a growing file is gone. | No parity covers one. |
 | `FailingDeviceTest` | The scrub and the compaction meet a table with a parity, and must leave no hole. A value's page is cleared only after its mend. A bad sector in the manifest must cost nothing. | They expected pages to be given up. A table without a parity now stops its node, which is a known issue. |
 | `OnlyCopyTest`, `FlippedBitsTest` | The checks of the mark `REPLICATED` are gone. The first now checks that a drain waits. | The mark is gone. |
