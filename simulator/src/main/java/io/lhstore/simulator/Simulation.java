@@ -11,6 +11,7 @@ import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.simulator.aimed.AimedRuns;
 import io.lhstore.simulator.cluster.Agents;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Fault;
@@ -22,6 +23,7 @@ import io.lhstore.simulator.load.Mirror;
 import io.lhstore.simulator.load.Observing;
 import io.lhstore.simulator.load.Restorer;
 import io.lhstore.simulator.load.Sweeping;
+import io.lhstore.simulator.load.TimeCheck;
 import io.lhstore.simulator.load.Workload;
 import io.lhstore.simulator.world.Accusations;
 import io.lhstore.simulator.world.Dice;
@@ -33,7 +35,9 @@ import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed's run: load and faults, then healing, and then every check. */
 public final class Simulation {
+    /** From here on, nodes have unequal numbers of loops, certificates are limited, and times are checked. */
+    static final long FIRST_MIXED_SEED = 2_000_000_000_000L;
+
     /** In a larger file, a drain may have to move every bucket, and a node sends only one or two at a time. */
     private static final int SMALL_FILE = 100;
 
@@ -92,10 +99,13 @@ public final class Simulation {
         World world = new World(seed, trace);
         Throwable failure = null;
         try {
-            if (seed >= TwoSites.FIRST_SEED) {
+            if (seed >= AimedRuns.FIRST_SEED) {
+                AimedRuns.play(world, seed);
+            } else if (seed >= TwoSites.FIRST_SEED && seed < FIRST_MIXED_SEED) {
                 new TwoSites(world).play();
             } else {
-                new Simulation(world, scenarios).play(seed % LINKED_EVERY == 0, seed % RESIZED_EVERY == 3);
+                new Simulation(world, scenarios)
+                        .play(seed % LINKED_EVERY == 0, seed % RESIZED_EVERY == 3, seed >= FIRST_MIXED_SEED);
             }
             Accusations.check(world);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -106,7 +116,7 @@ public final class Simulation {
         return new Result(seed, failure, world.digest(), world.counts());
     }
 
-    private void play(boolean linked, boolean resized) {
+    private void play(boolean linked, boolean resized, boolean mixed) {
         world.trace("run", () -> "** " + scenario);
         Weather usual =
                 new Weather(0, 0, new Latency(dice.scaled(50, 5 * MILLI), dice.oneOf(0, 2) / 100.0, 30 * MILLI));
@@ -115,6 +125,10 @@ public final class Simulation {
         if (scenario.nodes().size() <= MOST_WITH_LOOPS && dice.chance(LOOPS_SHARE)) {
             world.note("run", "runs with several loops in a process");
             cluster.loops = dice.between(2, 3);
+        }
+        if (mixed && scenario.nodes().size() <= MOST_WITH_LOOPS) {
+            world.note("run", "runs with unequal numbers of loops");
+            cluster.drawLoopsUpTo(3);
         }
         scenario.nodes().forEach(cluster::add);
         if (dice.chance(0.2)) {
@@ -132,6 +146,9 @@ public final class Simulation {
             Agents.serve(cluster, scenario);
         }
         Workload workload = new Workload(cluster, scenario);
+        if (mixed) {
+            workload.limitRights();
+        }
         Nemesis nemesis = new Nemesis(cluster, scenario, workload, usual);
         if (scenario.faults().isEmpty()) {
             cluster.wires.tap((from, to, frame) -> forbidTimeouts(frame));
@@ -158,6 +175,9 @@ public final class Simulation {
             workload.mirror(restores ? Mirror.Upheaval.RESTORE : Mirror.Upheaval.NONE);
         }
         Optional<Runnable> speedUp = slowDown();
+        if (mixed && Collections.disjoint(scenario.faults(), List.of(Fault.CLOCK, Fault.DELUSION))) {
+            new TimeCheck(cluster).start(scenario.duration());
+        }
         nemesis.start();
         Operator operator = new Operator(cluster, scenario);
         operator.start();

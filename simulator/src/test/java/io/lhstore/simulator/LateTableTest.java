@@ -5,15 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
-import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.simulator.cluster.Limps;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Host;
-import io.lhstore.simulator.world.Wires;
-import java.util.function.Predicate;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +23,7 @@ class LateTableTest extends Script {
         start(5, 10);
         Host control = leader(Groups.CONTROL);
         Host late = followers(Groups.CONTROL).getLast();
-        Runnable cure = withholdTables(late, from -> from.equals(control.port()));
+        Runnable cure = new Limps(cluster).withholdTables(late, from -> from.equals(control.port()));
         Host joiner = cluster.add(Member.Role.RELAY);
         until("the table changes", () -> cluster.member(joiner).isPresent());
         long version = cluster.layout.version();
@@ -45,7 +41,7 @@ class LateTableTest extends Script {
         start(10, 1);
         Host late = followers(Groups.CONTROL).getLast();
         askAgainAndAgain(late, world.newDice(), timestamp());
-        Runnable cure = withholdTables(late, _ -> true);
+        Runnable cure = new Limps(cluster).withholdTables(late, _ -> true);
         for (int move = 0; move < 6; move++) {
             Host drained = leader(0);
             drain(drained);
@@ -68,7 +64,7 @@ class LateTableTest extends Script {
         Runnable clear = new Limps(cluster).slander(late);
         eventually("it is set aside", () -> late.inspect().getLeaderCount() == 0);
         seconds(3);
-        Runnable cure = withholdTables(late, _ -> true);
+        Runnable cure = new Limps(cluster).withholdTables(late, _ -> true);
         long won = late.inspect().getCountersOrThrow("elections_won");
         long given = late.inspect().getCountersOrThrow("leader_transfers");
         clear.run();
@@ -85,21 +81,6 @@ class LateTableTest extends Script {
 
     private boolean isSound(Host host) {
         return cluster.member(host).orElseThrow().getImpairment() == Impairment.UNIMPAIRED;
-    }
-
-    private Runnable withholdTables(Host late, Predicate<Wires.Port> isSender) {
-        Wires.Tap tap =
-                (from, to, frame) -> to.equals(late.port()) && isSender.test(from) ? withoutTables(frame) : frame;
-        cluster.wires.tap(tap);
-        return () -> cluster.wires.untap(tap);
-    }
-
-    private static Frame withoutTables(Frame frame) {
-        Frame.Builder rest = frame.toBuilder();
-        rest.getPeerBuilderList().stream()
-                .filter(PeerMessage.Builder::hasDirective)
-                .forEach(message -> message.getDirectiveBuilder().clearTable());
-        return rest.build();
     }
 
     private void askAgainAndAgain(Host host, Dice dice, long timestamp) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Counter;
 import io.lhstore.simulator.Simulation.Result;
+import io.lhstore.simulator.aimed.AimedRuns;
 import io.lhstore.simulator.cluster.Fault;
 import io.lhstore.simulator.cluster.Scenario;
 import io.lhstore.simulator.cluster.Step;
@@ -25,13 +26,10 @@ class SeedsTest {
 
     @Test
     void theFirstSeedsPassAndReachEveryRarePath() {
-        List<String> failures = new ArrayList<>();
-        Campaign campaign = new Campaign(SEEDS, failures::add);
-        campaign.run(0, SEEDS, Math.min(8, Runtime.getRuntime().availableProcessors()));
-        assertThat(failures).isEmpty();
+        Campaign campaign = passing(0, SEEDS);
 
         Stream<String> paths = Stream.of(
-                        // Too rare for seeds: SplitFaultsTest and LateTableTest script them.
+                        // Too rare for these seeds: SplitFaultsTest scripts one, and the aimed seeds reach the other.
                         names("node ", Counter.values())
                                 .filter(name ->
                                         !name.endsWith("splits_over_tombstone") && !name.endsWith("forwards_withheld")),
@@ -57,6 +55,32 @@ class SeedsTest {
         assertThat(paths.filter(path -> campaign.totals().getOrDefault(path, 0L) == 0))
                 .as("paths that no seed took")
                 .isEmpty();
+    }
+
+    @Test
+    void theFirstMixedSeedsPass() {
+        assertThat(passing(Simulation.FIRST_MIXED_SEED, 40).totals())
+                .containsKeys("runs with unequal numbers of loops", "times checked", "calls forbidden");
+    }
+
+    @Test
+    void theFirstAimedSeedsPass() {
+        assertThat(passing(AimedRuns.FIRST_SEED, 150).totals())
+                .containsKeys(
+                        "zones lost during a move",
+                        "refills over a slow link",
+                        "mends over a slow link",
+                        "times checked")
+                .hasEntrySatisfying(
+                        "node forwards_withheld", count -> assertThat(count).isPositive());
+    }
+
+    private static Campaign passing(long first, int seeds) {
+        List<String> failures = new ArrayList<>();
+        Campaign campaign = new Campaign(seeds, failures::add);
+        campaign.run(first, seeds, Math.min(8, Runtime.getRuntime().availableProcessors()));
+        assertThat(failures).isEmpty();
+        return campaign;
     }
 
     private static Stream<String> names(String prefix, Enum<?>[] values) {

@@ -27,6 +27,8 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +63,15 @@ class RowsModelTest {
             return entry == null ? null : unlessDeletion(entry.getValue());
         }
 
+        List<Version> liveUnder(ByteString prefix, Range range, long before) {
+            return versions.tailMap(prefix).keySet().stream()
+                    .takeWhile(key -> key.startsWith(prefix))
+                    .filter(key -> range.contains(Keys.position(key)))
+                    .map(key -> live(key, before))
+                    .filter(Objects::nonNull)
+                    .toList();
+        }
+
         List<RowChange> contents(Range range) {
             List<RowChange> all = new ArrayList<>();
             versions.forEach(
@@ -86,6 +97,7 @@ class RowsModelTest {
     private ByteString noise;
     private Rows rows;
     private int rowCount;
+    private int columns = 3;
     private long now = 1000;
     private long safePoint = 1;
     private long deletionsFrom = 1;
@@ -113,13 +125,61 @@ class RowsModelTest {
         run(seed, () -> write(List.of(new Version(key("far", ""), 2, 1L << 61, ByteString.EMPTY))));
     }
 
-    private void run(long seed, Runnable first) {
+    /** What is copied under a hold has stamps that clean-up can't pass, so erasure writes under them. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void listingsAgreeWithAMapWhileErasureWorksUnderHolds(long seed) {
+        begin(seed, 3, 9000);
+        columns = 12;
+        long hold = now;
+        for (int step = 0; step < 300; step++) {
+            switch (random.nextInt(40)) {
+                case 0, 1, 2, 3, 4, 5 -> refill();
+                case 6 -> hold = Math.max(hold, now - random.nextInt(2000));
+                default -> writeSome();
+            }
+            // An iterator meets later writes only in a memtable that has entries, and an export puts some there.
+            drain(rows.export(Range.ALL));
+            safePoint = Math.max(safePoint, hold - random.nextInt(500));
+            checkListing(key("row" + random.nextInt(rowCount), ""), random.nextInt(4) > 0);
+        }
+    }
+
+    /** Clean-up and erasure run in the middle of it. */
+    private void checkListing(ByteString row, boolean backwards) {
+        long time = anyTime();
+        AtomicInteger keysToGo = new AtomicInteger(random.nextInt(3));
+        Predicate<ByteString> interrupted = _ -> {
+            if (keysToGo.getAndDecrement() == 0) {
+                rows.collect(safePoint);
+                rows.erase(now, 200);
+            }
+            return true;
+        };
+        List<Version> found = new ArrayList<>();
+        for (ByteString resume = backwards ? ByteString.EMPTY : row; resume != null; ) {
+            ByteString from = backwards ? row : resume;
+            ByteString end = backwards ? resume : ByteString.EMPTY;
+            int limit = 1 + random.nextInt(2 * columns);
+            Rows.Page page = rows.changes(new Rows.Query(
+                    0, 0, time, from, row, Keys.position(row), limit, 1 << 20, false, interrupted, end, backwards));
+            found.addAll(page.versions());
+            resume = page.resume();
+        }
+        assertThat(backwards ? found.reversed() : found).isEqualTo(model.liveUnder(row, Range.ALL, time));
+    }
+
+    private void begin(long seed, int rowsInUse, int longestValue) {
         random = new Random(seed);
-        byte[] bytes = new byte[400_000];
+        byte[] bytes = new byte[longestValue];
         random.nextBytes(bytes);
         noise = ByteString.copyFrom(bytes);
-        rowCount = 10 << (seed % 4 * 2);
+        rowCount = rowsInUse;
         rows = folder.reopen(path).rows();
+    }
+
+    private void run(long seed, Runnable first) {
+        begin(seed, 10 << (seed % 4 * 2), 400_000);
         first.run();
         for (int step = 0; step < 3000; step++) {
             switch (random.nextInt(150)) {
@@ -155,7 +215,7 @@ class RowsModelTest {
     }
 
     private ByteString anyKey() {
-        return key("row" + random.nextInt(1 + random.nextInt(rowCount)), "\0".repeat(random.nextInt(3)));
+        return key("row" + random.nextInt(1 + random.nextInt(rowCount)), "\0".repeat(random.nextInt(columns)));
     }
 
     private Range range() {
@@ -274,13 +334,7 @@ class RowsModelTest {
             found.addAll(page.versions());
             from = page.resume();
         }
-        assertThat(found)
-                .isEqualTo(model.versions.tailMap(prefix).keySet().stream()
-                        .takeWhile(key -> key.startsWith(prefix))
-                        .filter(key -> range.contains(Keys.position(key)))
-                        .map(key -> model.live(key, time))
-                        .filter(Objects::nonNull)
-                        .toList());
+        assertThat(found).isEqualTo(model.liveUnder(prefix, range, time));
     }
 
     private void checkChanges(Range range) {

@@ -67,6 +67,7 @@ public final class Cluster {
     private final Durability durability = new Durability();
     private final List<Host> spared = new ArrayList<>();
     private int mostReplicas;
+    private boolean unequal;
     private Consumer<RowChange> rowWitness = change -> {};
     private BiConsumer<Host, ClusterJob> carrier = (host, job) -> {};
 
@@ -101,6 +102,12 @@ public final class Cluster {
         wires.tap((from, to, frame) -> loops == 1 ? frame : checkVoters(frame));
     }
 
+    /** From now on, each storage node that is added draws its own number of loops. */
+    public void drawLoopsUpTo(int most) {
+        loops = most;
+        unequal = true;
+    }
+
     /** Starts a node, which joins by itself if the cluster exists. */
     public Host add(Member.Role role) {
         return add(role, FeatureLevel.SUPPORTED);
@@ -108,7 +115,8 @@ public final class Cluster {
 
     public Host add(Member.Role role, int featureLevel) {
         int number = processes().size() + 1;
-        int count = role == Member.Role.ANY ? loops : 1;
+        int most = role == Member.Role.ANY ? loops : 1;
+        int count = unequal ? dice.between(1, most) : most;
         Member self = Member.newBuilder()
                 .setAddress(address(number))
                 .setMachine("machine-" + number / nodesPerMachine)

@@ -2,10 +2,12 @@ package io.lhstore.simulator.cluster;
 
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Vitals;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The ways in which a node can be neither dead nor well. Times are in microseconds. Each returns what ends it. */
@@ -96,5 +98,20 @@ public final class Limps {
             cycle.ended = true;
             cycle.repair();
         };
+    }
+
+    public Runnable withholdTables(Host late, Predicate<Wires.Port> isSender) {
+        Wires.Tap tap =
+                (from, to, frame) -> to.equals(late.port()) && isSender.test(from) ? withoutTables(frame) : frame;
+        cluster.wires.tap(tap);
+        return () -> cluster.wires.untap(tap);
+    }
+
+    private static Frame withoutTables(Frame frame) {
+        Frame.Builder rest = frame.toBuilder();
+        rest.getPeerBuilderList().stream()
+                .filter(PeerMessage.Builder::hasDirective)
+                .forEach(message -> message.getDirectiveBuilder().clearTable());
+        return rest.build();
     }
 }

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * dawdle, pause and die. Runs write no key that the history would see, and {@link ObserverCheck} judges them.
  */
 public final class Observing {
+    static final String FAILURE = "the function fails";
     static final String WATCH = "watch";
     private static final String ECHO = "echo";
 
@@ -264,7 +265,7 @@ public final class Observing {
                 writes.delete(Notices.trigger(observer, Notices.subject(spilled), start));
             }
         } else if (isMishap()) {
-            throw new IllegalStateException("the function fails");
+            throw new IllegalStateException(FAILURE);
         } else if (observer.equals(WATCH) && dice.chance(0.3)) {
             writes.delete(Notices.trigger(ECHO, Recorded.encode("hub" + dice.nextInt(3) + "/"), start));
         }

@@ -9,6 +9,7 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.request.ClientTag;
+import io.lhstore.simulator.cluster.Certificate;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Fault;
@@ -31,6 +32,8 @@ public final class Workload {
     /** Of the readers, so that about one run in four has a snapshot that outlasts a short retention time. */
     private static final double LINGERING_SHARE = 0.004;
 
+    private static final List<String> WRITTEN_ROWS = List.of("row", "hot", "account", "copies", "frontier", "ledger");
+
     private final Cluster cluster;
     private final World world;
     private final Scenario scenario;
@@ -47,6 +50,7 @@ public final class Workload {
     private final double importShare;
     private BooleanSupplier mayWrite = () -> true;
     private @Nullable Worker follower;
+    private @Nullable Outsider outsider;
     private int names;
     private boolean stopped;
     private boolean lossy;
@@ -95,6 +99,19 @@ public final class Workload {
         new FeedReader(follower, upheaval != Mirror.Upheaval.NONE, scenario.duration()).start(() -> stopped);
     }
 
+    /** Before the start. Every other worker gets a certificate for just the workload's rows, and an {@link Outsider} joins. */
+    public void limitRights() {
+        Client client = new Client(cluster, history, "outsider", Options.DEFAULT);
+        outsider = new Outsider(cluster.wires, new Worker(client, true), programs);
+    }
+
+    /** Returns once a new client has committed it. */
+    public void put(String key, String value) {
+        Worker writer = new Worker(new Client(cluster, history, "writer" + ++names, Options.DEFAULT), false);
+        writer.launch(() -> writer.transact((_, txn) -> txn.write(key, value).start(), true), _ -> {});
+        world.await(Cluster.PATIENCE, () -> writer.isBusy() ? key + " is not written" : null);
+    }
+
     private Worker hire() {
         boolean faults = !scenario.faults().isEmpty();
         cluster.crowd = dice.oneOf(0, 1000);
@@ -110,6 +127,9 @@ public final class Workload {
                 new ClientTag("team" + names % 3, "", faults && names % 4 == 3),
                 null);
         Client client = new Client(cluster, history, "client" + ++names, options);
+        if (outsider != null && names % 2 == 1) {
+            Certificate.issue(cluster.wires, client, List.of(""), WRITTEN_ROWS);
+        }
         workers.add(new Worker(names % 3 == 0 ? client.ignoringLoops() : client, faults));
         if (!restoring && !scenario.disastrous()) {
             workers.getLast().client.promise.make(scenario);
@@ -128,6 +148,10 @@ public final class Workload {
             for (int i = dice.between(1, LONGEST_BURST); i > 0; i--) {
                 Worker worker = workers.get(dice.nextInt(dice.nextInt(workers.size()) + 1));
                 world.after(dice.nextLong(spread), () -> launch(worker));
+            }
+            Outsider limited = outsider;
+            if (limited != null && limited.worker.hasRoom()) {
+                limited.worker.launch(() -> limited.job(mayWrite.getAsBoolean()), _ -> {});
             }
             scheduleBurst();
         });
@@ -221,7 +245,11 @@ public final class Workload {
     }
 
     public @Nullable String unfinished() {
-        return Stream.concat(workers.stream(), Stream.ofNullable(follower))
+        return Stream.of(
+                        workers.stream(),
+                        Stream.ofNullable(follower),
+                        Stream.ofNullable(outsider).map(limited -> limited.worker))
+                .flatMap(some -> some)
                 .filter(Worker::isBusy)
                 .map(worker -> worker.client.name() + " is still waiting")
                 .findFirst()

@@ -58,6 +58,22 @@ public final class Wires {
 
     private record Delay(Port from, long micros, double chance, Map<Integer, Long> dueByPort) {}
 
+    private record Link(Port from, Port to) {}
+
+    private final class Throttle {
+        private final long bytesPerSecond;
+        private long busyUntil;
+
+        Throttle(long bytesPerSecond) {
+            this.bytesPerSecond = bytesPerSecond;
+        }
+
+        long delayOf(Frame frame) {
+            busyUntil = Math.max(busyUntil, world.now()) + frame.getSerializedSize() * World.SECOND / bytesPerSecond;
+            return busyUntil - world.now();
+        }
+    }
+
     private static final long PASS_MICROS = 10;
 
     /** The ways to workers behind link agents, by their connection numbers, which are above all ports'. */
@@ -69,6 +85,7 @@ public final class Wires {
     private final Map<String, Port> byAddress = new HashMap<>();
     private final List<Cut> cuts = new ArrayList<>();
     private final List<Delay> delays = new ArrayList<>();
+    private final Map<Link, Throttle> throttles = new HashMap<>();
     private final List<Tap> taps = new ArrayList<>();
     private final Long2LongMap lastDue = new Long2LongOpenHashMap();
     private long prunedAt;
@@ -128,6 +145,11 @@ public final class Wires {
     public void narrow(List<Port> behind, long microsEach) {
         narrowed = List.copyOf(behind);
         narrowMicros = microsEach;
+    }
+
+    /** The link carries only so much in that direction. Frames wait their turn, however long that takes. */
+    public void throttle(Port from, Port to, long bytesPerSecond) {
+        throttles.put(new Link(from, to), new Throttle(bytesPerSecond));
     }
 
     public void tap(Tap tap) {
@@ -214,9 +236,11 @@ public final class Wires {
         } else if (cut != null || dice.chance(weather.loss)) {
             world.trace(to.endpoint.name(), () -> "LOST from " + from.endpoint.name() + " " + FrameText.of(frame));
         } else {
+            Throttle throttle = throttles.isEmpty() ? null : throttles.get(new Link(from, to));
+            long queued = throttle == null ? 0 : throttle.delayOf(frame);
             do {
                 world.after(
-                        inOrder(from, to, weather.latency.draw(dice) + delayOf(from, to)),
+                        inOrder(from, to, queued + weather.latency.draw(dice) + delayOf(from, to)),
                         () -> inject(from, to, frame));
             } while (dice.chance(weather.duplication));
         }

@@ -1,0 +1,24 @@
+package io.lhstore.simulator.aimed;
+
+import io.lhstore.simulator.world.World;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** The seeds take the situations in turn. Each draws its own shape, load and timing. */
+public final class AimedRuns {
+    public static final long FIRST_SEED = 3_000_000_000_000L;
+
+    private static final List<Consumer<Stage>> SITUATIONS = List.of(
+            ZoneLoss::play,
+            LargeNodeLoss::play,
+            OldBesideEmptied::play,
+            SlowLink::play,
+            OracleFailovers::play,
+            LateNode::play);
+
+    private AimedRuns() {}
+
+    public static void play(World world, long seed) {
+        SITUATIONS.get((int) (seed % SITUATIONS.size())).accept(new Stage(world));
+    }
+}

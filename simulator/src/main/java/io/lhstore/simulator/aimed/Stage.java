@@ -1,0 +1,102 @@
+package io.lhstore.simulator.aimed;
+
+import static io.lhstore.simulator.world.World.MILLI;
+import static io.lhstore.simulator.world.World.SECOND;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.cluster.Fault;
+import io.lhstore.simulator.cluster.Health;
+import io.lhstore.simulator.cluster.Scenario;
+import io.lhstore.simulator.load.Workload;
+import io.lhstore.simulator.world.Dice;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Latency;
+import io.lhstore.simulator.world.Wires.Weather;
+import io.lhstore.simulator.world.World;
+import java.util.Collections;
+import java.util.EnumSet;
+
+/** A cluster with three replicas and default timing, under the usual load and checks. */
+final class Stage {
+    static final long LOAD_TIME = 20 * SECOND;
+
+    final World world;
+    final Dice dice;
+
+    Settings settings = Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 256);
+    long bucketBytes;
+
+    @SuppressWarnings("NullAway.Init") // Set by open, as is the workload.
+    Cluster cluster;
+
+    @SuppressWarnings("NullAway.Init")
+    Workload workload;
+
+    Stage(World world) {
+        this.world = world;
+        dice = world.newDice();
+        bucketBytes = dice.scaled(1000, 10_000);
+    }
+
+    Cluster open(int nodes, int zones, int mostLoops) {
+        Scenario scenario = new Scenario(
+                Collections.nCopies(nodes, Member.Role.ANY),
+                3,
+                dice.between(1, 8),
+                bucketBytes,
+                600_000,
+                settings,
+                (int) dice.scaled(4, 60),
+                dice.between(2, 4),
+                LOAD_TIME,
+                dice.between(100, 300),
+                EnumSet.of(Fault.CRASH),
+                0,
+                0,
+                0,
+                false,
+                false);
+        cluster = new Cluster(world, settings, () -> Hardware.draw(dice, 30 * MILLI), 1, zones);
+        cluster.wires.setWeather(new Weather(0, 0, Latency.steady(dice.scaled(50, 5 * MILLI))));
+        cluster.wires.keepOrder();
+        cluster.drawLoopsUpTo(mostLoops);
+        scenario.nodes().forEach(cluster::add);
+        cluster.init(scenario.parameters());
+        awaitRest();
+        workload = new Workload(cluster, scenario);
+        workload.start();
+        return cluster;
+    }
+
+    /** Either its power goes, or only its process ends. */
+    void stop(Host host) {
+        if (dice.nextBoolean()) {
+            host.crash();
+        } else {
+            host.kill();
+        }
+    }
+
+    /** Ends the load, and demands that every bucket serves. */
+    void audit() {
+        workload.stop();
+        workload.audit();
+        world.await(Cluster.PATIENCE, workload::unfinished);
+        workload.check();
+    }
+
+    void close() {
+        cluster.hosts().forEach(Host::start);
+        audit();
+        awaitRest();
+        cluster.hosts().forEach(Host::retire);
+    }
+
+    private void awaitRest() {
+        world.await(Cluster.PATIENCE, () -> new Health(cluster).unrest());
+    }
+}
