@@ -51,7 +51,7 @@ class LoopsTest {
 
     @Test
     void aProcessIsOneNodeToItsOperator() throws IOException {
-        // The balancer would move replicas between the loops of a process, and they count twice meanwhile.
+        // The balancer waits until the replicas are counted, since one that moves between loops counts twice.
         LocalCluster cluster =
                 LocalCluster.at(folder).up(small(2).nodes(3).buckets(8).tls().set(Map.of("balance-percent", "1000")));
         try (Store store = cluster.builder().timeout(PATIENCE).connect();
@@ -66,6 +66,7 @@ class LoopsTest {
                             tuple(1, cluster.address(1), 2, 8),
                             tuple(2, cluster.address(2), 2, 8),
                             tuple(3, cluster.address(3), 2, 8));
+            store.admin().configure(null, null, null, Map.of("balance-percent", 5L), List.of());
             assertThatIllegalArgumentException()
                     .isThrownBy(() -> store.admin().drain(5))
                     .withMessage("there is no node 5: that is a loop of node 2");

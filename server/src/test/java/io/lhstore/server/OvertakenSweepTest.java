@@ -47,14 +47,14 @@ class OvertakenSweepTest {
 
     @Test
     void aStartThatIsAlwaysOvertakenEndsAtItsTimeout() {
-        String address = listen(new StandIn(Duration.ofSeconds(30)));
-        try (Store store = Store.builder()
-                .addresses(address)
-                .timeout(Duration.ofSeconds(2))
-                .connect()) {
+        Duration timeout = Duration.ofSeconds(2);
+        String address = listen(new StandIn(timeout));
+        long began = System.nanoTime();
+        try (Store store = Store.builder().addresses(address).timeout(timeout).connect()) {
             assertThatThrownBy(() ->
                             store.admin().sweeps().start(Sweep.Task.delete().rowPrefix("site")))
                     .isInstanceOf(UnavailableException.class);
+            assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(timeout.dividedBy(2));
         }
     }
 
@@ -86,13 +86,14 @@ class OvertakenSweepTest {
         return "127.0.0.1:" + ((InetSocketAddress) channel.localAddress()).getPort();
     }
 
-    /** It records our sweep only if that is still submitted so long after its first try. */
+    /** It records our sweep only at the second try that comes so long after the first. One such may have been on its way. */
     @ChannelHandler.Sharable
     private static final class StandIn extends SimpleChannelInboundHandler<Frame> {
         private final Duration busy;
         private final Set<Long> bounds = ConcurrentHashMap.newKeySet();
         private long round = 1;
         private long firstTry;
+        private int lateTries;
 
         StandIn(Duration busy) {
             this.busy = busy;
@@ -138,7 +139,7 @@ class OvertakenSweepTest {
                 if (round++ == 1) {
                     firstTry = System.nanoTime();
                 }
-                if (System.nanoTime() - firstTry > busy.toNanos()) {
+                if (System.nanoTime() - firstTry > busy.toNanos() && ++lateTries > 1) {
                     job = order.getSubmit().toBuilder().setState(ClusterJob.State.RUNNING);
                 }
             }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.io.KeptRows;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -321,6 +322,36 @@ class ReserveTest extends Script {
     }
 
     @Test
+    void soItDoesIfThatFollowerNeverHadRoomToKeepACopy() {
+        retentionMillis = 2000;
+        settings = settings.with(Setting.FENCE_MILLIS, 500);
+        start(3, 1);
+        Host full = followers(0).getFirst();
+        Host dead = followers(0).getLast();
+        putRows(1000);
+        seconds(2);
+        full.disk().log().setFreeBytes(1000);
+        seconds(11);
+        IntStream.range(0, ROWS / 2).forEach(row -> put("row" + row + "/", null));
+        seconds(6);
+
+        dead.crash();
+        long diedAt = timestamp();
+        seconds(30);
+        long safePoint = cluster.layout.safePoint();
+        long discarded = counter("replicas_discarded");
+
+        full.disk().log().setFull(false);
+        put("k/", "again");
+        assertThat(get("row0/")).isNull();
+        assertThat(get("row" + (ROWS - 1) + "/")).hasSize(1000);
+        eventually("it is waited for again", () -> !cluster.layout.excused().isInForce());
+        dead.start();
+        assertThat(discarded).isZero();
+        assertThat(safePoint).isGreaterThan(diedAt);
+    }
+
+    @Test
     void aFullFollowerGivesUpItsRowsOnlyOnceTheOthersHaveDeletedThem() {
         start(3, 1);
         putRows(1000);
@@ -474,6 +505,43 @@ class ReserveTest extends Script {
 
         full.disk().log().setFull(false);
         eventually("it is refilled", () -> full.refill().isSafe());
+    }
+
+    @Test
+    void aNodeWhoseWritesAllWaitForRoomAsksForItAndKeepsItsDamagedData() {
+        controlNodes = 0;
+        Host full = runOutOfRoomInARefill(3);
+        for (int second = 0; second < 20; second++) {
+            seconds(1);
+            assertThat(full.refill().isSafe()).isFalse();
+        }
+        assertThat(full.refill().needsRoom()).isTrue();
+        assertThat(full.refill().generation()).isNotZero();
+
+        full.disk().log().setOutOfRoom(false);
+        full.hang(List.of());
+        eventually("it is refilled", () -> full.refill().isSafe());
+    }
+
+    @Test
+    void damagedDataGivesWayToThoseWritesOnceItsBucketsHaveMoved() {
+        Host full = runOutOfRoomInARefill(4);
+
+        eventually("it may go", () -> full.refill().isSafe() && full.refill().needsRoom());
+        full.disk().log().setOutOfRoom(false);
+        full.hang(List.of());
+    }
+
+    private Host runOutOfRoomInARefill(int nodes) {
+        start(nodes, 1);
+        putRows(1000);
+        Host full = followers(0).getFirst();
+        restartEmpty(full);
+        until("the refill begins", () -> full.inspect().getRefilling());
+        full.observeDamagedAge(1);
+        full.hang(List.of(Lane.LOG, Lane.WRITE, Lane.BULK));
+        full.disk().log().setOutOfRoom(true);
+        return full;
     }
 
     @Test

@@ -115,6 +115,7 @@ class StalledBucketTest extends Script {
     }
 
     private Recovery.Plan loseAndPlan() {
+        assertThat(leader(CHILD)).isIn(doomed);
         doomed.forEach(Host::destroy);
         seconds(5);
         untilTheLoss.forEach(Hold::stopCatching);

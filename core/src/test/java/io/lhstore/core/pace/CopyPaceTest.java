@@ -39,6 +39,15 @@ class CopyPaceTest {
     }
 
     @Test
+    void itSoonLeavesTheLeastRateOnADiskWithRoomToSpare() {
+        DoubleUnaryOperator fastDisk = rate -> 5 / (1 - rate / 800);
+        run(20, 0, 10, fastDisk);
+
+        assertThat(run(3, 790, 10, fastDisk)).isBetween(25L, 50L);
+        assertThat(run(7, 790, 10, fastDisk)).isBetween(120L, 180L);
+    }
+
+    @Test
     void aLoadThatGrowsHoldsCopiesToTheLeastRateOfAProcessOnlyForAWhile() {
         loops = 4;
         run(20, 0, 10, _ -> 3);
