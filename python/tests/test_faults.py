@@ -28,6 +28,8 @@ class Relay:
         self.lost_code = None
         self.generation = None
         self.descends = True
+        self.keeps_oracle = False
+        self.recovers_at_cut = False
         self.level = None
 
     async def serve(self, reader, writer):
@@ -37,6 +39,8 @@ class Relay:
 
         def fail():
             self.cut, self.down = None, self.stay_down
+            if self.recovers_at_cut:
+                self.generation = 7
             raise ConnectionError
 
         def request(frame):
@@ -56,6 +60,7 @@ class Relay:
             if self.generation:
                 if self.descends:
                     frame.lineage.generations.add(id=self.generation, parent=frame.cluster)
+                    frame.lineage.generations[-1].keeps_oracle = self.keeps_oracle
                 frame.cluster = self.generation
             for one in frame.responses:
                 del one.coordinated.nodes[:]
@@ -128,6 +133,18 @@ def test_an_unknown_outcome_is_not_rerun_and_is_settled_for_good(through_relay, 
             await relayed._cluster.call(relay.held, None)
         assert runs == [None]
         assert store.transact(lambda tx: tx.get(row)) == (b"1" if committed else None)
+
+    through_relay(test)
+
+
+@pytest.mark.parametrize("keeps_oracle", [True, False])
+@pytest.mark.parametrize("cut", ["before", "after"])
+def test_a_commit_in_flight_outlasts_a_recovery_that_keeps_the_oracle(through_relay, row, cut, keeps_oracle):
+    async def test(relay, store):
+        relay.cut, relay.recovers_at_cut, relay.keeps_oracle = cut, True, keeps_oracle
+        with contextlib.nullcontext() if keeps_oracle else pytest.raises(lhstore.UnknownOutcomeError):
+            await store.transact(adder(row, []))
+            assert await store.transact(lambda tx: tx.get(row)) == b"1"
 
     through_relay(test)
 

@@ -79,6 +79,8 @@ class Cluster:
         self.buckets = 1
         self.level = 0
         self.earlier_generations: set[int] = set()
+        #: Those since which no oracle was rebuilt, so that each of their starts names only one transaction.
+        self._same_oracle: set[int] = set()
         #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the
         #: highest from earlier generations, whose oracle may have been ahead of this one's.
         self._lowest_issued = math.inf
@@ -218,7 +220,8 @@ class Cluster:
             cause = UnavailableError("this process ran out of memory")
         if not self.closed:
             with contextlib.suppress(Error, MemoryError):
-                response = await self.outcome(handle, handle.generation, deadline)
+                generation = self.generation if handle.generation in self._same_oracle else handle.generation
+                response = await self.outcome(handle, generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
                     response.detail, response.reason = str(cause), cause.reason or ""
                     return response
@@ -321,6 +324,9 @@ class Cluster:
             self.open_snapshots.clear()
             self._lowest_issued, self._highest_ended = math.inf, self._highest_issued
         self.generation, self.earlier_generations = frame.cluster, earlier
+        self._same_oracle = set()
+        for generation in frame.lineage.generations:
+            self._same_oracle = self._same_oracle | {generation.parent} if generation.keeps_oracle else set()
         return True
 
     def _close_connections(self, trouble: str) -> None:

@@ -270,22 +270,32 @@ class GenerationFaultsTest extends Script {
         assertThat(get("k/")).isEqualTo("old");
     }
 
+    @ParameterizedTest(name = "the oracle is kept: {0}")
+    @ValueSource(booleans = {true, false})
+    void aCommitInFlightOnASoundBucketLearnsItsOutcome(boolean keepsOracle) {
+        assertThat(endsAsUnknown(keepsOracle)).isEqualTo(!keepsOracle);
+    }
+
     @KnownIssue("whether the outcome is unknown")
-    void aCommitInFlightOnASoundBucketLearnsItsOutcome() {
+    void soItDoesThoughTheOracleIsRebuilt() {
+        assertThat(endsAsUnknown(false)).as("whether the outcome is unknown").isFalse();
+    }
+
+    private boolean endsAsUnknown(boolean keepsOracle) {
         start(3, 1);
         Recorded writer = begin(someone);
         writer.write("k/", "new");
         Hold<Request> decision = hold(Request.class, Request::hasCommit);
         CompletableFuture<Long> commit = on(someone, writer::commit);
         until("the decision is on its way", decision::hasCaught);
-        begin(cluster.host(1), 77, List.of());
+        Lineage.Builder next = Lineages.extend(lineageOf(cluster.host(1)), 77, List.of(), 3).toBuilder();
+        next.getGenerationsBuilder(0).setKeepsOracle(keepsOracle);
+        adopt(cluster.host(1), next.build());
         ping(someone, cluster.host(1));
         decision.release();
         until("the commit ends", commit::isDone);
 
-        assertThat(catchThrowable(() -> await(commit)) instanceof CommitUnknownException)
-                .as("whether the outcome is unknown")
-                .isFalse();
+        return catchThrowable(() -> await(commit)) instanceof CommitUnknownException;
     }
 
     @Test

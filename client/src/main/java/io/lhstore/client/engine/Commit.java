@@ -414,6 +414,7 @@ public final class Commit {
     }
 
     private void decide(long timestamp, long grant) {
+        long generation = shared ? 0 : engine.calls.cluster();
         Request.Commit.Builder decision = Request.Commit.newBuilder().setCommit(timestamp);
         if (grant != 0) {
             decision.setSpare(timestamp + 1).setGrant(grant);
@@ -429,7 +430,26 @@ public final class Commit {
                                     writes.size(),
                                     new ConflictException(
                                             "rolled back: its locks had expired, or somebody has aborted it"));
-                        default -> unknown(Engine.failure(response));
+                        default -> askAfterRecovery(generation, Engine.failure(response));
+                    }
+                },
+                this::unknown);
+    }
+
+    private void askAfterRecovery(long generation, StoreException failure) {
+        if (!engine.hasKeptOracleOf(generation)) {
+            unknown(failure);
+            return;
+        }
+        engine.calls.start(
+                settling(key(0), start, commitAbove),
+                deadline,
+                verdict -> {
+                    // Another recovery may have begun meanwhile.
+                    switch (engine.hasKeptOracleOf(generation) ? verdict.getCode() : Response.Code.TOO_OLD) {
+                        case OK -> succeed(verdict.getTimestamp());
+                        case ROLLED_BACK -> fail(failure);
+                        default -> unknown(failure);
                     }
                 },
                 this::unknown);

@@ -218,6 +218,10 @@ public final class Engine {
                 .thenApply(Engine::outcomeOf);
     }
 
+    boolean hasKeptOracleOf(long generation) {
+        return router.cluster.hasKeptOracleOf(generation);
+    }
+
     /** From the answer to {@link Commit#settling}. */
     public static Outcome outcomeOf(Response verdict) {
         return switch (verdict.getCode()) {

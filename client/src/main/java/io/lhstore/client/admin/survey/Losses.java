@@ -185,6 +185,9 @@ public final class Losses {
                             groups.add(earlier.toBuilder().clearHost().build()));
         }
         groups.sort(Comparator.comparingInt(LostGroup::getGroup));
+        plan.getLineageBuilder()
+                .getGenerationsBuilder(lineage.getGenerationsCount())
+                .setKeepsOracle(groups.stream().noneMatch(group -> group.getGroup() == Groups.ORACLE));
         return plan.addAllGroups(groups).build();
     }
 

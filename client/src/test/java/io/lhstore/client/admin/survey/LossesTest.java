@@ -95,6 +95,24 @@ class LossesTest {
     }
 
     @Test
+    void theGenerationSaysWhetherTheOracleIsKept() {
+        Table.Builder table = table();
+        place(table, 0, 0);
+        assertThat(losses(table, blank(4))
+                        .plan(9, 0)
+                        .getLineage()
+                        .getGenerations(0)
+                        .getKeepsOracle())
+                .isTrue();
+        assertThat(losses(table, blank(5))
+                        .plan(9, 0)
+                        .getLineage()
+                        .getGenerations(0)
+                        .getKeepsOracle())
+                .isFalse();
+    }
+
+    @Test
     void aDrainingNodeIsTheLastChoiceOfHost() {
         Table.Builder table = table();
         place(table, 0, 0);
