@@ -51,6 +51,20 @@ def test_an_item_is_held_by_one_claim_until_it_is_finished(store, row):
     assert store.transact(DueQueue(store, row + " other").is_empty)
 
 
+def test_a_claim_that_is_newer_than_its_transaction_is_a_conflict_and_not_lost(store, row):
+    queue = DueQueue(store, row, 1)
+    store.transact(lambda tx: queue.add(tx, b"item", 0))
+    (claim,) = queue.claim(1, 600)
+    with store.begin() as tx:
+        tx.get(row, "takes the snapshot")
+        longer = queue.extend(claim, 1200)
+        queue.finish(tx, longer)
+        with pytest.raises(lhstore.ConflictError):
+            tx.commit()
+    store.transact(lambda tx: queue.finish(tx, longer))
+    assert store.transact(queue.is_empty)
+
+
 def test_the_largest_claim_fits_a_commit(store, row):
     queue, item = DueQueue(store, row), os.urandom(32 << 10)
     for _ in range(4):

@@ -124,11 +124,15 @@ class DueQueue(SpreadOverRows):
             for key in keys:
                 tx.delete(*key)
 
-    @staticmethod
-    async def _require_held(tx: Writer, keys: list[Key]) -> None:
+    async def _is_newer(self, key: Key, tx: Writer) -> bool:
+        """Whether the claim holds, and was made or extended after the transaction's start. Its commit then conflicts."""
+        async with self._store.snapshot(await tx._attempt.start()) as then, self._store.snapshot() as now:
+            return await then.get(*key) is None and await now.get(*key) is not None
+
+    async def _require_held(self, tx: Writer, keys: list[Key]) -> None:
         held = await tx._attempt.get_all(keys)
         for row, column in keys:
-            if (row, column) not in held:
+            if (row, column) not in held and not await self._is_newer((row, column), tx):
                 raise LeaseLostError(
                     f"the claim {decode(column)} in {decode(row)} has ended, or gone to another worker"
                 )

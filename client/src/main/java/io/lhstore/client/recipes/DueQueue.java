@@ -199,11 +199,19 @@ public final class DueQueue {
         List<Key> keys = claims.stream().map(Claim::key).toList();
         Map<Key, byte[]> held = transaction.getAll(keys);
         for (Key key : keys) {
-            if (!held.containsKey(key)) {
+            if (!held.containsKey(key) && !isNewer(key, transaction)) {
                 throw new LeaseLostException(key);
             }
         }
         transaction.allOrNone(() -> keys.forEach(transaction::delete));
+    }
+
+    /** Whether the claim holds, and was made or extended after the transaction's start. Its commit then conflicts. */
+    private boolean isNewer(Key claim, Transaction transaction) {
+        try (Snapshot then = store.snapshotAt(transaction.timestamp());
+                Snapshot now = store.snapshot()) {
+            return then.get(claim).isEmpty() && now.get(claim).isPresent();
+        }
     }
 
     /** As {@link #finish(Transaction, Claim)}, but the item falls due again. */

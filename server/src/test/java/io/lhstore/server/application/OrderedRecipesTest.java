@@ -18,6 +18,7 @@ import io.lhstore.server.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -91,6 +92,27 @@ class OrderedRecipesTest {
             assertThatThrownBy(() -> queue.extend(lost, LONG)).isInstanceOf(LeaseLostException.class);
         }
         commit(tx -> queue.finish(tx, heir));
+    }
+
+    @Test
+    void aClaimThatIsNewerThanItsTransactionIsAConflictAndNotLost() {
+        DueQueue queue = new DueQueue(store, "newer", 1);
+        queue.add(bytes(1), Instant.EPOCH);
+        List<Claim> claims = new ArrayList<>(queue.claim(1, LONG));
+        commit(tx -> {
+            tx.timestamp();
+            if (claims.size() == 1) {
+                claims.add(queue.extend(claims.getFirst(), LONG.multipliedBy(2)));
+            }
+            queue.putBack(tx, claims.getLast(), Instant.EPOCH);
+        });
+        List<Claim> again = queue.claim(10, LONG);
+        assertThat(again).hasSize(1);
+        commit(tx -> {
+            queue.finish(tx, again);
+            assertThatThrownBy(() -> queue.finish(tx, again)).isInstanceOf(LeaseLostException.class);
+        });
+        assertThat(store.<Boolean>transact(queue::isEmpty)).isTrue();
     }
 
     @Test
