@@ -7,6 +7,8 @@ When one of those was killed soon after, three of twelve buckets had no majority
 
 **Cause.** The late node is given up 30 s after most of its zone is back. Its neighbour counts as flapping for a minute and takes no replicas, so repair puts two in one zone.
 
-**Still open.** No fix was tried. Repair would have to wait for the neighbour, or use it though it flaps.
+**Fix.** Repair uses a flapping node if another choice would give one zone a majority. To wait for it would leave two copies, and the loss of either zone would stop those too.
 
-**Test.** `LateZoneNodeTest.soTheyDoIfTheZoneHasFlapped` is expected to fail. With only the long silence, the replicas stay in the zone.
+**Test.** `LateZoneNodeTest.soTheyDoIfTheZoneHasFlapped` failed without the fix.
+
+**Cost.** If that node falls silent again, the copy goes elsewhere, and what was sent is wasted.

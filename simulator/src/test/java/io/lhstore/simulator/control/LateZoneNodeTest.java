@@ -3,7 +3,6 @@ package io.lhstore.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Settings;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Member;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +18,7 @@ class LateZoneNodeTest {
         assertSpreadAfter(40_000);
     }
 
-    @KnownIssue(SPREAD)
+    @Test
     void soTheyDoIfTheZoneHasFlapped() {
         assertSpreadAfter(4000, 4000, 40_000);
     }

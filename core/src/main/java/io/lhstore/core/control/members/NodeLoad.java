@@ -158,11 +158,15 @@ public final class NodeLoad {
     }
 
     public boolean takesBuckets() {
+        return canHoldMore() && !absences.isFlapping();
+    }
+
+    /** As {@link #takesBuckets}, though it may be flapping. */
+    public boolean canHoldMore() {
         return keepsBuckets()
                 && live
                 && diskTrouble == Impairment.UNIMPAIRED
                 && !diskTight
-                && !absences.isFlapping()
                 && buckets.size() < MOVES_BEYOND_SHARE * mostReplicas();
     }
 

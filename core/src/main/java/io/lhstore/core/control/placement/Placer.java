@@ -48,7 +48,23 @@ public final class Placer {
     }
 
     boolean canReceive(NodeLoad host) {
-        return host.takesBuckets() && host.movesIn < movesPerNode.getAsLong() && !host.shunned;
+        return host.takesBuckets() && canReceiveIfNeeded(host);
+    }
+
+    boolean canReceiveIfNeeded(NodeLoad host) {
+        return host.canHoldMore() && host.movesIn < movesPerNode.getAsLong() && !host.shunned;
+    }
+
+    /** That host, unless it would give its zone a majority, and one of the flapping ones would not. */
+    NodeLoad orFlapping(NodeLoad host, List<NodeLoad> others, List<NodeLoad> flapping) {
+        return flaws(host, others, Ring.REACH) < ZONE_MAJORITY
+                ? host
+                : flapping.stream()
+                        .filter(other ->
+                                !other.sharesProcessWith(others) && flaws(other, others, Ring.REACH) < ZONE_MAJORITY)
+                        .min(Comparator.comparing((NodeLoad other) -> !canReceiveIfNeeded(other))
+                                .thenComparingDouble(this::load))
+                        .orElse(host);
     }
 
     boolean canSend(List<NodeLoad> holders) {

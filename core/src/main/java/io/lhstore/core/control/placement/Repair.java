@@ -32,6 +32,9 @@ public final class Repair {
 
     private int inspected = -1;
 
+    /** The hosts that would take buckets if they did not flap. */
+    private List<NodeLoad> flapping = List.of();
+
     public Repair(Plan plan, Roster roster, Placer placer, Settings settings) {
         this.plan = plan;
         this.roster = roster;
@@ -40,6 +43,9 @@ public final class Repair {
     }
 
     public void order() {
+        flapping = roster.all().stream()
+                .filter(host -> host.canHoldMore() && !host.takesBuckets() && !host.shunned && host.seat >= 0)
+                .toList();
         List.copyOf(plan.moves().keySet()).forEach(this::watch);
         for (NodeLoad host : roster.all()) {
             if (!host.keepsBuckets()) {
@@ -72,9 +78,13 @@ public final class Repair {
         List<NodeLoad> kept = placer.narrow(NodeLoad.onePerProcess(
                 holders.stream().filter(NodeLoad::keepsBuckets).sorted(Comparator.comparing(host -> !host.live))));
         List<NodeLoad> target = placer.complete(kept, _ -> true);
+        if (target.size() > kept.size()) {
+            NodeLoad last = target.removeLast();
+            target.add(placer.orFlapping(last, target, flapping));
+        }
         // With too few nodes for a full set, one more copy is still better than none.
         if ((target.size() == replicas || target.size() > holders.size())
-                && target.subList(kept.size(), target.size()).stream().allMatch(placer::canReceive)) {
+                && target.subList(kept.size(), target.size()).stream().allMatch(placer::canReceiveIfNeeded)) {
             placer.move(placement, target);
         }
     }
@@ -94,7 +104,8 @@ public final class Repair {
                 && target.size() == placement.getReplicasCount()
                 && !move.isOverdue(plan.now(), settings.get(Setting.DOWN_MILLIS));
         // A drain waits for the move to end: a second change of home without the barrier could cost a third forward.
-        Predicate<NodeLoad> mayFinish = sound.or(host -> host.live ? host.retired() : isChangeOfSender);
+        Predicate<NodeLoad> mayFinish =
+                sound.or(host -> host.live ? host.retired() || host.canHoldMore() : isChangeOfSender);
         // For the same reason, a leader that is only slow gets the bucket first, and is relieved of it afterwards.
         boolean misled = !target.getFirst().health().obeysTable()
                 && !Collections.min(target, NodeLoad.FITTEST_FIRST).equals(target.getFirst());
