@@ -29,6 +29,10 @@ At first the advice of `status` still counted voters. In one random run of 400 i
 That group was growing, and a shared vote had kept it at four. So a group first gets all its new votes.
 [`node ok-to-stop` and the margins of `status`](bugs/ok-to-stop-ignores-shared-votes.md) had the same mistake.
 
+A later reading found two more, which were changed with no test of their own. The wait for full disks before a promised page counted voters.
+And a promotion dropped any benched voter at once, even a running one whose sharer was dead, without asking whether its rows were needed.
+`Layout.areTooFew` rightly counts voters: of three, two must take the next configuration, however they share votes.
+
 ## What is left
 
 - A change in the number of replicas passes through an even number of votes, and ends a bench. So does a move that comes to keep both sharers. Three could become five through two shared votes that are parted at once. That was not built or modelled.

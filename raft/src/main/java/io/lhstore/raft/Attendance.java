@@ -124,6 +124,22 @@ final class Attendance {
         return follower.sent < Math.min(raft.commit(), follower.overdue);
     }
 
+    /** Whether it has missed more than one append holds. */
+    boolean isFarBehind(Progress follower) {
+        return follower.sent < log.oldest()
+                || (follower.sent < raft.commit()
+                        && log.bytes(follower.sent, raft.commit())
+                                > raft.tuning().appendBytes());
+    }
+
+    /** Whether a full disk may keep it from catching up. A new leader has yet to hear, and keeps the bench meanwhile. */
+    boolean mayLackRoom(Progress replica) {
+        return replica != self
+                && replica.room != Progress.Room.ENOUGH
+                && host.isFull(replica.node)
+                && (replica.probing || isFarBehind(replica));
+    }
+
     /** Once a tick. */
     void reviewMissed(Progress follower) {
         boolean missed = follower.voter

@@ -111,8 +111,12 @@ final class Benching {
     /** An emptied one is of no more use than a silent one. One such answer may be a late one, so it must say so for a while. */
     private boolean isAway(Progress replica) {
         boolean emptied = replica.emptiedSince <= replica.heardAt - patienceMillis;
+        boolean lacksRoom = replica.room == Progress.Room.LACKING && members.mayLackRoom(replica);
         return replica != members.self
-                && (emptied || takesNoEntries(replica) || (members.isSilent(replica) && host.isAway(replica.node)));
+                && (emptied
+                        || lacksRoom
+                        || takesNoEntries(replica)
+                        || (members.isSilent(replica) && host.isAway(replica.node)));
     }
 
     /** It is of no use, however well it answers. */
@@ -134,6 +138,7 @@ final class Benching {
         List<Integer> back = members.voters().stream()
                 .filter(voter -> !members.isOfPair(voter) && isPresent(voter.node) && !takesNoEntries(voter))
                 .filter(voter -> (voter.reported || voter == members.self) && voter.standing.isIntact())
+                .filter(voter -> !members.mayLackRoom(voter))
                 .map(voter -> voter.node)
                 .toList();
         return !back.isEmpty() && Votes.count(log.configuration(), back::contains) > 0;

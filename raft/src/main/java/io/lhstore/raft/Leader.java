@@ -130,6 +130,27 @@ public final class Leader {
         }
     }
 
+    /** Of the entries that a replica lacks: 0 if one append holds them, and -1 if only a snapshot would do. */
+    public long missedBytes(int node) {
+        Progress follower = members.progress(node);
+        if (follower == null || !(follower.probing || members.isFarBehind(follower))) {
+            return 0;
+        }
+        if (follower.probing) {
+            // If the log goes back to the group's birth, the replica may only have missed the split.
+            return log.term(log.oldest()) == 0 ? Math.max(1, log.bytes(log.oldest(), raft.commit())) : -1;
+        }
+        return follower.sent < log.oldest() ? -1 : log.bytes(follower.sent, raft.commit());
+    }
+
+    /** A replica on a full disk says whether it has room for its {@link #missedBytes}. */
+    public void noteRoom(int node, boolean isEnough) {
+        Progress follower = members.progress(node);
+        if (follower != null) {
+            follower.room = isEnough ? Progress.Room.ENOUGH : Progress.Room.LACKING;
+        }
+    }
+
     /** The id of a confirmation round that has not begun yet. Ids are unique within the term. */
     public long nextRound() {
         return rounds.next();
@@ -276,6 +297,9 @@ public final class Leader {
             replication.reviewCatchUp(follower);
             members.reviewMissed(follower);
             follower.reported &= host.isBeating(follower.node);
+            if (follower.room != Progress.Room.UNKNOWN && !host.isFull(follower.node)) {
+                follower.room = Progress.Room.UNKNOWN;
+            }
         }
         List<Integer> fit = members.healthyVoters()
                 .filter(node -> node != members.self.node && host.isFit(node))

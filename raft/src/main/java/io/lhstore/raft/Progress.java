@@ -2,6 +2,12 @@ package io.lhstore.raft;
 
 /** What a leader knows of one replica, its own included. */
 final class Progress {
+    enum Room {
+        UNKNOWN,
+        ENOUGH,
+        LACKING
+    }
+
     final int node;
     final CatchUp catchUp = new CatchUp();
     boolean voter;
@@ -56,6 +62,9 @@ final class Progress {
 
     /** Since when it has been saying that it is emptied. */
     long emptiedSince = Long.MAX_VALUE;
+
+    /** Its own word, while its disk is full, on the room for what it has missed. */
+    Room room = Room.UNKNOWN;
 
     /** The boot for which a marker is in the log. */
     long markedBoot;

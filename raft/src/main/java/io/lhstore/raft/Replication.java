@@ -111,18 +111,14 @@ final class Replication {
      * A replica on a full disk is left behind like a dead one, for as long as the others can do without it. If they can't,
      * it catches up only as far as it has room: a disk with none left would stop its other groups too, and for good.
      * So does one that has restarted: it can be proven only while the others are there.
+     * A benched one leaves the room to the node's other replicas.
      */
     boolean isSpared(Progress follower) {
         boolean seeksProof = follower.reported && follower.standing == Standing.RESTARTED && !follower.probing;
         return host.isFull(follower.node)
-                && ((!seeksProof && members.hasRoom()) || (host.isAtFloor(follower.node) && isFarBehind(follower)));
-    }
-
-    private boolean isFarBehind(Progress follower) {
-        return follower.sent < log.oldest()
-                || (follower.sent < raft.commit()
-                        && log.bytes(follower.sent, raft.commit())
-                                > raft.tuning().appendBytes());
+                && ((!seeksProof && members.hasRoom())
+                        || (members.isBenched(follower) && members.mayLackRoom(follower))
+                        || (host.isAtFloor(follower.node) && members.isFarBehind(follower)));
     }
 
     void sendEntries(Progress follower) {

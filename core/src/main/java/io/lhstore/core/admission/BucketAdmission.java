@@ -70,11 +70,9 @@ public final class BucketAdmission {
 
     /** For a page whose room has been kept. It leaves what clean-up and the control group need. */
     public boolean admitsOwed() {
-        long atFloor = tenure.voters().stream()
-                .filter(voter -> voter != context.self() && context.peers.isAtFloor(voter, context.now()))
-                .count();
         return node.reserve.hasRoomForNextPart()
-                && 2 * atFloor < tenure.voters().size();
+                && tenure.areMajority(
+                        voter -> voter == context.self() || !context.peers.isAtFloor(voter, context.now()));
     }
 
     /** Of a check that would decide a transaction which has no lock here. If true, the call has been answered. */

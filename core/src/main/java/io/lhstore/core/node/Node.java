@@ -338,7 +338,7 @@ public final class Node {
                 case DIRECTIVE -> reporter.onDirective(message.getDirective());
                 case SNAPSHOT_PART -> admission.intake.receive(from, message.getSnapshotPart());
                 case PROBE -> reporter.onProbe(from, message.getProbe());
-                case SPARED -> replicas.fullDisks.receive(message.getSpared());
+                case SPARED -> replicas.fullDisks.receive(from, message.getSpared(), admission.reserve);
                 case MEND_REQUEST -> mender.receive(from, message.getMendRequest());
                 case MEND_ANSWER -> mender.receive(from, message.getMendAnswer());
                 case COPY_QUESTION -> mender.receive(from, message.getCopyQuestion());

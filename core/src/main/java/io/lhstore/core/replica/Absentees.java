@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
@@ -23,7 +24,7 @@ final class Absentees {
      * In times that it takes to count as down. A process that has ended returns unproven, and so is of no use without both
      * of the pair anyway. One that is only silent could stand in for either at once, were it not benched.
      */
-    private static final int SILENCE = 5;
+    static final int SILENCE = 5;
 
     private final Context context;
     private final Beats beats;
@@ -70,7 +71,10 @@ final class Absentees {
             return false;
         }
         int running = Votes.count(group, node -> node == context.self() || (beats.isBeating(node) && !hasEnded(node)));
-        int heard = Votes.count(group, node -> node == context.self() || beats.heardAt(node) > leavingSince);
+        int heard = Votes.count(
+                group,
+                node -> node == context.self()
+                        || (beats.heardAt(node) > leavingSince && !isBenchedAndFull(node, replica)));
         List<List<Integer>> votes = Votes.of(group);
         int majority = votes.size() / 2 + 1;
         if (running < majority || majority == votes.size() || !mayCommit(raft)) {
@@ -78,6 +82,14 @@ final class Absentees {
         }
         Phase wanted = heard > majority ? Phase.OPEN : Phase.BENCHED;
         return raft.appliedPoint().getConfiguration().getBench().getPhase() != wanted;
+    }
+
+    private boolean isBenchedAndFull(int node, Replica replica) {
+        Bench bench = replica.raft().configuration().getBench();
+        return Groups.isBucket(replica.group())
+                && bench.getPhase() == Phase.BENCHED
+                && !bench.getPairList().contains(node)
+                && context.fitness.isFull(node);
     }
 
     /** A move's next step could end the bench that a stopping voter needs for its return. */

@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.io.Mending.Keeping;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.replica.chunks.SnapshotRoom;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.EventLog.Kind;
 import io.lhstore.core.settings.Counter;
@@ -13,12 +14,18 @@ import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Spared;
 import io.lhstore.raft.Leader;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.stream.IntStream;
 
 /**
  * A replica that is left behind on a full disk gets no deletions either. So its leader tells it how large the bucket is
  * now, and that the others are safe without it. If it holds more, it gives up its rows for a copy of
  * theirs, and takes a snapshot once it has room.
+ *
+ * <p>The leader also says how much it has missed. A replica that has long had no room for that says so, and is benched.
  */
 public final class FullDisks {
 
@@ -28,6 +35,17 @@ public final class FullDisks {
     private final Context context;
     private final Replicas replicas;
     private final Period period;
+
+    /** By group: what the replicas have missed that have room for it together. */
+    private final Int2LongMap fitting = new Int2LongOpenHashMap();
+
+    private final IntSet lacking = new IntOpenHashSet();
+
+    /** The groups that need no snapshot. */
+    private final IntSet byEntries = new IntOpenHashSet();
+
+    private long allFittedAt;
+    private long fittingBytes;
     private long hadRoomAt;
 
     FullDisks(Context context, Replicas replicas) {
@@ -39,6 +57,10 @@ public final class FullDisks {
     void tick() {
         if (!context.disk.isFull()) {
             hadRoomAt = context.now();
+            fitting.clear();
+            lacking.clear();
+            byEntries.clear();
+            fittingBytes = 0;
         }
         if (context.peers.anyFull() && period.isDue()) {
             replicas.active().forEach(this::tellSpared);
@@ -65,16 +87,61 @@ public final class FullDisks {
                                     .setGroup(replica.group())
                                     .setCommit(replica.raft().applied())
                                     .setLevel(machine.level())
-                                    .setBytes(replica.bytes()))
+                                    .setBytes(replica.bytes())
+                                    .setMissedBytes(leader.missedBytes(node)))
                             .build()));
         }
     }
 
-    public void receive(Spared spared) {
+    public void receive(int from, Spared spared, SnapshotRoom room) {
         Replica replica = replicas.find(spared.getGroup());
-        if (replica == null || !context.disk.isFull()) {
-            return;
+        Leader leader = replica == null ? null : replica.raft().leading();
+        if (spared.hasFits()) {
+            if (leader != null) {
+                leader.noteRoom(from, spared.getFits());
+            }
+        } else if (replica != null && context.disk.isFull()) {
+            answer(from, spared, room);
+            giveUpIfLarger(replica, spared);
         }
+    }
+
+    /** With a little more room it could stand in for either of the others, so it gets as long as a silent node does. */
+    private void answer(int leader, Spared spared, SnapshotRoom room) {
+        int group = spared.getGroup();
+        // A replica that has missed a split keeps the child's range until it has caught up itself.
+        Replica holder = replicas.holding(Range.of(group, spared.getLevel()).first());
+        boolean hasParent = holder != null && holder.group() != group;
+        int parent = holder == null ? group : holder.group();
+        byEntries.remove(group);
+        if (spared.getMissedBytes() == 0
+                || (spared.getMissedBytes() > 0 && holder != null && (!hasParent || byEntries.contains(parent)))) {
+            byEntries.add(group);
+        }
+        // All is logged, and written again as rows.
+        long missedBytes = 2 * (byEntries.contains(group) ? spared.getMissedBytes() : Math.max(1, spared.getBytes()));
+        allFittedAt = lacking.isEmpty() ? context.now() : allFittedAt;
+        fittingBytes -= fitting.remove(group);
+        boolean fits = missedBytes == 0
+                || (room.hasRoomFor(fittingBytes + missedBytes) && (!hasParent || fitting.containsKey(parent)));
+        if (fits) {
+            fitting.put(group, missedBytes);
+            fittingBytes += missedBytes;
+            lacking.remove(group);
+        } else {
+            lacking.add(group);
+        }
+        long patience = Absentees.SILENCE * context.settings.get(Setting.DOWN_MILLIS);
+        if (missedBytes > 0 && (fits || context.now() - allFittedAt >= patience)) {
+            context.outbox.send(
+                    leader,
+                    PeerMessage.newBuilder()
+                            .setSpared(Spared.newBuilder().setGroup(group).setFits(fits))
+                            .build());
+        }
+    }
+
+    private void giveUpIfLarger(Replica replica, Spared spared) {
         Machine machine = replica.machine();
         Range range = replica.range();
         if (range == null && Groups.isBucket(replica.group())) {

@@ -237,7 +237,8 @@ final class Mover {
                         promoted.add(caughtUp);
                         without(voters, wanted).stream()
                                 .filter(voter -> leader.isBenched(voter) && !hasUnbornChild(replica))
-                                .filter(voter -> voter != context.self())
+                                // One that runs may have rows that are needed, which shrinking looks into.
+                                .filter(voter -> voter != context.self() && !replicas.beats.isBeating(voter))
                                 .findFirst()
                                 .ifPresent(promoted::remove);
                         reconfigure(replica, leader, placement, sharing.of(promoted), without(missing, promoted));

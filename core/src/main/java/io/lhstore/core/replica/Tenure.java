@@ -6,6 +6,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.SlowReads;
+import io.lhstore.protocol.table.Votes;
 import io.lhstore.raft.Leader;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,11 @@ public final class Tenure {
 
     public List<Integer> voters() {
         return replica.raft().configuration().getVotersList();
+    }
+
+    /** Whether the voters that pass the test have most of the votes. */
+    public boolean areMajority(Predicate<Integer> test) {
+        return Votes.areMajority(replica.raft().configuration(), test);
     }
 
     /** How much longer than in a fast group a commit may take. */

@@ -1,0 +1,83 @@
+package io.lhstore.simulator;
+
+import static io.lhstore.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.core.settings.Setting;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica on a full disk is benched if it has no room for what it has missed, and only then. */
+class FullBenchTest extends BenchScript {
+    private final String value = new Random(1)
+            .ints(30_000, '!', '~')
+            .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+            .toString();
+
+    /** Of sixteen buckets, any one alone would fit. */
+    @ParameterizedTest(name = "{0} buckets")
+    @ValueSource(ints = {1, 16})
+    void theOthersRestartBesideIt(int buckets) {
+        Host full = missRows(48, buckets);
+        for (Host host : others()) {
+            restart(List.of(host));
+            seconds(3);
+        }
+
+        var written = write(someone, "v", keys(buckets, buckets));
+        boolean served = world.runUntil(written::isDone, 20 * SECOND);
+        full.disk().log().setFull(false);
+        await(written);
+        assertThat(served).as("a majority serves").isTrue();
+        eventually("the bench ends", () -> !configuration(buckets - 1).hasBench());
+    }
+
+    @Test
+    void aStoppingNodeDoesNotWaitForThatBenchToEnd() {
+        Host full = missRows(48, 1);
+        long began = world.now();
+        stop(others().getFirst());
+        long took = world.now() - began;
+        others().getFirst().start();
+        full.disk().log().setFull(false);
+
+        assertThat(took).isLessThan(3 * SECOND);
+    }
+
+    @Test
+    void oneThatHasRoomStandsInForADeadNode() {
+        Host full = missRows(3, 1);
+        others().getFirst().kill();
+
+        assertAMajorityServesWithout(others().getFirst());
+        full.disk().log().setFull(false);
+    }
+
+    private Host missRows(int rows, int buckets) {
+        controlNodes = 3;
+        settings = settings.with(Setting.BATCH_BYTES, 32 << 10);
+        start(3, buckets);
+        put("k/", "kept");
+        Host full = cluster.host(6);
+        full.disk().log().setFull(true);
+        seconds(3);
+        List.of(keys(rows, buckets)).forEach(key -> put(key, value));
+        seconds(20);
+        return full;
+    }
+
+    private static String[] keys(int count, int buckets) {
+        return IntStream.range(0, count)
+                .mapToObj(row -> keyIn(row % buckets, buckets, "row" + row + "-"))
+                .toArray(String[]::new);
+    }
+
+    private List<Host> others() {
+        return cluster.hosts().subList(3, 5);
+    }
+}
