@@ -395,6 +395,10 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | The check that no current disk is taken for an old copy | It goes by node, and not by a run's totals. A rollback explains accusations until one verdict is in the log. | A crash can take a verdict, and the copy is rightly caught again. `AccusationsTest` tests the check. |
 | `MemoryLog` | A flipped bit in the last batch is damage, and no torn write. | [So it is](bugs/flipped-bit-loses-commit.md) in the real log. |
 | `Sweeping` | It stamps its orders. | The client does. Without a stamp, the echo of a refused order can be granted. |
+| `LossCheck` | It reads a recovery's list from every table that it sees. | It threw on half a list. |
+| The check that no group loses its leader without faults | A first bucket may hold elections until it has had a leader. | The first can be a tie. |
+| The wait for clients' last jobs, in `LastJobs` | It lasts up to 600 s while scans of everything get new pages, and 60 s more beside a lost majority. | **Less strict.** Each call was in time, and nothing bounds a job of many. |
+| `Scenario` | Long runs of large files allow snapshots of 160 s, and not 20. | The audit could never fit in one. |
 
 ## With the larger parities
 

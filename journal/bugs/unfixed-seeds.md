@@ -1,33 +1,42 @@
-# Seeds that fail and have no fix
+# Seeds that failed, and why
 
-**Open.** None of these shows a loss or a wrong answer. A change of the code can change what a seed does. The first ran just before 2a61d92d, with its fix, the next four between that and 2264f4c9, and 8058 at 2264f4c9.
+A seed is exact only on its commit, so each was traced there, and its case then scripted on the newest code.
+None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page of their own.
 
-| seed | what happens |
-|---|---|
-| 90547 | One node has a full disk and a clock that jumps, and a feed ends as too old. By reading, its ten minutes of notice go by the time of day. |
-| 110605 | A bucket is still changing after 60 s. Not traced. |
-| 123189 | A bucket of four voters waits under the restart rule. Not traced. |
-| 137499 | A call fails with "node 4 has yet to get the newest table". Not traced. |
-| 137877 | A pre-vote is granted in a run without faults. Not traced. |
-| 8058 | A recovery stands still while it ends the transactions that began before it. Not traced. |
-| 15903 | At bebfdbd7, a feed ends as too old after 14 s, among full disks and clocks that jump. It looks like 90547. Not traced. |
+## Bugs
 
-See also [slow disks](quorum-needs-slow-disk.md).
+| seeds | commit | cause | test |
+|---|---|---|---|
+| 8015810 | c30eb61f | [A recovery listed a transaction of an excused primary.](recover-lists-excused-primary.md) | `CleanUpFaultsTest.aRecoveryListsNoTransactionThatAnExcusedPrimaryCanDecide` |
+| 110605 | 2264f4c9 | [A machine died during a clean stop.](dead-leaver-holds-moves.md) | `StallFaultsTest.aMachineThatDiesDuringACleanStopHoldsUpNoMove` |
+| 137499 | 2264f4c9 | [A node had half of a lost table.](half-fetched-table-never-ends.md) | `TablePagesTest.aTableWhoseOnlyHolderIsGoneGivesWayToAnOlderOne` |
+| 136117 | 2264f4c9 | [Busy groups filled a disk's backlog.](congested-disk-starves-bucket.md) | `StallFaultsTest.aBusyBucketDoesNotKeepAnotherOffACongestedDisk` |
+| 26985, 27422, 48265, 96626; 128783 | bebfdbd7; 2264f4c9 | [Snapshots waited in turn for a slow disk.](quorum-needs-slow-disk.md) **Partly open.** | `StallFaultsTest.smallBucketsShareTheSyncsOfASlowDisk` |
+| 29133 | bebfdbd7 | A damaged leader sends no snapshot, and [dropped its slow donors' answers](slow-link-never-mends.md). | `StallFaultsTest.aLeaderIsMendedFromSlowDisks`, which fails on that commit |
+| 6258, 15318, 15608, 16403, 96218 | bebfdbd7 | The control group [restarted while one replica became more](growth-needs-trust.md). | `ResizeFaultsTest.aPowerLossAsALoneNodeGrowsNeedsNoOperator` |
+| 8058, 123189 | 2264f4c9 | A bucket waited under the restart rule, but [`status` overlooked its shared vote](trust-all-misses-shared-votes.md) and advised no trust. In 8058 a recovery waited for it. | The two cases after `DiagnosisTest.fourRestartedVotersWithTwoVotesWaitForTrust` |
+| 15903; 90547 | bebfdbd7; 2264f4c9 | [A jump of the clocks ended a feed.](clock-jump-ends-feed.md) | `FeedFaultsTest.clocksThatJumpEndNone` |
+| 19486 | d785ebff | The fences of 1,778 buckets kept a `backlog-bytes` of 1,232 full. Hand-overs were ordered and given up for 1,738 s. Without that limit, all ended within 20 s. **Open.** | `StallFaultsTest.leadersComeToRestBesideCongestedDisks` |
 
-## Seeds 0 to 99,999
+## Mistakes of the simulator
 
-At bebfdbd7, 29 failed. Three were one wrong answer (2776, 17826, 66556), which 0307e829 fixed. Six more have been fixed since (26858, 30778, 43664, 45803, 57724, 61049). Beyond those in the table, these made no progress:
+[The changes](../changed-tests.md#with-the-tracing-of-old-seeds) were made to its checks and models.
 
-| seeds | what did not happen |
-|---|---|
-| 6258, 26985, 27422, 29133, 48265, 96626 | Some groups had no leader for 300 s. |
-| 11026, 15916, 25746, 36705, 97169 | A client was still waiting after 60 s. |
-| 15608, 96218 | A node did not join. |
-| 15318; 16403 | Observers did not finish; a sweep did not end. |
+| seeds | commit | cause |
+|---|---|---|
+| 2935, 4165 and others | d785ebff | A crash took the verdict on an old copy, which was rightly caught again. `AccusationsTest` has the case. |
+| 6261; 9101699 | d785ebff; 3d31decd | The simulated log took a flipped bit in its only batch for a torn write. `AccusationsTest` has that too. |
+| 4494 | d785ebff | Its order for a rewind had no stamp, so an echo was granted after the refusal. See `OrderFaultsTest.anOrderThatWasRefusedStaysRefused`. |
+| 19921 | d785ebff | The check of losses missed the pages of a recovery's list that only new nodes were sent. |
+| 137877 | 2264f4c9 | A new bucket's first election was a tie. It had no leader to lose. |
+| 36705, 97169 | bebfdbd7 | Beside a lost bucket, a job made three calls that each waited for 30 s. |
+| 25746; 8008031 | bebfdbd7; c30eb61f | Scans of everything went on at seven keys a page, for 100 and 175 s. Given that time, 8008031 then needs 500 s to copy its history in parts of 159 bytes, which the check does not allow. |
+| 15916 | d785ebff | The audit of 1,909 buckets outlasted the run's limit on snapshots, 25 times. |
+| 11026 | bebfdbd7 | Probably the same, with 3,662 buckets and a limit of 24 s. Its replay was given up after half an hour. |
 
-Tests for eight known issues were written too late for a whole run of CI. They [run since 0.6.0](../changed-tests.md#tests-that-were-only-in-patches).
+## `SlowClusterFaultsTest` on other seeds
 
-## After the fixes of crashes and hangs
+`aClusterGetsOverADeadNodeAndAPowerLoss` passes on 30 seeds for each kind of slowness. Its conflict matches [a bug that has been fixed](conflict-with-a-finished-transaction.md).
 
-Of 3,000 seeds at a9fcb447 none failed, and of 6,000 at 3d31decd one. In 9101699 a node was caught as an old copy though no disk was put back.
-It had told of its batch 30, crashed, had a bit flipped while it was down, and came back with 29. So the accusation was true. By reading, the simulated log takes a flipped only batch for a torn write, and the check does not count that as a rollback. The check is unchanged.
+`aSweepEnds` misses its 60 s on 4 seeds of 60, each time with all keys swept. In the one that was traced, the control group was handed over just then, which takes 15 s on those disks. The test is unchanged.
+Callers' timeouts [do not grow on slow disks](../slow-pace.md).

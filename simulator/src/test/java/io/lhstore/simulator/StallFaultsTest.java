@@ -9,6 +9,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.cluster.Slowness;
@@ -108,6 +109,27 @@ class StallFaultsTest extends Script {
         entries.release();
 
         assertThat(commit).isCompleted();
+    }
+
+    /** The fences of idle buckets are enough to keep so small a backlog full. */
+    @KnownIssue("the moves under way")
+    void leadersComeToRestBesideCongestedDisks() {
+        int buckets = 512;
+        retentionMillis = 0;
+        settings = settings.with(Setting.BACKLOG_BYTES, 1024)
+                .with(Setting.FENCE_MILLIS, 300)
+                .with(Setting.MOVE_PATIENCE_MILLIS, 7000);
+        start(3, buckets);
+        cluster.add(Member.Role.ANY);
+        List<Runnable> speedUps =
+                cluster.hosts().stream().map(host -> host.slowLog(70 * MILLI)).toList();
+        seconds(120);
+        long moving = IntStream.range(0, buckets)
+                .filter(bucket -> cluster.layout.placement(bucket).getTargetCount() > 0)
+                .count();
+        speedUps.forEach(Runnable::run);
+
+        assertThat(moving).as("the moves under way").isZero();
     }
 
     @ParameterizedTest

@@ -77,7 +77,10 @@ public record Scenario(
                 Math.min(rows * 4L, transactions) * MEAN_ROW_BYTES + (observed ? transactions * OBSERVER_BYTES : 0);
         int initialBuckets = dice.oneOf(1, 1, 1, 2, 3, 5);
         boolean large = dice.chance(LARGE_FILE_SHARE);
-        Settings settings = drawSettings(dice, faults, large || (observed && length > 1));
+        // The audit must fit in one snapshot. It scans bucket by bucket, and past the deleted notices that a hold
+        // keeps.
+        long scanMillis = large ? 20_000L * length : observed && length > 1 ? 20_000 : 2000;
+        Settings settings = drawSettings(dice, faults, scanMillis);
         Scenario drawn = new Scenario(
                 nodes,
                 replicas,
@@ -169,7 +172,7 @@ public record Scenario(
         return faults;
     }
 
-    private static Settings drawSettings(Dice dice, Set<Fault> faults, boolean longScans) {
+    private static Settings drawSettings(Dice dice, Set<Fault> faults, long scanMillis) {
         int heartbeat = dice.oneOf(50, 100, 100);
         int election = heartbeat * dice.between(5, 8);
         Settings settings = Settings.DEFAULTS
@@ -192,10 +195,7 @@ public record Scenario(
         settings = sometimes(dice, settings, Setting.WAIT_MILLIS, 300, 1000);
         settings = sometimes(dice, settings, Setting.CEILING_MILLIS, 100, 3000);
         settings = sometimes(dice, settings, Setting.LEASE_MILLIS, 50, 3000);
-        // The audit must fit in one snapshot. It scans bucket by bucket, and past the deleted notices that a hold
-        // keeps.
-        long scan = longScans ? 20_000 : 2000;
-        settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, scan, scan + 8000);
+        settings = sometimes(dice, settings, Setting.SNAPSHOT_LIMIT_MILLIS, scanMillis, scanMillis + 8000);
         settings = sometimes(dice, settings, Setting.TAIL_BYTES, 1, 20_000);
         settings = sometimes(dice, settings, Setting.TAIL_DISK_BYTES, 1, 100_000);
         settings = sometimes(dice, settings, Setting.BATCH_BYTES, 100, 5000);
