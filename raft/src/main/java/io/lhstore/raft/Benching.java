@@ -91,7 +91,7 @@ final class Benching {
 
     /** With more than a bare majority left, restarts stop nothing, and a bench would only make the group frailer. */
     private @Nullable Configuration entering(Configuration now) {
-        if (!members.self.voter || members.followers().stream().noneMatch(this::isAway)) {
+        if (!members.self.voter || members.voters().stream().noneMatch(this::isAway)) {
             return null;
         }
         List<Integer> present = members.voters().stream()
@@ -141,7 +141,9 @@ final class Benching {
                 .filter(voter -> !members.mayLackRoom(voter))
                 .map(voter -> voter.node)
                 .toList();
-        return !back.isEmpty() && Votes.count(log.configuration(), back::contains) > 0;
+        return back.isEmpty()
+                ? members.voters().stream().allMatch(members::isOfPair)
+                : Votes.count(log.configuration(), back::contains) > 0;
     }
 
     /** The pair can prove one of its own by itself only while it is benched, and whoever is back may go again. */

@@ -8,6 +8,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Host;
@@ -114,6 +115,23 @@ class MoveVotesFaultsTest extends BenchScript {
         eventually(
                 "it grows once that node is back",
                 () -> cluster.layout.replicas(Groups.ORACLE).size() == 5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aSlowCopyBenchesNothing(int count) {
+        controlNodes = 3;
+        replicas = count;
+        start(count + 1, 1);
+        put("k/", "kept");
+        Hold<PeerMessage> copy = hold(PeerMessage.class, PeerMessage::hasSnapshotPart);
+        drain(leader(0));
+        until("the copy begins", copy::hasCaught);
+        seconds(2);
+        copy.release();
+        seconds(10);
+
+        assertThat(counter("benches")).isZero();
     }
 
     @KnownIssue("a majority serves")
