@@ -399,6 +399,7 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | The check that no group loses its leader without faults | A first bucket may hold elections until it has had a leader. | The first can be a tie. |
 | The wait for clients' last jobs, in `LastJobs` | It lasts up to 600 s while scans of everything get new pages, and 60 s more beside a lost majority. | **Less strict.** Each call was in time, and nothing bounds a job of many. |
 | `Scenario` | Long runs of large files allow snapshots of 160 s, and not 20. | The audit could never fit in one. |
+| `TwoSites` | After 60 s of waiting for a standby, the source's pages have 100 keys, and not seven. The load and the deadline are the same. | **Less strict.** A busy row gained over seven keys in a round trip. |
 
 ## With the larger parities
 

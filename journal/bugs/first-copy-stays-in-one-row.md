@@ -16,5 +16,6 @@ But the listing then leaves the row within 40 ms, and the first copy is whole at
 
 **Cost.** A page of notifications may take 250 ms longer. Pages of keys can chase a row in the same way. They did not here, since a key has several rows of notifications.
 
-**A later seed.** 1000000005015 at a9fcb447 chased a row in a later round, for its last 80 s. With 100 rows a read from 125 s on, and not seven, it had caught up at 155 s.
-Real reads pass thousands of rows, so nothing was changed. A row that grows faster than its disk can read it would still hold a listing up, [as it does one of keys](listing-chases-appends.md).
+**Later seeds.** 1000000005015 at a9fcb447 chased a row in a later round. At a5ace358, 1000000000043 got on, but each round took longer than the last: 60 s, and then over 128 s. Its busy rows grew faster than pages of seven keys could copy them.
+Real pages pass thousands. So the simulated source's pages now grow to 100 keys if a standby has not caught up in 60 s. Both seeds pass with pages of that size.
+A row that grows faster than real pages carry it would still outrun a standby, [as it does a listing](listing-chases-appends.md).

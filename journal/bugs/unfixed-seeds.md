@@ -32,6 +32,7 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 36705, 97169 | bebfdbd7 | Beside a lost bucket, a job made three calls that each waited for 30 s. |
 | 25746; 8008031 | bebfdbd7; c30eb61f | Scans of everything went on at seven keys a page, for 100 and 175 s. Given that time, 8008031 then needs 500 s to copy its history in parts of 159 bytes, which the check does not allow. |
 | 15916 | d785ebff | The audit of 1,909 buckets outlasted the run's limit on snapshots, 25 times. |
+| 1000000005015; 1000000000043 | a9fcb447; a5ace358 | A standby [could not follow a busy row](first-copy-stays-in-one-row.md) at seven keys a page. |
 | 11026 | bebfdbd7 | Probably the same, with 3,662 buckets and a limit of 24 s. Its replay was given up after half an hour. |
 
 ## `SlowClusterFaultsTest` on other seeds
