@@ -10,7 +10,7 @@
 
 **Test.** `FailingDeviceTest`, `DataFolderTest.noBitOfTheFormatFileMatters` and `DamagedRowsTest.noBitOfATableCostsMoreThanAMend` failed without the fix.
 
-A model tester then found that a bad sector in `rows/IDENTITY`, or in both pages of a small table, failed every start. A start now deletes that file, which RocksDB writes anew, and another file can show that the device works.
+A model tester then found that a bad sector in `rows/IDENTITY`, or in both pages of a small table, failed every start. A start now deletes that file, which RocksDB writes anew, and another file can show that the device works. One at the end of a running node's manifest ended the process, which now opens its folder again.
 
 **Cost.** The first read of a bad sector takes a second more. Each salvage reads its table once more, and each start the end of every table. The tests need gcc.
 

@@ -139,8 +139,10 @@ class FailingDeviceTest {
         }),
         A_BAD_SECTOR_IN_THE_MANIFEST_COSTS_NOTHING(node -> {
             node.write(SMALL);
-            node.folder.close();
             spoil(node.largest("MANIFEST"), 0);
+            node.rows.write(2, List.of());
+            assertThatThrownBy(node.rows::flush).isInstanceOf(ReopenException.class);
+            node.folder.close();
             try (ReadOnlyVersions rescued = new ReadOnlyVersions(node.path.resolve("current/rows"))) {
                 assertThat(rescued.sequence()).isEqualTo(1);
             }

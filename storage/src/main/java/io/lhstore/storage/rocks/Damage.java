@@ -41,6 +41,14 @@ public final class Damage {
         return String.valueOf(message).contains("While pread") && BadSectors.mayExplain(message);
     }
 
+    /** A bad sector at its end does that. An opening repairs it from its copy, and begins another. */
+    static boolean isFailedAppendToManifest(@Nullable String message) {
+        return Pattern.compile("While appending to file.*MANIFEST")
+                        .matcher(String.valueOf(message))
+                        .find()
+                && BadSectors.mayExplain(message);
+    }
+
     /** Whether the message is of a read that has met bad sectors in a table. They can be read from now on. */
     static boolean clearsBadSectors(@Nullable String message, Path folder) throws IOException {
         Path table = tableIn(message, folder);

@@ -510,7 +510,9 @@ public final class Database {
         } catch (IOException diskFails) {
             return new UncheckedIOException(diskFails.getMessage(), diskFails);
         }
-        return Disk.isLackOfRoom(e) || Damage.isFailedRead(e.getMessage())
+        return Disk.isLackOfRoom(e)
+                        || Damage.isFailedRead(e.getMessage())
+                        || Damage.isFailedAppendToManifest(e.getMessage())
                 ? new ReopenException(explain(e), e)
                 : new UncheckedIOException(explain(e), new IOException(e));
     }
