@@ -27,12 +27,15 @@ class Link:
         self.written = self.acknowledged = 0
         #: The ids of the requests with no answer, by where their frames end.
         self.unanswered = {}
+        self.requests = []
         connection.connection_made(self)
         connection.data_received(b"LHST\0\0\0\1")
 
     def write(self, data):
         self.written += len(data)
-        self.unanswered[self.written] = [request.id for request in Frame.FromString(data[8:]).requests]
+        requests = Frame.FromString(data[8:]).requests
+        self.requests += requests
+        self.unanswered[self.written] = [request.id for request in requests]
 
     def get_write_buffer_size(self):
         return max(0, self.written - self.acknowledged - KERNEL_BYTES)
@@ -100,6 +103,41 @@ def test_a_link_that_stops_is_left(first_failure):
 
 def test_a_link_that_is_too_slow_is_left_in_time_for_another_node(first_failure):
     assert first_failure([1_000_000], 10_000) == pytest.approx(18, abs=0.15)
+
+
+@pytest.mark.parametrize("transfer", ["up", "down", None])
+def test_only_renewals_go_round_a_slow_transfer(monkeypatch, transfer):
+    renewals = [
+        Request(timestamps={"oldest_open": 5}),
+        Request(coordinate={"renew": {}, "ticket": 5}),
+        Request(take_work={"holding": [5]}),
+        Request(enlist={"worker": 5}),
+    ]
+    links = []
+
+    async def open_link(connection, _):
+        links.append(Link(connection))
+
+    async def main():
+        cluster = Cluster(["127.0.0.1:1"], None, 30)
+        cluster._loop = asyncio.get_running_loop()
+        cluster.post(Request(key=bytes(1 << 20 if transfer == "up" else 1)))
+        await asyncio.sleep(0)
+        links[0].carry(1000, answers=False)
+        if transfer == "down":
+            links[0].connection.data_received(struct.pack(">II", 1 << 20, 0))
+        for _ in range(2):
+            links[0].connection.tick(0, wanted=True)
+        for request in [*renewals, Request(take_work={"limit": 1})]:
+            cluster.post(request)
+        await asyncio.sleep(0)
+
+    monkeypatch.setattr(Connection, "_open", open_link)
+    asyncio.run(main())
+    copies = [request for link in links[1:] for request in link.requests]
+    for request in copies:
+        request.ClearField("id")
+    assert copies == (renewals if transfer else [])
 
 
 def test_the_kernel_tells_what_a_node_that_reads_nothing_has_not_taken():

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import math
 import random
 from collections.abc import Callable, Coroutine, Sequence
@@ -19,6 +20,8 @@ from lhstore._schema import CONFLICT, HANDLED, OK, REFUSALS, REFUSED, ROLLED_BAC
 
 _PATIENCE_SECONDS = 1.5
 _SPREAD_SECONDS = 60.0
+#: A second connection must open on a link that is full.
+_ASIDE_SECONDS = 5.0
 _NEWEST_LEVEL = 5
 #: How many names are looked up at once, in case the first is slow to be found.
 _NAMES_AHEAD = 4
@@ -52,6 +55,16 @@ def failure(response: Message) -> Error:
     kind = _CAUSES.get(response.coordinated.cause) or _ERRORS.get(response.code, RefusedError)
     error = kind(response.detail or response.Code.Name(response.code))
     return _because(error, response.reason)
+
+
+def _renews(request: Message) -> bool:
+    """Whether it keeps an open snapshot, turns, a worker's tickets, or its place in the crew."""
+    return bool(
+        request.timestamps.oldest_open
+        or request.coordinate.HasField("renew")
+        or request.take_work.holding
+        or request.HasField("enlist")
+    )
 
 
 async def back_off(failures: int) -> None:
@@ -96,6 +109,8 @@ class Cluster:
         #: The certificate's, which nodes put in place of the one in the tag.
         self.certified_name = (tls and client_name(own_subject(tls))) or ""
         self._connections: dict[str, Connection] = {}
+        #: For renewals, beside those that are crowded.
+        self._aside: dict[str, Connection] = {}
         self._agent = Agent(link, tls) if link else None
         self._linked: dict[str, LinkedConnection] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -256,6 +271,14 @@ class Cluster:
         return self._way_to(self._in_use, request)
 
     def _way_to(self, address: str, request: Message) -> Connection:
+        """If a renewal would wait there behind a slow transfer, this also sends a copy round it."""
+        way = self._usual_way_to(address, request)
+        if way.is_crowded and _renews(request):
+            aside = self._connection_among(self._aside, address, lambda *_: None)
+            aside.ask(copy.copy(request), self.generation, self.now() + _ASIDE_SECONDS, _ASIDE_SECONDS, impatient=False)
+        return way
+
+    def _usual_way_to(self, address: str, request: Message) -> Connection:
         # An address may lead the agent to another cluster, which would serve a frame that names none.
         if self._agent and self.generation and request.ByteSize() <= LINKED_BYTES:
             linked = self._through(self._agent, address)
@@ -273,14 +296,19 @@ class Cluster:
         return linked
 
     def _connection(self, address: str) -> Connection:
-        connection = self._connections.get(address)
+        return self._connection_among(self._connections, address, self._leave_if_failed)
+
+    def _connection_among(
+        self, connections: dict[str, Connection], address: str, answered: Callable[[str, Message | None], None]
+    ) -> Connection:
+        connection = connections.get(address)
         if connection is None or connection.closed:
             if self._tls_folder:
                 # Renewed files count from the next connection on, once they are all there.
                 with contextlib.suppress(ValueError):
                     self._tls = load_tls(self._tls_folder)
-            connection = Connection(address, self._tls, self._names, self._believe, self._leave_if_failed)
-            self._connections[address] = connection
+            connection = Connection(address, self._tls, self._names, self._believe, answered)
+            connections[address] = connection
         return connection
 
     def _leave_if_failed(self, address: str, response: Message | None) -> None:
@@ -330,8 +358,11 @@ class Cluster:
         return True
 
     def _close_connections(self, trouble: str) -> None:
-        for connection in (*self._connections.values(), *self._linked.values()):
+        for connection in self._all_connections():
             connection.close(trouble)
+
+    def _all_connections(self) -> list[Connection]:
+        return [*self._connections.values(), *self._aside.values(), *self._linked.values()]
 
     def soon(self, action: Callable[[], object]) -> None:
         """From any thread: runs it on the event loop, unless the store has closed by then."""
@@ -352,10 +383,11 @@ class Cluster:
             # Every deadline depends on the next tick.
             with contextlib.suppress(MemoryError):
                 self._connections = {address: c for address, c in self._connections.items() if not c.closed}
+                self._aside = {address: c for address, c in self._aside.items() if not c.closed}
                 self._linked = {address: c for address, c in self._linked.items() if not c.closed}
                 linked = self._linked.get(self._in_use)
                 wanted = (linked, None if linked and linked.opened else self._connections.get(self._in_use))
-                for connection in (*self._connections.values(), *self._linked.values()):
+                for connection in self._all_connections():
                     connection.tick(self.generation, wanted=connection in wanted)
 
     async def find_nodes(self, deadline: float | None = None) -> None:

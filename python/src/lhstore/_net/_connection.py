@@ -28,6 +28,9 @@ _FRAME_TARGET_BYTES = 1 << 20
 _OLDEST_LEVEL = 5
 _PING_TICKS = 3
 _IDLE_TICKS = 50
+#: A renewal could be too late behind so many bytes, or behind an answer that has been coming for so many ticks.
+_CROWD_BYTES = 32 << 10
+_CROWD_TICKS = 2
 #: Of a request's time. The rest is for another node, in case only the way to this one is slow.
 _SENDING_SHARE = 0.75
 
@@ -113,6 +116,7 @@ class Connection(asyncio.Protocol):
         # In ticks, so that an event loop that its program has blocked does not blame the node.
         self._silence = 0
         self._idleness = 0
+        self._transferring = 0
         # Not by the loop's factory. An eager one could close the connection before it has been asked anything.
         self._opening = asyncio.Task(self._open(tls))
 
@@ -135,6 +139,11 @@ class Connection(asyncio.Protocol):
     @property
     def is_resolved(self) -> bool:
         return self._peer is not None
+
+    @property
+    def is_crowded(self) -> bool:
+        """Whether a slow transfer occupies it, either way. A node reads nothing from a client that it owes much."""
+        return self._transferring >= _CROWD_TICKS
 
     @property
     def may_have_sent(self) -> bool:
@@ -205,6 +214,8 @@ class Connection(asyncio.Protocol):
     def _note_progress(self, now: float) -> None:
         """Progress excuses no request that has arrived: a paused node's kernel goes on taking what follows it."""
         moved = self._transport is not None and not self.closed and self._uplink.advance(self._transport)
+        transferring = self._incoming or self._uplink.queued - self._uplink.arrived > _CROWD_BYTES
+        self._transferring = self._transferring + 1 if transferring else 0
         for pending in self._pending.values():
             pending.still += 1
             if moved and self._uplink.arrived < pending.way.stop:

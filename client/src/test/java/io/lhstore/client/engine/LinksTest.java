@@ -8,7 +8,10 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Script.Sent;
 import io.lhstore.client.engine.calls.Call;
 import io.lhstore.client.engine.calls.Calls;
+import io.lhstore.protocol.wire.Enlist;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.TakeWork;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,73 @@ class LinksTest {
         script.issueTimestamps();
         script.pass(300);
         assertThat(script.sentAside).map(Sent::toString).containsExactly("1 renew a");
+    }
+
+    @Test
+    void renewalsDoNotWaitForALargeAnswer() {
+        var unused = script.engine.begin().commit(writes("a", "bb"));
+        script.issueTimestamps();
+        download("1", 300);
+        assertThat(script.sentAside).map(Sent::toString).containsExactly("1 renew a");
+    }
+
+    @Test
+    void anOpenSnapshotIsReportedThoughEveryBatchOfTimestampsWaitsForALargeAnswer() {
+        var unused = script.engine.begin().start();
+        long start = script.issueTimestamps();
+        for (int i = 0; i < 10; i++) {
+            unused = script.engine.timestamp();
+            download("2", 10);
+        }
+        for (int i = 0; i < 8; i++) {
+            script.sentAside.clear();
+            download("2", 3000);
+            assertThat(script.sentAside)
+                    .map(sent -> sent.request().getTimestamps().getOldestOpen())
+                    .containsOnly(start);
+        }
+    }
+
+    @Test
+    void aWorkerKeepsItsTicketsAndItsPlaceBehindALargeValue() {
+        startCommit("a");
+        Request holding = Request.newBuilder()
+                .setTakeWork(TakeWork.newBuilder().setObserver("o").setWorker(1).addHolding(5))
+                .build();
+        Request asking = Request.newBuilder()
+                .setTakeWork(TakeWork.newBuilder().setObserver("o").setLimit(1))
+                .build();
+        Request enlisting = Request.newBuilder()
+                .setEnlist(Enlist.newBuilder().setObserver("o").setWorker(1))
+                .build();
+        for (Request request : List.of(holding, asking, enlisting)) {
+            Call call = new Call(request.toBuilder(), 5000, response -> {}, failure -> {});
+            call.addressee = script.engine.peer("1");
+            script.engine.calls.start(call);
+        }
+        script.pass(500);
+        assertThat(script.sentAside)
+                .map(Sent::request)
+                .filteredOn(request -> !request.hasRenew())
+                .containsExactlyInAnyOrder(holding, enlisting);
+    }
+
+    @Test
+    void aReportNeedsNoSecondConnectionUnlessItIsLateBehindATransfer() {
+        var unused = script.engine.begin().start();
+        script.issueTimestamps();
+        script.pass(1500);
+        script.issueTimestamps();
+        download("2", 800);
+        script.issueTimestamps();
+        assertThat(script.sentAside).isEmpty();
+    }
+
+    private void download(String from, int millis) {
+        for (int i = 0; i < millis; i++) {
+            script.engine.receiving(from);
+            script.pass(1);
+        }
     }
 
     @Test

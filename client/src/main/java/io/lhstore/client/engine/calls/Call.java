@@ -66,6 +66,8 @@ public final class Call extends Chain.Link<Call> {
 
     long firstSentAt;
     long sentAt;
+    /** See {@link Reminders}. */
+    long remindedAt = Long.MIN_VALUE;
     /** When this copy was last seen to advance towards its node. */
     long movedAt = Long.MIN_VALUE;
     /** In {@link Line#queuedBytes}, what had still to arrive when it was sent, up to its own last byte. */

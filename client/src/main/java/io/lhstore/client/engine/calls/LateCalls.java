@@ -1,5 +1,6 @@
 package io.lhstore.client.engine.calls;
 
+import io.lhstore.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -58,6 +59,10 @@ final class LateCalls {
     }
 
     private void checkOn(Call call, Peer peer, long now) {
+        Request reminder = peer.line.isCrowded(now) ? Reminders.takeDue(call, now) : null;
+        if (reminder != null) {
+            peers.send(peer, reminder);
+        }
         long leftAt = call.leftAt(peer, now);
         long waited = now - Math.max(leftAt + call.bytes / Peers.SLOWEST_BYTES_PER_MILLI, peer.streamedAt);
         if (call.isPage() && peer.streamedAt > call.sentAt && streamedAt > peer.streamedAt) {

@@ -70,6 +70,7 @@ public final class Peer {
         }
         streamingUntil = Long.MAX_VALUE;
         streamedAt = now;
+        line.crowd(now);
     }
 
     /** The longer a frame took, the longer the link may take to bring the start of the next. */

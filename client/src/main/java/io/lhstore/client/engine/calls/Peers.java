@@ -40,7 +40,6 @@ public final class Peers {
     /** A renewal could be too late behind this much. */
     private static final int CROWD_BYTES = 32 << 10;
 
-    private static final int CROWD_MILLIS = 30_000;
     private static final long PASS_OVER_MILLIS = 1500;
     private static final int MOST_DOUBLINGS = 3;
 
@@ -156,17 +155,18 @@ public final class Peers {
         }
     }
 
-    /** On a slow link they would wait behind prewrites for longer than a lock lasts. */
+    /** On a slow link they would wait behind large values for longer than what they renew lasts. */
     private void sendRenewalsAside(Peer peer, long cluster) {
         if (peer.line.waitingBytes > CROWD_BYTES) {
-            peer.line.crowdedUntil = timers.now() + CROWD_MILLIS;
+            peer.line.crowd(timers.now());
         }
-        if (timers.now() >= peer.line.crowdedUntil) {
+        if (!peer.line.isCrowded(timers.now())) {
             return;
         }
-        List<Request> renewals = peer.outbox.stream().filter(Request::hasRenew).toList();
+        List<Request> renewals =
+                peer.outbox.stream().filter(Reminders::goesAside).toList();
         if (!renewals.isEmpty()) {
-            peer.outbox.removeIf(Request::hasRenew);
+            peer.outbox.removeIf(Reminders::goesAside);
             for (int first = 0; first < renewals.size(); ) {
                 Frame frame = pack(peer, renewals, first, cluster);
                 transport.sendAside(peer.address, frame);
@@ -268,7 +268,7 @@ public final class Peers {
                 unflushed += request.getSerializedSize();
             }
         }
-        long backlog = timers.now() < line.crowdedUntil && waiting > 0 ? transport.backlogBytes(address) : 0;
+        long backlog = line.isCrowded(timers.now()) && waiting > 0 ? transport.backlogBytes(address) : 0;
         long arrived = line.queuedBytes - backlog - unflushed;
         line.draining = backlog > 0 && arrived > line.arrivedBytes;
         line.arrivedBytes = Math.max(line.arrivedBytes, arrived);
