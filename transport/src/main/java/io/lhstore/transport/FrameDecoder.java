@@ -7,7 +7,9 @@ import io.lhstore.protocol.Pieces;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.ssl.SslHandler;
@@ -30,6 +32,10 @@ public final class FrameDecoder extends ByteToMessageDecoder {
         boolean refuses(long id, long parsedBytes);
     }
 
+    /** The event that follows a frame that was skipped. The requests of its outline have nothing but their ids. */
+    public record Skipped(Frame outline) {}
+
+    private @Nullable SkippedFrame skipping;
     private Gate gate = (id, parsedBytes) -> false;
     private boolean greeted;
     private boolean failed;
@@ -42,6 +48,20 @@ public final class FrameDecoder extends ByteToMessageDecoder {
     /** The memory that an unfinished frame takes. */
     public int heldBytes() {
         return internalBuffer().capacity();
+    }
+
+    /** Lets go of the unfinished frame, and reads past its rest. Returns false if no frame has begun. */
+    public boolean skipUnfinished(ChannelPipeline pipeline) throws Exception {
+        if (!greeted || failed || actualReadableBytes() == 0) {
+            return false;
+        }
+        skipping = new SkippedFrame();
+        super.channelRead(pipeline.context(this), Unpooled.EMPTY_BUFFER);
+        return true;
+    }
+
+    public boolean isSkipping() {
+        return skipping != null;
     }
 
     /** The length of the frame that the next handler is reading. */
@@ -65,7 +85,7 @@ public final class FrameDecoder extends ByteToMessageDecoder {
             return;
         }
         try {
-            for (Frame frame = next(in); frame != null; frame = next(in)) {
+            for (Frame frame = next(context, in); frame != null; frame = next(context, in)) {
                 context.fireChannelRead(frame);
             }
             if (in.isReadable()) {
@@ -79,19 +99,32 @@ public final class FrameDecoder extends ByteToMessageDecoder {
 
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-        Frame frame = next(in);
+        Frame frame = next(context, in);
         if (frame != null) {
             out.add(frame);
         }
     }
 
-    private @Nullable Frame next(ByteBuf in) {
+    private @Nullable Frame next(ChannelHandlerContext context, ByteBuf in) {
         if (failed) {
             in.skipBytes(in.readableBytes());
         } else if (!greeted) {
             readPreamble(in);
+        } else if (skipping != null) {
+            skip(context, skipping, in);
         }
         return greeted && in.readableBytes() >= Wire.HEADER_BYTES ? readFrame(in) : null;
+    }
+
+    private void skip(ChannelHandlerContext context, SkippedFrame frame, ByteBuf in) {
+        try {
+            if (frame.read(in)) {
+                skipping = null;
+                context.fireUserEventTriggered(new Skipped(frame.outline()));
+            }
+        } catch (IOException e) {
+            throw fail("a frame found no room, and can't be answered: " + e.getMessage());
+        }
     }
 
     private void readPreamble(ByteBuf in) {

@@ -27,6 +27,7 @@ import javax.net.ssl.SSLException;
  */
 final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     private static final Frame KEEP_ALIVE = Frame.getDefaultInstance();
+    private static final Refusal NO_ROOM = new Refusal(Reason.BACKLOG, "unfinished frames fill this node's buffers");
     /** In sweeps, not by the clock, so that a pause of this node is not blamed on the others. */
     private static final int SILENT_PEER_SWEEPS = 4;
 
@@ -154,7 +155,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
         // While this node is not reading, the silence is not the other side's.
         sweepsSinceRead += channel.config().isAutoRead() ? 1 : 0;
         timer.sweep();
-        if (unfinishedBytes > 0 && sweepsSinceRead > STALLED_FRAME_SWEEPS) {
+        if ((unfinishedBytes > 0 || decoder.isSkipping()) && sweepsSinceRead > STALLED_FRAME_SWEEPS) {
             refuse("it stopped in the middle of a frame");
         } else if (toPeer) {
             if (sweepsSinceRead > SILENT_PEER_SWEEPS || ++sweepsSinceUse > UNUSED_PEER_SWEEPS) {
@@ -231,22 +232,31 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     }
 
     private void turnAway(Frame frame, String reason, LongFunction<Response.Builder> refusal) {
+        answerAll(frame, refusal);
+        refuse(reason);
+    }
+
+    private void answerAll(Frame frame, LongFunction<Response.Builder> refusal) {
         Frame.Builder refusals = Frame.newBuilder().setFromLoop(frame.getToLoop());
         for (Request request : frame.getRequestsList()) {
             refusals.addResponses(refusal.apply(request.getId()));
         }
         write(refusals.build());
-        refuse(reason);
     }
 
     @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
         if (!isOpen()) {
             return;
         }
         sweepsSinceRead = 0;
         if (!hold(decoder.heldBytes())) {
-            refuse("unfinished frames fill this node's buffers");
+            // A client could not tell a closed connection from a crash, and its commit would be in doubt.
+            if (!toPeer && decoder.skipUnfinished(context.pipeline())) {
+                hold(0);
+            } else {
+                refuse(NO_ROOM.detail());
+            }
         } else if (admitted || (hasDelivered && network.isShared())) {
             // Some frame is always on its way to a busy peer, whose frames may overtake each other.
             if (berth.shouldMove() && (toPeer ? !queue.isWriting() : queue.bytes() == 0)) {
@@ -286,6 +296,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
             fail(handshake.cause());
+        } else if (event instanceof FrameDecoder.Skipped(Frame outline)) {
+            answerAll(outline, id -> traffic.refuse(id, NO_ROOM));
         }
     }
 

@@ -5,11 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.Address;
-import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
@@ -17,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -203,34 +203,33 @@ class NetworkTest {
         }
     }
 
-    @KnownIssue("clients that got no answer")
+    @Test
     void aFrameThatFindsNoRoomIsRefusedWithAnAnswer() throws Exception {
         byte[] whole = Caller.framed(MEGABYTE.toByteArray());
         List<Caller> callers = new ArrayList<>();
-        int answered = 0;
+        List<Response> answers = new ArrayList<>();
         try (Endpoint node = new Endpoint(null)) {
             for (int i = 0; i < 60; i++) {
                 callers.add(new Caller(node.address).greet());
-                trySending(callers.getLast(), Arrays.copyOf(whole, whole.length / 2));
+                callers.getLast().send(Arrays.copyOf(whole, whole.length / 2));
                 assertAnswers(node);
             }
             for (Caller caller : callers) {
                 try (caller) {
-                    trySending(caller, Arrays.copyOfRange(whole, whole.length / 2, whole.length));
-                    answered += caller.receive().getResponsesCount();
-                } catch (IOException e) {
-                    assertThat(node.metric("connections_refused_total")).isPositive();
+                    caller.send(Arrays.copyOfRange(whole, whole.length / 2, whole.length));
+                    answers.addAll(caller.receive().getResponsesList());
+                    assertThat(caller.send(Caller.ping(2))
+                                    .receive()
+                                    .getResponses(0)
+                                    .getId())
+                            .isEqualTo(2);
                 }
             }
-        }
-        assertThat(callers.size() - answered).as("clients that got no answer").isZero();
-    }
-
-    private static void trySending(Caller caller, byte[] bytes) throws IOException {
-        try {
-            caller.send(bytes);
-        } catch (SocketException e) {
-            assertThat(caller.isCutOff()).isTrue();
+            assertThat(answers).map(Response::getId).hasSameSizeAs(callers).containsOnly(1L);
+            assertThat(answers)
+                    .filteredOn(answer -> answer.getCode() == Response.Code.OVERLOADED)
+                    .isNotEmpty()
+                    .hasSize(callers.size() - Collections.frequency(node.received, MEGABYTE));
         }
     }
 
