@@ -43,7 +43,7 @@ final class ChunkedLines {
     void read(InputStream in) throws IOException {
         byte[] rest = {};
         int width = Math.min(MOST_AT_ONCE, Runtime.getRuntime().availableProcessors());
-        try (Pipeline<Chunk> chunks = new Pipeline<>(width, this::handOver)) {
+        try (Pipeline<Chunk> chunks = new Pipeline<>(() -> width, this::handOver)) {
             for (int end = -1; end != 0 && hasChunkReady(in); ) {
                 byte[] bytes = Arrays.copyOf(rest, rest.length + CHUNK_BYTES);
                 int length = rest.length + in.readNBytes(bytes, rest.length, CHUNK_BYTES);

@@ -5,6 +5,7 @@ import io.lhstore.client.Store;
 import io.lhstore.protocol.Keys;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -14,14 +15,13 @@ import java.util.Queue;
 /** Writes a stream of keys in many transactions at once. Of two values for one key, the later stays. */
 final class Loader implements AutoCloseable {
     private static final int BATCH_KEYS = 1000;
-    private static final int BATCH_BYTES = 1 << 20;
-    private static final int BATCHES_AT_ONCE = 8;
 
     private static final class Batch {
         final List<Cell> cells = new ArrayList<>();
         final LongArrayList hashes = new LongArrayList();
 
         long bytes;
+        Duration took = Duration.ZERO;
         Bookmark.Place last = Bookmark.Place.START;
 
         /** Once both have sorted their hashes. */
@@ -41,7 +41,8 @@ final class Loader implements AutoCloseable {
     private final Store store;
     private final Progress progress;
     private final Bookmark bookmark;
-    private final Pipeline<Batch> commits = new Pipeline<>(BATCHES_AT_ONCE, this::committed);
+    private final Width width = new Width();
+    private final Pipeline<Batch> commits = new Pipeline<>(width::batches, this::committed);
     private final Queue<Batch> committing = new ArrayDeque<>();
     private Batch filling = new Batch();
 
@@ -56,7 +57,7 @@ final class Loader implements AutoCloseable {
         filling.hashes.add(Keys.hashOfRow(cell.key().encoded().toByteArray()));
         filling.bytes += cell.bytes();
         filling.last = place;
-        if (filling.hashes.size() >= BATCH_KEYS || filling.bytes >= BATCH_BYTES) {
+        if (filling.hashes.size() >= BATCH_KEYS || filling.bytes >= width.batchBytes()) {
             send();
         }
     }
@@ -87,14 +88,18 @@ final class Loader implements AutoCloseable {
     }
 
     private Batch write(Batch batch) {
-        return store.transact(tx -> {
+        long began = System.nanoTime();
+        store.transact(tx -> {
             batch.cells.forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
             return batch;
         });
+        batch.took = Duration.ofNanos(System.nanoTime() - began);
+        return batch;
     }
 
     private void committed(Batch batch) {
         committing.remove(batch);
+        width.committed(batch.bytes, batch.took);
         bookmark.advance(batch.last);
         progress.add(batch.hashes.size(), batch.bytes);
     }

@@ -9,6 +9,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntSupplier;
 
 /** Runs a bounded number of tasks at once, and hands their results to the submitting thread in order. */
 final class Pipeline<T> implements AutoCloseable {
@@ -18,17 +19,17 @@ final class Pipeline<T> implements AutoCloseable {
 
     private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     private final Queue<Future<T>> running = new ArrayDeque<>();
-    private final int width;
+    private final IntSupplier width;
     private final Taker<T> finished;
 
-    Pipeline(int width, Taker<T> finished) {
+    Pipeline(IntSupplier width, Taker<T> finished) {
         this.width = width;
         this.finished = finished;
     }
 
     /** Throws the failure of an earlier task, if it had to wait for that one. */
     void submit(Callable<T> task) throws IOException {
-        if (running.size() == width) {
+        while (running.size() >= width.getAsInt()) {
             awaitOldest();
         }
         running.add(threads.submit(task));

@@ -1,0 +1,26 @@
+package io.lhstore.cli.bulk;
+
+import java.time.Duration;
+
+/** How much an import has under way. Batches share the link, so on a slow one too many would all time out together. */
+final class Width {
+    private static final int BATCH_BYTES = 1 << 20;
+    private static final int LEAST_BYTES = BATCH_BYTES / 4;
+    private static final int MOST_BYTES = 8 * BATCH_BYTES;
+    private static final Duration SLOW = Duration.ofSeconds(4);
+
+    private int bytes = LEAST_BYTES;
+
+    int batches() {
+        return Math.max(1, bytes / BATCH_BYTES);
+    }
+
+    int batchBytes() {
+        return Math.min(bytes, BATCH_BYTES);
+    }
+
+    void committed(long batchBytes, Duration took) {
+        long change = took.compareTo(SLOW) < 0 ? batchBytes() : -batchBytes / 2;
+        bytes = Math.clamp(bytes + change, LEAST_BYTES, MOST_BYTES);
+    }
+}
