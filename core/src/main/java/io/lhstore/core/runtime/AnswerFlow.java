@@ -22,10 +22,13 @@ final class AnswerFlow {
     static final int WINDOW_BYTES = 2 << 20;
 
     /**
-     * Clients that don't read can fill the room, and overdraw it by a value. Beyond that there is a little for modest
-     * answers to those who have taken all of theirs.
+     * Clients that read slowly can fill the room, and overdraw it by a value. Beyond that there is a little for those who
+     * have taken all their answers.
      */
     private static final int SPARE_BYTES = Limits.VALUE_BYTES + WINDOW_BYTES;
+
+    /** Clients that read fast have taken their answers by then. */
+    private static final int CLEARING_MILLIS = 100;
 
     /** More than an id and a timestamp take. */
     private static final int BARE_ANSWER_BYTES = 24;
@@ -40,7 +43,7 @@ final class AnswerFlow {
         REFUSE
     }
 
-    private record Held(int bytes, int keptBytes, Runnable serveAgain) {}
+    private record Held(int bytes, int keptBytes, long since, Runnable serveAgain) {}
 
     private record Reservation(int bytes, long until) {}
 
@@ -100,7 +103,7 @@ final class AnswerFlow {
             line = new Line(destination);
             lines.put(destination, line);
         }
-        if (expected || (line.held.isEmpty() && hasRoom(line, bytes))) {
+        if (expected || (line.held.isEmpty() && hasRoom(line, bytes, now))) {
             line.draftedBytes += bytes;
             promisedBytes += bytes;
             return Verdict.SEND;
@@ -109,7 +112,7 @@ final class AnswerFlow {
             return Verdict.REFUSE;
         }
         // A request that was sent again keeps its one place.
-        Held earlier = line.held.put(answer.getId(), new Held(bytes, kept.getSerializedSize(), serveAgain));
+        Held earlier = line.held.put(answer.getId(), new Held(bytes, kept.getSerializedSize(), now, serveAgain));
         line.heldBytes += bytes - (earlier == null ? 0 : earlier.bytes);
         heldCount += earlier == null ? 1 : 0;
         keptBytes += kept.getSerializedSize() - (earlier == null ? 0 : earlier.keptBytes);
@@ -166,7 +169,8 @@ final class AnswerFlow {
     }
 
     private boolean hasRoomForNext(Line line) {
-        return !line.held.isEmpty() && hasRoom(line, line.held.get(line.held.firstLongKey()).bytes);
+        Held next = line.held.isEmpty() ? null : line.held.get(line.held.firstLongKey());
+        return next != null && hasRoom(line, next.bytes, next.since);
     }
 
     /** The network now has, and counts, all that was passed. */
@@ -189,9 +193,17 @@ final class AnswerFlow {
         return bytes > 0;
     }
 
-    private boolean hasRoom(Line line, int bytes) {
+    private boolean hasRoom(Line line, int bytes, long heldSince) {
         long underWay = line.reservedBytes + line.draftedBytes + queuedFor.applyAsLong(line.destination);
-        long spare = underWay == 0 && bytes <= modestBytes ? SPARE_BYTES : 0;
+        long spare = underWay == 0 ? spareFor(bytes, heldSince) : 0;
         return promisedBytes - spare < room.getAsLong() && underWay < WINDOW_BYTES;
+    }
+
+    /** An answer that is not modest first gives the room time to clear, and leaves as much as it takes for smaller ones. */
+    private long spareFor(int bytes, long heldSince) {
+        if (bytes <= modestBytes) {
+            return SPARE_BYTES;
+        }
+        return now - heldSince < CLEARING_MILLIS ? 0 : Math.max(0, SPARE_BYTES - 2L * bytes);
     }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.runtime.AnswerFlow.Verdict;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -26,6 +27,7 @@ class AnswerFlowTest {
             to -> queued[(int) to], () -> ROOM - total(), Settings.DEFAULTS.with(Setting.REQUEST_LIMIT, 1000));
     private Request request = SHORT;
     private int reads;
+    private long now;
 
     @Test
     void everyAnswerIsSentOnceWithinTheRoomAndReadTwiceAtMost() {
@@ -72,6 +74,41 @@ class AnswerFlowTest {
         flow.flushed();
         flow.resume();
         assertThat(reads).isEqualTo(7);
+    }
+
+    @Test
+    void smallerAnswersPassThoseOfSlowReadersAndLeaveRoomForSmallerStill() {
+        fillWithSlowReaders();
+        assertThat(isSentSoon(10, 1 << 20)).isTrue();
+        assertThat(IntStream.range(11, 19)
+                        .mapToObj(to -> isSentSoon(to, 300_000))
+                        .toList())
+                .startsWith(true)
+                .endsWith(false);
+        assertThat(isSentSoon(19, 100_000)).isTrue();
+    }
+
+    @KnownIssue("a fast client has its answer")
+    void aVeryLargeAnswerDoesNotWaitForSlowReaders() {
+        fillWithSlowReaders();
+        assertThat(isSentSoon(10, 4_000_000)).as("a fast client has its answer").isTrue();
+    }
+
+    private void fillWithSlowReaders() {
+        assertThat(IntStream.range(0, 6)
+                        .mapToObj(to -> isSentSoon(to, 8_000_000))
+                        .toList())
+                .endsWith(false);
+    }
+
+    private boolean isSentSoon(int to, int bytes) {
+        serve(to, 1, ByteString.copyFrom(new byte[bytes]));
+        flow.flushed();
+        now += 100;
+        flow.tick(now);
+        flow.resume();
+        flow.flushed();
+        return queued[to] > 0;
     }
 
     @Test
@@ -132,9 +169,13 @@ class AnswerFlowTest {
     }
 
     private Verdict serve(int to, long id) {
+        return serve(to, id, VALUE);
+    }
+
+    private Verdict serve(int to, long id, ByteString value) {
         reads++;
-        Response answer = Response.newBuilder().setId(id).setValue(VALUE).build();
-        Verdict verdict = flow.offer(to, answer, request, () -> serve(to, id));
+        Response answer = Response.newBuilder().setId(id).setValue(value).build();
+        Verdict verdict = flow.offer(to, answer, request, () -> serve(to, id, value));
         if (verdict == Verdict.SEND) {
             sent.add(answer);
             queued[to] += answer.getSerializedSize();
