@@ -106,8 +106,9 @@ def test_a_link_that_is_too_slow_is_left_in_time_for_another_node(first_failure)
 
 
 @pytest.mark.parametrize("transfer", ["up", "down", None])
-def test_only_renewals_go_round_a_slow_transfer(monkeypatch, transfer):
-    renewals = [
+def test_only_renewals_and_outcomes_go_round_a_slow_transfer(monkeypatch, transfer):
+    pressing = [
+        Request(coordinate={"outcome": {}}),
         Request(timestamps={"oldest_open": 5}),
         Request(coordinate={"renew": {}, "ticket": 5}),
         Request(take_work={"holding": [5]}),
@@ -128,7 +129,7 @@ def test_only_renewals_go_round_a_slow_transfer(monkeypatch, transfer):
             links[0].connection.data_received(struct.pack(">II", 1 << 20, 0))
         for _ in range(2):
             links[0].connection.tick(0, wanted=True)
-        for request in [*renewals, Request(take_work={"limit": 1})]:
+        for request in [*pressing, Request(take_work={"limit": 1})]:
             cluster.post(request)
         await asyncio.sleep(0)
 
@@ -137,7 +138,7 @@ def test_only_renewals_go_round_a_slow_transfer(monkeypatch, transfer):
     copies = [request for link in links[1:] for request in link.requests]
     for request in copies:
         request.ClearField("id")
-    assert copies == (renewals if transfer else [])
+    assert copies == (pressing if transfer else [])
 
 
 def test_the_kernel_tells_what_a_node_that_reads_nothing_has_not_taken():

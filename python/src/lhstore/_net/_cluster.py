@@ -109,7 +109,7 @@ class Cluster:
         #: The certificate's, which nodes put in place of the one in the tag.
         self.certified_name = (tls and client_name(own_subject(tls))) or ""
         self._connections: dict[str, Connection] = {}
-        #: For renewals, beside those that are crowded.
+        #: For what must not wait, beside those that are crowded.
         self._aside: dict[str, Connection] = {}
         self._agent = Agent(link, tls) if link else None
         self._linked: dict[str, LinkedConnection] = {}
@@ -273,8 +273,11 @@ class Cluster:
     def _way_to(self, address: str, request: Message) -> Connection:
         """If a renewal would wait there behind a slow transfer, this also sends a copy round it."""
         way = self._usual_way_to(address, request)
+        if way.is_crowded and request.coordinate.HasField("outcome"):
+            # The transfer may be the very commit that has run out of time.
+            return self._connection_among(self._aside, address)
         if way.is_crowded and _renews(request):
-            aside = self._connection_among(self._aside, address, lambda *_: None)
+            aside = self._connection_among(self._aside, address)
             aside.ask(copy.copy(request), self.generation, self.now() + _ASIDE_SECONDS, _ASIDE_SECONDS, impatient=False)
         return way
 
@@ -296,18 +299,16 @@ class Cluster:
         return linked
 
     def _connection(self, address: str) -> Connection:
-        return self._connection_among(self._connections, address, self._leave_if_failed)
+        return self._connection_among(self._connections, address)
 
-    def _connection_among(
-        self, connections: dict[str, Connection], address: str, answered: Callable[[str, Message | None], None]
-    ) -> Connection:
+    def _connection_among(self, connections: dict[str, Connection], address: str) -> Connection:
         connection = connections.get(address)
         if connection is None or connection.closed:
             if self._tls_folder:
                 # Renewed files count from the next connection on, once they are all there.
                 with contextlib.suppress(ValueError):
                     self._tls = load_tls(self._tls_folder)
-            connection = Connection(address, self._tls, self._names, self._believe, answered)
+            connection = Connection(address, self._tls, self._names, self._believe, self._leave_if_failed)
             connections[address] = connection
         return connection
 
