@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -120,7 +121,11 @@ public final class ChaosCommand implements Callable<Integer> {
         }
         Journal journal = new Journal(command.commandLine().getOut());
         if (loadOnly) {
-            run(given::builder, journal, admin -> () -> Patience.sleep(Duration.ofMillis(100)));
+            run(given::builder, journal, (_, goesOn) -> {
+                while (goesOn.getAsBoolean()) {
+                    Patience.sleep(Duration.ofMillis(100));
+                }
+            });
         } else {
             runLocally(journal);
         }
@@ -153,7 +158,15 @@ public final class ChaosCommand implements Callable<Integer> {
                                     node,
                                     port == 0 ? 0 : port + PROXY_PORT_OFFSET + node - 1,
                                     () -> cluster.listenAddress(node)))));
-            run(cluster::builder, journal, admin -> new Nemesis(cluster, network, admin, journal, faults, seed)::round);
+            run(cluster::builder, journal, (admin, goesOn) -> {
+                Nemesis nemesis = new Nemesis(cluster, network, admin, journal, faults, seed);
+                while (goesOn.getAsBoolean()) {
+                    nemesis.round();
+                }
+                if (!journal.failed()) {
+                    nemesis.awaitScrub();
+                }
+            });
         }
         if (journal.failed()) {
             journal.say("the nodes' logs and disks are in " + folder);
@@ -163,21 +176,18 @@ public final class ChaosCommand implements Callable<Integer> {
     }
 
     private interface Harm {
-        /** Each run does some harm and then undoes it. */
-        Runnable rounds(Admin admin);
+        /** Does harm and undoes it, for as long as the run goes on. */
+        void inflict(Admin admin, BooleanSupplier goesOn);
     }
 
     private void run(Supplier<Store.Builder> cluster, Journal journal, Harm harm) {
         try (Store store = cluster.get().timeout(Patience.LIMIT).connect();
                 Load load = new Load(cluster, history, journal)) {
             Admin admin = store.admin();
-            Runnable round = harm.rounds(admin);
             load.start(rate);
             try {
                 long end = System.nanoTime() + Duration.ofSeconds(seconds).toNanos();
-                while (System.nanoTime() - end < 0 && !journal.failed()) {
-                    round.run();
-                }
+                harm.inflict(admin, () -> System.nanoTime() - end < 0 && !journal.failed());
                 if (!journal.failed()) {
                     Patience.awaitHealth(admin);
                     load.finish(store);

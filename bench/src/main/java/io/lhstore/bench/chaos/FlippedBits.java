@@ -35,10 +35,22 @@ final class FlippedBits {
 
     /** The node may be running. */
     void inRows(Path data) {
-        Path current = data.resolve("current");
-        Patience.await("a table in " + data, () -> tables(current).isEmpty() ? "none is written yet" : null);
-        flipSome(tables(current));
-        flipSome(list(current.resolve("values"), ".values"));
+        List<Path> loops = loops(data);
+        Patience.await(
+                "a table in " + data,
+                () -> loops.stream().allMatch(loop -> tables(loop).isEmpty()) ? "none is written yet" : null);
+        for (Path current : loops) {
+            flipSome(tables(current));
+            flipSome(list(current.resolve("values"), ".values"));
+        }
+    }
+
+    /** The folder that each loop works in. */
+    private static List<Path> loops(Path data) {
+        return Stream.iterate(0, loop -> loop + 1)
+                .map(loop -> (loop == 0 ? data : data.resolve("loop-" + loop)).resolve("current"))
+                .takeWhile(Files::exists)
+                .toList();
     }
 
     private static List<Path> tables(Path current) {
@@ -51,8 +63,11 @@ final class FlippedBits {
     }
 
     /** The node must be down, since only a start reads its log. */
-    void inLog(Path data) {
-        Path current = data.resolve("current");
+    void inLogs(Path data) {
+        loops(data).forEach(this::inLog);
+    }
+
+    private void inLog(Path current) {
         List<Path> files = new ArrayList<>(list(current.resolve("log"), ".segment"));
         files.add(current.resolve("LOG_END"));
         String salt = text(files.getLast()).substring(0, Long.BYTES);

@@ -49,6 +49,7 @@ final class Nemesis {
     private static final List<Fault> ON_TOP =
             List.of(Fault.KILL, Fault.KILL, Fault.PAUSE, Fault.ISOLATE, Fault.SPLIT_BRAIN, Fault.CUT_LINKS, Fault.MUTE);
 
+    private static final List<Fault> FLIPS = List.of(Fault.FLIP_ROWS, Fault.FLIP_ROWS_OF_TWO, Fault.FLIP_LOGS);
     private static final List<Fault> ON_ALL = List.of(Fault.KILL_ALL, Fault.FLAKY, Fault.FLIP_LOGS);
 
     /** Each takes another port. */
@@ -56,6 +57,9 @@ final class Nemesis {
 
     private static final int FRAMES_PER_LOSS = 300;
     private static final Duration FAILOVER = Duration.ofMillis(2500);
+
+    /** The promised 3 s, and a second for the groups to agree. */
+    private static final Duration UNTIL_BENCHED = Duration.ofSeconds(4);
 
     /** A paused process still ends the system calls that it is in. */
     private static final Duration LAST_WRITES = Duration.ofSeconds(1);
@@ -73,6 +77,7 @@ final class Nemesis {
     private final Map<Integer, Integer> ids = new HashMap<>();
     private final Set<Integer> killed = new TreeSet<>();
     private final Set<Integer> paused = new TreeSet<>();
+    private boolean isUnscrubbed;
 
     Nemesis(LocalCluster cluster, Switchboard network, Admin admin, Journal journal, List<Fault> faults, long seed) {
         this.cluster = cluster;
@@ -97,8 +102,7 @@ final class Nemesis {
         int node = anyMember();
         inflict(first, node);
         List<Fault> onTop = ON_TOP.stream().filter(faults::contains).toList();
-        // A key may then be damaged on a majority, so the promises need its last replica to keep up.
-        while (first != Fault.FLIP_ROWS_OF_TWO && !onTop.isEmpty() && random.nextBoolean()) {
+        while (!onTop.isEmpty() && random.nextBoolean()) {
             rest(2000);
             inflict(onTop.get(random.nextInt(onTop.size())), anyMember());
         }
@@ -107,9 +111,7 @@ final class Nemesis {
         if (first == Fault.WIPE || first == Fault.OLD_DISK) {
             awaitRefill(node);
         }
-        if (first == Fault.FLIP_ROWS || first == Fault.FLIP_ROWS_OF_TWO || first == Fault.FLIP_LOGS) {
-            awaitScrub();
-        }
+        isUnscrubbed |= FLIPS.contains(first);
         if (first == Fault.DRAIN_NODE && members.size() > firstSize) {
             retire(node);
         }
@@ -120,8 +122,12 @@ final class Nemesis {
     private void inflict(Fault fault, int node) {
         requireNoCrash();
         switch (fault) {
-            case WIPE, OLD_DISK, FLIP_ROWS, FLIP_ROWS_OF_TWO, REPLACE_NODE, DRAIN_NODE, RESTART_BESIDE_DEAD ->
+            case WIPE, OLD_DISK, FLIP_ROWS, FLIP_ROWS_OF_TWO, REPLACE_NODE -> {
+                awaitScrub();
                 Patience.awaitHealth(admin);
+            }
+            case FLIP_LOGS -> awaitScrub();
+            case DRAIN_NODE, RESTART_BESIDE_DEAD -> Patience.awaitHealth(admin);
             default -> {}
         }
         journal.count(fault.name());
@@ -161,7 +167,7 @@ final class Nemesis {
                 Stream.of(node, anyMember()).distinct().map(cluster::data).forEach(flippedBits::inRows);
             case FLIP_LOGS -> {
                 members.forEach(this::kill);
-                members.forEach(member -> flippedBits.inLog(cluster.data(member)));
+                members.forEach(member -> flippedBits.inLogs(cluster.data(member)));
             }
             case RESTART_BESIDE_DEAD -> restartBeside(node);
             case REPLACE_NODE -> replace(node);
@@ -180,10 +186,7 @@ final class Nemesis {
         // One clean stop sees to the bench itself.
         boolean atOnce = random.nextBoolean();
         if (!atOnce) {
-            Patience.await("the groups of node " + dead + " doing without it", () -> {
-                Status status = admin.status();
-                return status.exposed() == 0 ? null : status.exposed() + " groups are not ready: " + status.problems();
-            });
+            Patience.sleep(UNTIL_BENCHED);
         }
         List<Integer> restarted = !atOnce && random.nextInt(3) == 0
                 ? members.stream().filter(node -> node != dead).toList()
@@ -255,8 +258,12 @@ final class Nemesis {
         });
     }
 
-    /** Damage that nobody has read yet would add up with that of later rounds. */
-    private void awaitScrub() {
+    /** Damage that nobody has read yet stays through other faults, but must not add up with more harm to disks. */
+    void awaitScrub() {
+        if (!isUnscrubbed) {
+            return;
+        }
+        isUnscrubbed = false;
         long began = System.nanoTime();
         Patience.await("a whole scrub", () -> {
             requireNoCrash();
