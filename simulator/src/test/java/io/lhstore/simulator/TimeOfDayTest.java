@@ -70,6 +70,26 @@ class TimeOfDayTest extends Script {
                 .hasMessageContaining("future");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soItDoesIfThePowerGoesJustAfterTimestampsHaveJumped(boolean forARestore) {
+        sample(5);
+        Request.Builder jump = Request.newBuilder();
+        if (forARestore) {
+            jump.getAdminBuilder().setAdvanceOracle(timestamp() + Timestamps.ofMillis(HOUR));
+        } else {
+            jump.getTimestampsBuilder().setCount(1).setAbove(timestamp() + Timestamps.ofMillis(900));
+        }
+        send(jump);
+        long commit = await(write(someone, "acknowledged", "k/"));
+        cluster.hosts().forEach(Host::crash);
+        Instant later = Instant.ofEpochMilli(trueMillis() + 500);
+        seconds(5);
+        cluster.hosts().forEach(Host::start);
+
+        assertThat(times.at(later)).isGreaterThan(commit);
+    }
+
     @Test
     void oneFastClockOfThreeMovesNeitherTimestampsNorTheTime() {
         for (Host host : cluster.hosts()) {

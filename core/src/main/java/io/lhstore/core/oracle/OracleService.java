@@ -48,6 +48,9 @@ public final class OracleService implements Service {
     private long next;
     private long proposedCeiling;
 
+    /** Nothing is issued until one so high is applied, since that has the timeline's last jump. */
+    private long awaitedCeiling;
+
     /** How much further ahead than usual a ceiling must be, not to be overtaken while it is committed. */
     private long margin;
 
@@ -108,6 +111,18 @@ public final class OracleService implements Service {
             context.count(Counter.ORACLE_STEPS);
             stepsLeft -= step;
             next += step;
+            noteJump();
+        }
+    }
+
+    /** A successor that had not heard of it would date the timestamps after it at its own start. */
+    private void noteJump() {
+        long bend = timeline.lastBend();
+        if (begun) {
+            noteTime();
+        }
+        if (timeline.lastBend() != bend) {
+            awaitedCeiling = proposedCeiling + 1;
         }
     }
 
@@ -175,8 +190,11 @@ public final class OracleService implements Service {
         while (!waiting.isEmpty() && shown == oracle.shown()) {
             Request request = waiting.element().request();
             int count = Math.max(1, request.getTimestamps().getCount());
-            advanceTo(request.getAdmin().getAdvanceOracle() + 1);
-            if (next + count > oracle.ceiling()) {
+            if (request.getAdmin().getAdvanceOracle() >= next) {
+                advanceTo(request.getAdmin().getAdvanceOracle() + 1);
+                noteJump();
+            }
+            if (Math.max(next + count, awaitedCeiling) > oracle.ceiling()) {
                 break;
             }
             context.counters.add(Counter.TIMESTAMPS, count);
@@ -184,7 +202,8 @@ public final class OracleService implements Service {
             next += count;
         }
         boolean hasNews = timeline.lastBend() != proposedBend || shown != oracle.shown();
-        if (next + margin + lead / 2 > proposedCeiling || (hasNews && oracle.ceiling() >= proposedCeiling)) {
+        if (Math.max(next + margin + lead / 2, awaitedCeiling) > proposedCeiling
+                || (hasNews && oracle.ceiling() >= proposedCeiling)) {
             proposedCeiling = Math.max(proposedCeiling + 1, next + margin + lead);
             proposedBend = timeline.lastBend();
             Ceiling.Builder ceiling = Ceiling.newBuilder()
