@@ -414,3 +414,40 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | `FailingDeviceTest` | The scrub and the compaction meet a table with a parity, and must leave no hole. A value's page is cleared only after its mend. A bad sector in the manifest must cost nothing. | They expected pages to be given up. A table without a parity now stops its node, which is a known issue. |
 | `OnlyCopyTest`, `FlippedBitsTest` | The checks of the mark `REPLICATED` are gone. The first now checks that a drain waits. | The mark is gone. |
 | `RevivedKeysFaultsTest.aSurvivorLacksWhatAStoppedDeletionTook` | The expected failure holds the nodes' reports back until the stop has ended. | Its old form [passes now](bugs/stopped-deletion-keys-come-back.md), and stays as the test before it. |
+
+## The loosenings of 0.5.0, undone or replaced
+
+No second reader has judged these yet.
+
+| what was loosened | now |
+|---|---|
+| `chaos` put no fault on top of two damaged nodes. | Undone. |
+| It scrubbed after each flip. | Damage stays through kills, cuts and drains. It waits for a scrub only before more harm to disks, which would exceed the promises, and at its end. |
+| It flipped bits in the first loop only. | In every loop's tables, value files and log. |
+| It waited for the bench before a kill beside a dead node. | It waits a fixed 4 s, for the promised 3. One run of 240 s with two loops passed with these four changes. |
+| The failed seeds no longer guard their bugs. | That can't be undone, since any change gives a seed another course. [Scripted tests](#the-failed-seeds-have-another-workload) guard them, and the manual now says so. Those of the oldest seeds were not tried with their fixes taken back. |
+| Seeds 6185 and 42333 had no test. | `RefusedOffersTest`, which fails with the plant `refused-offers-keep-others-out`. |
+| `TableRules` lets one node in ten lack a change. | That is the product's rule, so it stays, but the tenth is of the live nodes. The old rule was there for the two forwards, which the aimed seeds of `LateNode` now demand beside such a node. **They are weaker than `LateTableTest`:** none of 25 failed with the plant `late-node-forwards`. |
+| The simulated operator trusted every node in reach. | Only those that `node trust --all` would, by the same diagnosis. |
+| `OvertakenSweepTest` allowed 30 s. | The second try after the timeout fails it, as does giving up in under half of it. |
+| `SeedsTest` did not need `forwards_withheld`. | The aimed seeds must reach it. |
+| `bin/upgrade-test` killed no node in its loads' last 15 s. | With `SHORT_LOADS=1`, further checked loads of 5 s follow each other throughout, so kills come near their ends. Only their closing `verify` may fail, which the long loads still demand. **CI does not set it,** since it has had only two runs. One passed. In the other, on four cores that `chaos` and seeds also used, 39 of the crawl's transactions failed. |
+| `CopyPaceTest` and `CopyPaceFaultsTest` accept lower rates. | Those rates are [a fix](bugs/new-node-triples-p99.md), and stay. A new case demands the old ones where writers don't feel them: 25 to 50 MiB/s after 3 s, and 120 to 180 after 10. |
+| `ReserveTest`'s full follower has 1 MiB. | `soItDoesIfThatFollowerNeverHadRoomToKeepACopy` has 1,000 bytes throughout. |
+| No case had hung writes. | Two have: `damaged/` stays while its buckets have nowhere to go, and gives way once they have moved. |
+| `StalledBucketTest` has a new set-up. | Both cases assert what the old one got by luck: the child's leader is among the lost nodes. |
+| `LoopsTest` held the balancer off. | Only until it has counted the replicas. |
+| `CoordinatorFaultsTest` lost the case of a busy leader and a thin client. | `PermitsTest.busyLeadersHoldBackAThinClientOfAnIdleCoordinator`, as a known issue. |
+| `damaged-outlives-erasure.sh` was deleted. | `DeletedMeansGoneTest` has its steps on real processes. It forbids the deletion while that may be the last copy, and demands it afterwards. |
+| So was `early-worker-loses-additions.sh`. | `WholeOrNothingTest.aWorkerFoldsNothingIntoNumbersThatALaterFileOverwrites`, on real processes. |
+| So was `last-byte-keeps-damaged.sh`. | It demanded a deletion [that can lose a key](bugs/damaged-data-goes-on-a-promise.md). The two cases with hung writes and `DamagedDataWatchTest` stand in. **Still narrower:** no test fills a real disk beside `damaged/`. |
+
+These testers' scripts no longer reach their faults.
+
+| script | in its place |
+|---|---|
+| `damaged-blocks-refill` | `FlippedBitsTest.theNodesMendEachOtherAndKeepTheirFolders` for its flipped bit, and `ReserveTest`'s cases of damaged data for a refill that lacks room |
+| `two-damaged-logs` | `SpoiledFilesTest.eachFileIsDeleted` for noticing the loss, and `LostMajorityFaultsTest.anEmptiedMinorityLosesNothing` for two of five |
+| `flipped-bit-loses-commit` | `SegmentedLogTest.aFlippedBitInEveryBatchCostsNothing`, and `ChaosTest.flippedBitsInAllLogsCostNoAnswerAndNoDisk` on real processes |
+| `late-drain-undoes-undrain` | `OrderFaultsTest.aDrainThatTimedOutDoesNotFollowItsCancellation` |
+| `two-nodes-get-one-id` | `GenerationFaultsTest.anEmptyFolderTakesNoIdThatOnlyTheOldSideGaveOut` |

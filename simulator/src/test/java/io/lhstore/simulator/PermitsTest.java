@@ -5,12 +5,15 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.client.admin.survey.NodeTrouble;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Worker;
 import io.lhstore.simulator.world.Host;
@@ -260,6 +263,31 @@ class PermitsTest extends Script {
                         .getTimestamp())
                 .isPositive();
         flood.stop();
+    }
+
+    @KnownIssue("a thin client waits for the leaders")
+    void busyLeadersHoldBackAThinClientOfAnIdleCoordinator() {
+        relays = 1;
+        start(0.15, MILLI);
+        options = options.with(Options.Path.DIRECT);
+        Crowd flood = new Crowd(100, 30);
+        seconds(4);
+        assertThat(statusWarns()).isTrue();
+
+        Host idle = cluster.hosts().getLast();
+        Request.Builder read = Request.newBuilder().setClient(options.client().pack());
+        read.getCoordinateBuilder()
+                .setTimeoutMillis(5000)
+                .getReadBuilder()
+                .addKeysBuilder()
+                .setRow(ByteString.copyFromUtf8("row"));
+        for (int i = 0; i < 5; i++) {
+            assertThat(await(ask(idle, read)).getCode()).isEqualTo(Response.Code.OK);
+        }
+        long rationed = idle.inspect().getCountersOrThrow("permits");
+        flood.stop();
+
+        assertThat(rationed).as("a thin client waits for the leaders").isPositive();
     }
 
     @Test

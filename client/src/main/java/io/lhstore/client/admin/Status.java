@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.NodeInfo;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,10 +78,18 @@ public record Status(
 
     /** What these answers, each with all its replicas, show. It is for the simulator: programs call {@link Admin#status()}. */
     public static Status of(Layout layout, List<NodeInfo> answers) {
+        return Diagnosis.of(survey(layout, answers), Admin.DEFAULT_OBSERVER_LAG);
+    }
+
+    /** Likewise, the ids of the nodes that {@link Admin#trustAll} would trust. */
+    public static Set<Integer> awaitingTrust(Layout layout, List<NodeInfo> answers, List<Integer> lost) {
+        return Set.copyOf(Diagnosis.outages(survey(layout, answers), lost).restarted());
+    }
+
+    private static Survey survey(Layout layout, List<NodeInfo> answers) {
         Map<String, NodeInfo> infos = new HashMap<>();
         answers.forEach(info -> infos.put(info.getMember().getAddress(), info));
-        Survey survey = new Survey(layout, Cluster.FULL, new Cluster.Answers(infos, Map.of()));
-        return Diagnosis.of(survey, Admin.DEFAULT_OBSERVER_LAG);
+        return new Survey(layout, Cluster.FULL, new Cluster.Answers(infos, Map.of()));
     }
 
     /** Requests that took one forward, took two, or were sent back because they needed a third. */

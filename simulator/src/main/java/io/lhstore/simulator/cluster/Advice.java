@@ -5,6 +5,7 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -56,8 +57,13 @@ public final class Advice {
         if (!lost.isEmpty()) {
             cluster.world.count("benches ended as advised", 1);
             lost.forEach(id -> cluster.host(id).accusations().expectOne());
-            inReach.forEach(host ->
-                    cluster.admin(host, AdminRequest.newBuilder().setTrust(true).addAllLost(lost)));
+            Set<Integer> awaited = Status.awaitingTrust(
+                    cluster.layout, inReach.stream().map(Host::inspect).toList(), lost);
+            for (Host host : inReach) {
+                boolean isAwaited = awaited.contains(host.inspect().getMember().getId());
+                cluster.admin(
+                        host, AdminRequest.newBuilder().setTrust(isAwaited).addAllLost(lost));
+            }
         }
     }
 }

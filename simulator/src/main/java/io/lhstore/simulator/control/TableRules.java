@@ -15,7 +15,7 @@ final class TableRules {
     /** A node that stopped or started this recently may count as either. */
     private static final long DOUBT_MILLIS = 5000;
 
-    /** One node in ten may be passed over after so long. It has stopped forwarding by then. */
+    /** One live node in ten may be passed over after so long. {@code LateNode} checks that this does no harm. */
     private static final long LATE_MILLIS = 2000;
 
     private final Layout layout;
@@ -91,7 +91,10 @@ final class TableRules {
         long unaware = nodes.stream()
                 .filter(node -> node.view < group.homeVersion && steady(node, now))
                 .count();
-        return unaware == 0 || (now - group.homeAt >= LATE_MILLIS && unaware <= nodes.size() / 10);
+        long live = nodes.stream()
+                .filter(node -> node.alive || now - node.changedAt <= DOUBT_MILLIS)
+                .count();
+        return unaware == 0 || (now - group.homeAt >= LATE_MILLIS && unaware <= live / 10);
     }
 
     private static void checkStep(Placement old, Placement entry) {

@@ -1,0 +1,20 @@
+# Holes in the random checks
+
+Seven kinds of bug had passed every random check. New ranges of seeds now cover six, so the older seeds keep their workload. `RowsModelTest` covers the one that needs RocksDB.
+
+| hole | check | planted bug | runs that then failed |
+|---|---|---|---|
+| Backward listings beside erasure under holds | `RowsModelTest` | `backward-listing-keeps-iterator` | 4 of 4. A first form, with few erasure steps, caught nothing. |
+| An old disk with an emptied one | `OldBesideEmptied` | `emptied-completes-quorum` | 21 of 25 |
+| A zone lost during moves | `ZoneLoss` | `newcomer-gets-own-vote` | 5 of 25 |
+| Unequal numbers of loops | `LargeNodeLoss`, and the mixed seeds | `loops-count-in-their-zone` | 7 of 25 |
+| Times | `TimeCheck` | `timeline-ends-at-last-ceiling` | 25 of 25 |
+| Limited certificates | `Outsider`, `Certificate` | `limited-client-sees-exception` | 5 of 40 |
+| Slow links that lose nothing | `SlowLink` | `late-part-sent-again`, `patience-never-grows` | 19 and 5 of 25 |
+
+## What they don't see
+
+- The oracle's leader believed a jump of its own clock by 255 ms, and dated timestamps by it. The runs therefore use jumps of a second or more.
+- Beyond the history that is kept, a time is a guess, and is not judged. Nor is how far timestamps run ahead, so `oracle-follows-own-clock` needs its scripted test.
+- Certificates are the production guards on simulated wires, with no TLS, revocation, combiners or limited observers.
+- Only links between nodes are slow, and a simulated node never sees bytes queued for its peer.
