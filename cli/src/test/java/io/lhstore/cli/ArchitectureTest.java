@@ -208,6 +208,7 @@ class ArchitectureTest {
                         "FeedCatalog",
                         "SweepPasses",
                         "RescueCommand",
+                        "Losses",
                         "RecoveryPlans");
     }
 

@@ -31,7 +31,8 @@ class OverloadTest extends Script {
         takeOver.release();
 
         assertThat(await(answer).getValue().toStringUtf8()).isEqualTo("1");
-        assertThat(await(answer).getForwards()).isEqualTo(2);
+        // Only its announcement has left the node.
+        assertThat(await(answer).getForwards()).isEqualTo(1);
     }
 
     @Test
