@@ -34,8 +34,14 @@ next for its observers. It now presumes that those are unchanged, and makes sure
 
 ## Notifications
 
-Their changes can't be read from the rows, so each round lists all that are pending at S. They must last until a promotion, and be gone after the next round. Each is written as a *deletion* of its notice at S − 1, which is
-what a run leaves anyway. Clean-up removes them, and a promotion finds exactly those of its round through the index of changes. A set with differences would have needed a read of the last round's for each page.
+Their changes can't be read from the rows, so each round lists all that are pending at S. They must last until a promotion.
+
+| option | verdict |
+|---|---|
+| Write each as a deletion of its notice at S − 1, which clean-up removes | Used below feature level 6. It needs no read, but [stores the whole backlog in each round](bugs/backlog-fills-standby.md). |
+| Compare with the last list in the leader's memory | A backlog has no bound. |
+| Keep a row for each, and scan the bucket for those | One stuck notification would make each round read all data. |
+| **Keep a row for each, and find those among the changes since the oldest** | Chosen, and the only other one built. All are written anew once as many other keys have changed, which keeps both the search and the extra writes in proportion. |
 
 ## Promotion
 

@@ -58,6 +58,7 @@ class Survey:
         #: Of the definitions that every bucket has applied.
         self.version: int = min(each.version for each in sums)
         self.estimated = any(each.estimated for each in sums)
+        self.promoting = any(each.promoting for each in sums)
         self.runs: int = sum(part.runs for part in self._parts)
         self.is_empty = not any(each.locks for each in sums) and not any(part.pending for part in self._parts)
 

@@ -166,6 +166,8 @@ class Observers:
             if cluster.now() >= deadline - cluster.timeout / 2:
                 break
             await asyncio.sleep(0.1)
+        if survey.promoting:
+            raise UnavailableError("the promotion has yet to count the notifications: see `lhstore standby status`")
         return survey
 
     async def _confirmed(self, deadline: float | None = None) -> Message:

@@ -22,6 +22,8 @@ public enum KeyKind {
     BACKFILL('T'),
     /** The primary of a sweep's transaction, which says how many keys that has. */
     TALLY('C'),
+    /** A standby's record of a notification that is pending at its source. No tag lies between its own and the next. */
+    REMINDER('R'),
     /** A notification that is not in memory. */
     SHELVED('S'),
     /**
@@ -67,6 +69,7 @@ public enum KeyKind {
             case 'N' -> NOTICE;
             case 'T' -> -Keys.longAt(key, key.size() - Long.BYTES) > 0 ? BACKFILL : TRIGGER;
             case 'C' -> TALLY;
+            case 'R' -> REMINDER;
             case 'S' -> SHELVED;
             case 'L' -> PAGE;
             default -> UNKNOWN;

@@ -63,7 +63,7 @@ public final class Notices {
             case NOTICE, TRIGGER, BACKFILL -> !KeyKind.of(subject(key)).isInternal() && Keys.isValid(subject(key));
             case PAGE -> key.size() == restAt(key) + Long.BYTES;
             case TALLY -> key.size() == NAME_AT + SweepMarks.TALLY_BYTES;
-            case USER, STAND_IN, SHELVED, UNKNOWN -> false;
+            case USER, STAND_IN, REMINDER, SHELVED, UNKNOWN -> false;
         };
     }
 
@@ -77,8 +77,33 @@ public final class Notices {
                 key.put(suffix).put(KeyKind.TAG_AT, KeyKind.SHELVED.tag).array());
     }
 
-    /** The notice of a shelved row's key, from which the suffix is cut. */
-    static ByteString unshelved(ByteString stem) {
+    /** Reminders sort as the pages of a listing do. */
+    public static ByteString reminder(ByteString notice) {
+        return amongReminders(shelved(notice, new byte[0]));
+    }
+
+    /** The key that divides the reminders as this one divides the shelved rows. */
+    public static ByteString amongReminders(ByteString key) {
+        return switch (KeyKind.of(key)) {
+            case SHELVED -> retag(key, KeyKind.REMINDER);
+            case REMINDER -> key.substring(0, KeyKind.TAG_AT + 1);
+            default -> key;
+        };
+    }
+
+    /** The key from which a listing begins with that reminder's notice. */
+    public static ByteString amongShelved(ByteString reminder) {
+        return retag(reminder, KeyKind.SHELVED);
+    }
+
+    private static ByteString retag(ByteString key, KeyKind kind) {
+        byte[] bytes = key.toByteArray();
+        bytes[KeyKind.TAG_AT] = kind.tag;
+        return UnsafeByteOperations.unsafeWrap(bytes);
+    }
+
+    /** The notice of a reminder, or of a shelved row's key from which the suffix is cut. */
+    public static ByteString unshelved(ByteString stem) {
         return encode(Keys.position(stem), KeyKind.NOTICE, observer(stem), stem.substring(restAt(stem) + Short.BYTES));
     }
 

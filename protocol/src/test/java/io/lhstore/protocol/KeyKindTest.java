@@ -18,6 +18,7 @@ class KeyKindTest {
             KeyKind.TRIGGER, Notices.trigger("watch", KEY, 7),
             KeyKind.BACKFILL, SweepMarks.trigger("watch", KEY, 7),
             KeyKind.TALLY, SweepMarks.tally(1, 2, 3, 4, 5),
+            KeyKind.REMINDER, Notices.reminder(NOTICE),
             KeyKind.SHELVED, new Shelved(NOTICE, 1, 2, 3).key(),
             KeyKind.PAGE, Notices.page(0, "watch", 7),
             KeyKind.UNKNOWN, key("\377lhnote\377", "?"));
@@ -31,7 +32,9 @@ class KeyKindTest {
         assertThat(SAMPLES).containsOnlyKeys(KeyKind.values());
         SAMPLES.forEach((kind, key) -> {
             assertThat(KeyKind.of(key)).isEqualTo(kind);
-            assertThat(Keys.isValid(key)).as("%s", kind).isEqualTo(kind != KeyKind.SHELVED && kind != KeyKind.UNKNOWN);
+            assertThat(Keys.isValid(key))
+                    .as("%s", kind)
+                    .isEqualTo(kind != KeyKind.REMINDER && kind != KeyKind.SHELVED && kind != KeyKind.UNKNOWN);
         });
     }
 

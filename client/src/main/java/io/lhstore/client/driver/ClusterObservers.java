@@ -292,6 +292,10 @@ public final class ClusterObservers implements Observers {
             Threads.pause(5 * SHORTEST_PAUSE_MILLIS);
             survey = survey();
         }
+        if (survey.stream().anyMatch(BucketBacklog::getPromoting)) {
+            throw new UnavailableException(
+                    "the promotion has yet to count the notifications: see `lhstore standby status`");
+        }
         return survey;
     }
 

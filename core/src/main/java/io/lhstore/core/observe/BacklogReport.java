@@ -7,7 +7,9 @@ import io.lhstore.core.bucket.Shelf;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverLoad;
@@ -46,12 +48,16 @@ final class BacklogReport {
                 || bucket.availability().isClosed()
                 || bucket.availability().isSettling()
                 || shelf.isEstimated();
+        ClusterJob standby = StandbyPlans.running(tenure.context().layout.jobs());
+        boolean promoting = bucket.availability().isClosed()
+                ? standby != null && standby.getRestore().getStandby().getPromoting()
+                : bucket.availability().isSettling();
         BucketBacklog.Builder backlog = BucketBacklog.newBuilder()
                 .setLastPosition(bucket.range().last())
                 .setVersion(pending.observers().getVersion())
-                .setEstimated(shelf.isEstimated()
-                        && !bucket.availability().isClosed()
-                        && !bucket.availability().isSettling())
+                .setEstimated(promoting
+                        || (shelf.isEstimated() && !bucket.availability().isClosed()))
+                .setPromoting(promoting)
                 .setLocks(locks.size() + (unsure ? 1 : 0));
         List<ObserverDefinition> definitions = pending.observers().getObserversList();
         for (ObserverDefinition definition : definitions) {

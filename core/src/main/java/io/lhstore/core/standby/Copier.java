@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Copier {
     static final long REST_MILLIS = 250;
+    static final String DAMAGED = "some of its rows are damaged";
 
     private static final String FULL =
             "a disk is full, but for the room that a promotion would need: free space or add nodes";
@@ -153,8 +154,10 @@ public final class Copier {
         } else if (next > at.getNext()) {
             fetch(
                     plan,
-                    CopyProgress.newBuilder()
-                            .setWhole(at.getWhole())
+                    at.toBuilder()
+                            .clearStage()
+                            .clearResume()
+                            .clearExpired()
                             .setNext(next)
                             .setOwed(TakeBack.owed(at, plan.getWhole().getTimestamp()))
                             .build());
@@ -196,7 +199,7 @@ public final class Copier {
                     owing.getProgressBuilder().setOwed(page.getProgress().getOwed() + bytes);
                     log(tenure, owing.build(), this::noteWritten);
                 }),
-                tenure.whileLasting(_ -> rest("some of its rows are damaged")));
+                tenure.whileLasting(_ -> rest(DAMAGED)));
     }
 
     /** Whether a page may say what is owed, expired or lost. */
@@ -212,7 +215,7 @@ public final class Copier {
         tenure.propose(entry.toByteString(), () -> afterWritten(tenure, then));
     }
 
-    private static void afterWritten(Tenure tenure, Runnable then) {
+    static void afterWritten(Tenure tenure, Runnable then) {
         tenure.afterWritten(then);
         tenure.context().rows.writeSoon();
     }

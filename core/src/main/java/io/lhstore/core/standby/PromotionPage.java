@@ -7,6 +7,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.CopyPage;
 import io.lhstore.protocol.wire.CopyProgress.Stage;
@@ -90,26 +91,68 @@ final class PromotionPage {
     }
 
     private void settle(ByteString key) {
-        long newest = commitBefore(key, pass.commit() + 1);
-        boolean isNotice = KeyKind.of(key) == KeyKind.NOTICE;
-        if (newest != pass.commit()
-                && (isNotice ? commitBefore(key, kept) == StandbyPlans.commitOf(kept) : newest >= kept)) {
-            // If this throws, the page must have no write for the key, which would be a deletion.
-            Version old = rows.read(key, kept);
-            CopyPage.Write.Builder write = page.addWritesBuilder().setKey(key);
-            Optional.ofNullable(old).map(Version::value).ifPresent(write::setValue);
-            size += TakeBack.bytes(key.size(), write.getValue().size());
-            if (isNotice) {
-                page.addNotices(key);
+        switch (KeyKind.of(key)) {
+            case NOTICE -> notifyIfPending(key);
+            case REMINDER -> {
+                ByteString notice = Notices.unshelved(key);
+                if (seen.add(notice)) {
+                    notifyIfPending(notice);
+                }
+                if (isLive(key, pass.commit() + 1)) {
+                    write(key, null);
+                }
+            }
+            default -> {
+                long newest = commitBefore(key, pass.commit() + 1);
+                if (newest != pass.commit() && newest >= kept) {
+                    Version old = rows.read(key, kept);
+                    write(key, old == null ? null : old.value());
+                }
             }
         }
     }
 
+    private void notifyIfPending(ByteString notice) {
+        if (!hasCommit(notice, pass.commit())
+                && (isLive(Notices.reminder(notice), kept) || hasCommit(notice, StandbyPlans.commitOf(kept)))) {
+            write(notice, null);
+            page.addNotices(notice);
+        }
+    }
+
+    private void write(ByteString key, @Nullable ByteString value) {
+        CopyPage.Write.Builder write = page.addWritesBuilder().setKey(key);
+        Optional.ofNullable(value).ifPresent(write::setValue);
+        size += TakeBack.bytes(key.size(), write.getValue().size());
+    }
+
+    private boolean hasCommit(ByteString notice, long commit) {
+        return unlessLost(notice, commit + 1)
+                .filter(version -> version.commit() == commit)
+                .isPresent();
+    }
+
+    private boolean isLive(ByteString reminder, long before) {
+        return unlessLost(reminder, before).map(Version::value).isPresent();
+    }
+
+    /** A reminder counts though an older hole covers its notice. */
+    private Optional<Version> unlessLost(ByteString key, long before) {
+        try {
+            return Optional.ofNullable(rows.read(key, before));
+        } catch (HoleException hole) {
+            var _ = lost.metBy(hole);
+            return Optional.empty();
+        }
+    }
+
     private Rows.Page find(ByteString from, ByteString prefix, boolean ofNotices) {
+        long noted = StandbyPlans.commitOf(kept);
+        long reminded = pass.at().hasReminding() ? pass.at().getReminding().getSince() : noted;
         Rows.Query query = new Rows.Query(
-                ofNotices ? StandbyPlans.commitOf(kept) : kept,
+                ofNotices ? Math.min(noted, reminded) : kept,
                 0,
-                ofNotices ? kept : pass.commit(),
+                pass.commit(),
                 from,
                 prefix,
                 pass.range().last(),
@@ -117,9 +160,11 @@ final class PromotionPage {
                 bytes,
                 true,
                 key -> ofNotices
-                        ? KeyKind.of(key) == KeyKind.NOTICE
+                        ? KeyKind.of(key) == KeyKind.NOTICE || KeyKind.of(key) == KeyKind.REMINDER
                         : !KeyKind.of(key).isInternal());
-        return lost.readAround(query, rows::changes, this::hide);
+        return ofNotices
+                ? lost.readAround(query, rows.holes(), rows::changes, _ -> {})
+                : lost.readAround(query, rows::changes, this::hide);
     }
 
     private @Nullable ByteString addAll(Rows.Page found) {

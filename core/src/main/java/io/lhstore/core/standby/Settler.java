@@ -11,6 +11,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.CopyPage;
 import io.lhstore.protocol.wire.CopyProgress;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Settler {
     private static final int CALLS_PER_PAGE = 256;
-    private static final String DAMAGED = "some of its rows are damaged";
     private static final String FULL = "a disk is full: free space or add nodes";
 
     /** A call that waits for one key or, with a prefix, for all from there on that have it. */
@@ -121,9 +121,10 @@ public final class Settler {
 
     private boolean isSettled(ByteString key) {
         Stage own = KeyKind.of(key) == KeyKind.NOTICE ? Stage.NOTIFYING : Stage.TAKING_BACK;
+        ByteString last = own == Stage.NOTIFYING ? Notices.reminder(key) : key;
         return isIdle()
                 || at.getStageValue() > own.getNumber()
-                || (at.getStage() == own && Keys.ORDER.compare(key, at.getResume()) < 0);
+                || (at.getStage() == own && Keys.ORDER.compare(last, at.getResume()) < 0);
     }
 
     public void tick() {
@@ -172,7 +173,7 @@ public final class Settler {
                     found = keys;
                     proceed();
                 }),
-                tenure.whileLasting(_ -> rest(DAMAGED)));
+                tenure.whileLasting(_ -> rest(Copier.DAMAGED)));
     }
 
     private void settle(PromotionPage.Found keys, Pass pass) {
@@ -191,7 +192,7 @@ public final class Settler {
                         rest(FULL);
                     }
                 }),
-                tenure.whileLasting(_ -> rest(DAMAGED)));
+                tenure.whileLasting(_ -> rest(Copier.DAMAGED)));
     }
 
     /** Room has been kept for it, unless another program has taken that. */
@@ -241,7 +242,7 @@ public final class Settler {
                         Copier.log(tenure, page, () -> release(batch));
                     }
                 }),
-                tenure.whileLasting(_ -> refuse(batch, DAMAGED)));
+                tenure.whileLasting(_ -> refuse(batch, Copier.DAMAGED)));
     }
 
     private void refuse(List<Wish> batch, String trouble) {

@@ -23,6 +23,8 @@ record SourcePages(
             done.accept(pass.page(null, following()));
         } else if (pass.at().getStage() == Stage.KEYS) {
             fetchKeys(from);
+        } else if (plan.getNext().getObserversCount() == 0) {
+            listed(from, pass.page(null, following()));
         } else if (pass.at().getWhole() == 0) {
             requireNoLedger(from);
         } else {
@@ -31,7 +33,8 @@ record SourcePages(
     }
 
     private Stage following() {
-        return pass.at().getStage() == Stage.KEYS && plan.getNext().getObserversCount() > 0
+        return pass.at().getStage() == Stage.KEYS
+                        && (plan.getNext().getObserversCount() > 0 || pass.at().hasReminding())
                 ? Stage.NOTICES
                 : Stage.COPIED;
     }
@@ -47,7 +50,7 @@ record SourcePages(
                 CopyPage.Write.Builder write = CopyPage.Write.newBuilder().setKey(entry.getKey());
                 page.addWrites(entry.getDeleted() ? write : write.setValue(entry.getValue()));
             }
-            done.accept(page);
+            done.accept(Reminders.charge(page));
         });
     }
 
@@ -86,8 +89,16 @@ record SourcePages(
                     .filter(pass::owns)
                     .forEach(
                             notice -> page.addWrites(CopyPage.Write.newBuilder().setKey(notice)));
-            done.accept(page);
+            listed(from, page);
         });
+    }
+
+    private void listed(ByteString from, CopyPage.Builder page) {
+        if (pass.at().hasReminding() || Copier.logsDetails(tenure.context())) {
+            new Reminders(tenure, pass, page, done, () -> failed.accept(Copier.DAMAGED)).compare(from);
+        } else {
+            done.accept(page);
+        }
     }
 
     private void ask(Request.Builder request, Consumer<Response> answered) {

@@ -31,6 +31,7 @@ final class BacklogSum {
     void add(BucketBacklog bucket) {
         buckets++;
         sum.setLocks(sum.getLocks() + bucket.getLocks())
+                .setPromoting(sum.getPromoting() || bucket.getPromoting())
                 .setEstimated(sum.getEstimated() || bucket.getEstimated())
                 .setVersion(Math.min(sum.getVersion(), bucket.getVersion()));
         bucket.getObserversList().forEach(this::addPart);
