@@ -16,6 +16,8 @@ import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StandbyPlan;
 import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -99,6 +101,36 @@ class StandbyTest {
             put(standby, "mine");
             assertThat(rows(standby)).containsExactlyInAnyOrder("kept", "new", "mine");
             assertThatThrownBy(() -> standby.admin().standby().abandon()).hasMessageContaining("nothing was dropped");
+        }
+    }
+
+    @Test
+    void itsRecoveryNamesTheRangesWithoutASurvivor() throws IOException {
+        LocalCluster.Options options =
+                LocalCluster.Options.forTests().replicas(1).buckets(3);
+        try (LocalCluster east = LocalCluster.at(folder.resolve("east")).up(options.nodes(1));
+                LocalCluster west = LocalCluster.at(folder.resolve("west")).up(options.nodes(3))) {
+            Cli cli = new Cli(folder, west.addresses());
+            Runnable follow = () -> {
+                cli.run("standby", "start", "--of", east.addresses()).ok();
+                await().atMost(Duration.ofMinutes(2))
+                        .until(() -> cli.run("standby", "status").out().startsWith("following"));
+            };
+            follow.run();
+            west.kill(3);
+            Files.move(west.data(3), folder.resolve("lost"));
+            west.start(3);
+
+            for (Cli.Result result :
+                    List.of(cli.run("recover", "--lost", "3", "--accept-loss"), cli.run("recover", "--open-empty"))) {
+                assertThat(result.code()).as(result.err()).isEqualTo(1);
+                assertThat(result.out()).contains("had no survivor", "standby abandon");
+            }
+            assertThat(cli.run("status").out()).contains("lost the data").doesNotContain("Promote it as it is");
+
+            cli.run("standby", "abandon").ok();
+            follow.run();
+            cli.run("recover").ok();
         }
     }
 

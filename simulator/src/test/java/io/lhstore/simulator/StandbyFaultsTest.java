@@ -585,6 +585,23 @@ class StandbyFaultsTest extends Script {
     }
 
     @Test
+    void oneThatStopsInItsFirstCopyReleasesItsHoldAndIsNotToBePromoted() {
+        sites.cut = StandbyFaultsTest::isUpperHalf;
+        sites.start();
+        eventually("it holds the snapshot", () -> !cluster.layout.holds().isEmpty());
+        Request.Builder drop = Request.newBuilder();
+        drop.getAdminBuilder()
+                .getFeedBuilder()
+                .setName(cluster.layout.feeds().getFirst().getName())
+                .setDrop(true);
+        send(drop);
+        seconds(5);
+
+        assertThat(cluster.layout.holds()).isEmpty();
+        assertThat(status().problem().orElseThrow()).contains("abandon").doesNotContain("Promote");
+    }
+
+    @Test
     void theOldSourceKeepsTheChangesThatAPromotedOneLacks() {
         follow();
         long kept = sites.promote();

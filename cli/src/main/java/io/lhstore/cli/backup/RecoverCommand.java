@@ -107,7 +107,7 @@ public final class RecoverCommand implements Callable<Integer> {
                 RecoveryReports.print(plan.losses());
                 RecoveryReports.conclude(plan);
             }
-            return explain(store.admin().restores().awaiting());
+            return explain(store, store.admin().restores().awaiting());
         }
         RecoveryReports.print(plan.losses());
         System.out.println(
@@ -134,11 +134,13 @@ public final class RecoverCommand implements Callable<Integer> {
         } else if (acceptLoss || !plan.isDone()) {
             plan = carryOut(store, recovery, plan);
         }
-        List<Range> awaiting = Refill.run(store, backup, openEmpty, this::withOptions);
+        List<Range> awaiting = store.admin().restores().standbyAdvice().isPresent()
+                ? store.admin().restores().awaiting()
+                : Refill.run(store, backup, openEmpty, this::withOptions);
         if (plan != null && awaiting.isEmpty()) {
             SurvivingWrites.print(store, plan);
         }
-        return explain(awaiting);
+        return explain(store, awaiting);
     }
 
     private Backups withOptions(Backups backups) {
@@ -166,14 +168,19 @@ public final class RecoverCommand implements Callable<Integer> {
         return done;
     }
 
-    private static int explain(List<Range> awaiting) {
+    private static int explain(Store store, List<Range> awaiting) {
         if (awaiting.isEmpty()) {
             return Exit.DONE;
         }
         System.out.println("these hash ranges had no survivor, and serve no keys: "
                 + awaiting.stream().map(RecoveryReports::text).collect(Collectors.joining(", "))
-                + ". Fill them with `lhstore recover --accept-loss --backup PLACE`, or open them without their data"
-                + " with `lhstore recover --open-empty`");
+                + ". "
+                + store.admin()
+                        .restores()
+                        .standbyAdvice()
+                        .orElse(
+                                "Fill them with `lhstore recover --accept-loss --backup PLACE`, or open them without their data"
+                                        + " with `lhstore recover --open-empty`"));
         return Exit.CHECK_FAILED;
     }
 }

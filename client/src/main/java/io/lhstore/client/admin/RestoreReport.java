@@ -23,7 +23,9 @@ final class RestoreReport {
         List<String> problems = new ArrayList<>();
         ClusterJob job = Restorations.running(survey.layout().jobs());
         List<Range> awaiting = Restores.awaiting(survey);
-        if (job != null && job.getRestore().hasStandby()) {
+        if (job != null && job.getRestore().hasStandby() && !awaiting.isEmpty()) {
+            problems.add(name(awaiting) + " lost the data, and no key there is served. " + standbyAdvice(job) + ".");
+        } else if (job != null && job.getRestore().hasStandby()) {
             StandbyStatus.of(job, survey.nowMillis()).problem().ifPresent(problems::add);
         } else if (job != null) {
             problems.add(describe(job));
@@ -40,6 +42,14 @@ final class RestoreReport {
                     "the upgrade is ending: the cluster has yet to make sure that no restore was left unfinished.");
         }
         return problems;
+    }
+
+    static String standbyAdvice(ClusterJob job) {
+        String open = "run `lhstore recover --open-empty`, and import the lost keys";
+        return job.getRestore().getStandby().getPromoting()
+                ? "Wait for the promotion to end, " + open
+                : "If this standby's source is alive, run `lhstore standby abandon` and start it again. If not, promote it, "
+                        + open;
     }
 
     private static String describe(ClusterJob job) {

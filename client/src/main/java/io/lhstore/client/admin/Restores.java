@@ -11,6 +11,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.Errand;
@@ -43,7 +44,7 @@ public final class Restores {
     }
 
     /**
-     * The ranges that have lost their data. None during a whole restore, which fills all.
+     * The ranges that have lost their data. None during a whole restore or a standby's first copy, which fill all.
      *
      * @throws UnavailableException if some bucket has no leader to say so
      */
@@ -66,14 +67,23 @@ public final class Restores {
     /** As far as their leaders have answered. */
     static List<Range> awaiting(Survey survey) {
         ClusterJob job = Restorations.running(survey.layout().jobs());
-        if (job != null && Restorations.isWhole(job.getRestore())) {
+        boolean copiesNoMore = StandbyPlans.isRecovered(survey.layout())
+                || (job != null && job.getRestore().getStandby().getPromoting());
+        if (job != null && Restorations.isWhole(job.getRestore()) && !copiesNoMore) {
             return List.of();
         }
         RangeSet closed = new RangeSet();
         survey.infos().stream()
-                .flatMap(info -> info.getClosedList().stream())
+                .flatMap(info -> (copiesNoMore ? info.getLostRangesList() : info.getClosedList()).stream())
                 .forEach(range -> closed.add(new Range(range.getFirst(), range.getLast())));
         return closed.ranges();
+    }
+
+    /** What to do about the ranges that await their data, if this is a standby. Nothing can fill or open them there. */
+    public Optional<String> standbyAdvice() {
+        return Optional.ofNullable(
+                        StandbyPlans.running(cluster.confirmedLayout().jobs()))
+                .map(RestoreReport::standbyAdvice);
     }
 
     /** The restore that runs or, if none does, that ran last. */

@@ -1,6 +1,8 @@
 package io.lhstore.client.feed;
 
+import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.FeedStates;
+import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.FeedState;
 import java.util.List;
@@ -35,7 +37,13 @@ public record FeedHealth(String name, long keptFrom, long lagMillis, long limitM
 
     /** For a feed that has ended, or has used up half of its time. */
     public Optional<String> warning() {
-        if (!ended.isEmpty()) {
+        if (!ended.isEmpty() && ContinuousPlans.isFeed(name)) {
+            return Optional.of("feed %s is too old: %s. The continuous backup replaces it, and takes a full copy."
+                    .formatted(name, ended));
+        } else if (!ended.isEmpty() && StandbyFeeds.includes(name)) {
+            return Optional.of("feed %s is too old: %s. Drop it. Its standby must be abandoned and started again."
+                    .formatted(name, ended));
+        } else if (!ended.isEmpty()) {
             return Optional.of(
                     "feed %s is too old: %s. Drop it, and create it again with `--from 0` if it is still wanted."
                             .formatted(name, ended));

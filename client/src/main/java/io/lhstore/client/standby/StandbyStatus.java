@@ -73,10 +73,9 @@ public record StandbyStatus(
         if (state.equals("following") && lagMillis < HEALTHY_LAG_MILLIS) {
             return Optional.empty();
         }
-        return Optional.of("this standby is " + this
-                + (state.equals("stopped")
-                        ? ". Promote it as it is, or run `lhstore standby abandon` and start it again."
-                        : "."));
+        String advice = (timestamp == 0 ? " Run" : " Promote it as it is, or run")
+                + " `lhstore standby abandon` and start it again.";
+        return Optional.of("this standby is " + this + "." + (state.equals("stopped") ? advice : ""));
     }
 
     @Override

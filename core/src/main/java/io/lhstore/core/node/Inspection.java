@@ -19,6 +19,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
 import java.util.Comparator;
@@ -161,6 +162,9 @@ final class Inspection {
                     info.addClosedBuilder()
                             .setFirst(bucket.range().first())
                             .setLast(bucket.range().last());
+                    if (bucket.availability().step().getKind() != RestoreStep.Kind.CLOSED) {
+                        info.addLostRanges(info.getClosed(info.getClosedCount() - 1));
+                    }
                 }
             }
             NodeInfo.Replica described = describe(replica, machine);

@@ -36,6 +36,10 @@ public final class ContinuousPlans {
         return FEED_PREFIX + job.getId();
     }
 
+    public static boolean isFeed(String name) {
+        return name.matches(FEED_PREFIX + "[0-9]+");
+    }
+
     /** Its last error, or nothing if that is over. */
     public static String trouble(ClusterJob job) {
         return job.getTrouble().isEmpty() ? job.getProgress().getPoints().getTrouble() : job.getTrouble();

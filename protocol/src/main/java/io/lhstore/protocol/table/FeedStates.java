@@ -59,7 +59,7 @@ public final class FeedStates {
     /** Whether it acknowledges the feed of a continuous backup or a standby. From another, that costs a full copy. */
     public static boolean movesJobsFeed(FeedOrder order) {
         return order.hasAcknowledge()
-                && (order.getName().matches("backup:\\d+") || StandbyFeeds.includes(order.getName()));
+                && (ContinuousPlans.isFeed(order.getName()) || StandbyFeeds.includes(order.getName()));
     }
 
     /** What is wrong with the order, or null. */

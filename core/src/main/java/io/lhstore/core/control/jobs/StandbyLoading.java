@@ -25,6 +25,7 @@ final class StandbyLoading {
     private RangeSet copied = new RangeSet();
     private long copying;
     private boolean left;
+    private boolean released;
     private @Nullable StandbyRounds rounds;
 
     StandbyLoading(Layout layout) {
@@ -61,6 +62,13 @@ final class StandbyLoading {
         }
         if (plan.getPromoting() || !plan.getStopped().isEmpty()) {
             job.clearTrouble();
+            ClusterJob durable = StandbyPlans.running(layout.jobs());
+            if (!released
+                    && durable != null
+                    && !durable.getRestore().getStandby().getStopped().isEmpty()) {
+                released = true;
+                new StandbyRounds(layout, context, job, progress).releaseHold();
+            }
             return null;
         }
         if (rounds == null) {

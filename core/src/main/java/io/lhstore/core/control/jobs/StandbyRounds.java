@@ -299,6 +299,10 @@ final class StandbyRounds {
         if (plan().getGeneration() != 0 && !plan().getPromoting()) {
             tell(admin(AdminRequest.newBuilder().setFeed(feedOrder().setDrop(true))));
         }
+        releaseHold();
+    }
+
+    void releaseHold() {
         if (plan().getNewest() != 0) {
             tell(hold(plan().getNewest(), 0));
         }
