@@ -112,7 +112,8 @@ final class Reminders {
             ByteString key = reminder.key();
             if (reminder.value() == null) {
                 continue;
-            } else if (deletedBytes > bytes) {
+            }
+            if (deletedBytes > bytes) {
                 toWrite.tailSet(key).clear();
                 page.setProgress(
                         pass.page(Notices.amongShelved(key), Stage.COPIED).getProgress());
