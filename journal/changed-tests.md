@@ -451,3 +451,5 @@ These testers' scripts no longer reach their faults.
 | `flipped-bit-loses-commit` | `SegmentedLogTest.aFlippedBitInEveryBatchCostsNothing`, and `ChaosTest.flippedBitsInAllLogsCostNoAnswerAndNoDisk` on real processes |
 | `late-drain-undoes-undrain` | `OrderFaultsTest.aDrainThatTimedOutDoesNotFollowItsCancellation` |
 | `two-nodes-get-one-id` | `GenerationFaultsTest.anEmptyFolderTakesNoIdThatOnlyTheOldSideGaveOut` |
+| `burst-of-large-reads-collapses.sh` | Any failed get is wrong. The burst is 20 s of the calm rate, and no longer 900 gets. | It passed though 509 gets failed, since it also wanted the rate to collapse. Of 900, some must fail on a slow machine. |
+| `NetworkTest.aFrameThatFindsNoRoomIsRefusedWithAnAnswer` | It also checks the refusals, and that each connection goes on. | It [passes now](bugs/large-frames-get-resets.md). |

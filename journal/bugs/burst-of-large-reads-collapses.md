@@ -26,4 +26,6 @@ These runs shared a crowded machine. Some gets must time out, since a queue of 9
 **Still open.** The third cause. Even with its cure, nothing knows the sizes until the first answers have come, so all reads of the first wave begin at once. With three nodes and the readers on two cores, that wave took 10 to 20 s to clear, and some buckets lost their leaders meanwhile.
 A window that starts small for each client would cure that. It was not built: reads that wait for locks would fill it. The script stays among the known issues.
 
+It sizes its burst to 20 s of the calm rate, so that no get need fail. In two runs, 15 gets of 480 readers failed, and 415 of 522 readers. With a burst of 15 s, one did.
+
 **Test.** `HeldAnswersTest`.

@@ -14,6 +14,6 @@ Python also asks there for a commit's outcome. That question had waited behind t
 
 Moving those calls themselves lost, by reasoning: nearly every request for timestamps carries a report, and would depend on a connection whose failures nobody hears of.
 
-**Test.** Three cases of `LinksTest`, and `test_only_renewals_and_outcomes_go_round_a_slow_transfer`, failed without the fix. The tester's script, a get from Python, now passes.
+**Test.** Three cases of `LinksTest`, and `test_only_renewals_and_outcomes_go_round_a_slow_transfer`, failed without the fix. The tester's script, a get from Python, now passes, and so does the same from Java.
 
 **Cost.** More clients have a second connection for a while, and it counts against `--max-connections`. Speed was not measured.

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Three Python workers get values of 8 MB: first 4 at a time each, and then 300 at a time each, for 25 s.
+# Three Python workers get values of 8 MB for 25 s, 4 at a time each. Then they get as many at a time as came in 20 s.
 # Three nodes of 1 GiB, no fault, and default settings.
-# Right: overload makes work wait or refuses some, and the cluster goes on answering at most of its rate.
-# Wrong: under the burst it answers less than two fifths as many a second, and the other gets time out.
+# Right: no get fails, since the whole queue can pass in two thirds of a get's 30 s.
+# Wrong: gets time out.
 # CONTROL_RUN=1 stays at 4 at a time.
 source "$(dirname "$0")/../lib/lib.sh"
 source "$FAULTS/client-lib.sh"
@@ -17,6 +17,6 @@ readers() { local k
 readers 4 25
 calm=$came
 ((calm >= 100)) || finish 2 "without a burst only $calm values came"
-readers "$([ -n "${CONTROL_RUN:-}" ] && echo 4 || echo 300)" 25
-((came * 5 < calm * 2 && failed)) && finish 1 "in 25 s, $calm values came to 12 readers, and $came to 900 readers, of whose gets $failed failed"
-finish 0 "in 25 s, $calm values came at first and $came afterwards; $failed gets failed"
+each=$([ -n "${CONTROL_RUN:-}" ] && echo 4 || echo $((calm * 20 / 25 / 3)))
+readers "$each" 25
+finish $((failed > 0)) "in 25 s, $calm values came to 12 readers, and $came to $((3 * each)) readers, of whose gets $failed failed"
