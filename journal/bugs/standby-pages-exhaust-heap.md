@@ -14,4 +14,4 @@
 A source that could answer "too long" to a short request would avoid it.
 
 **Not covered.** One of the three dead nodes ran out of heap again as it started on its old folder, with the fix. The likely cause is the log that it had taken without the bound, but that was not traced.
-With the bound, all three nodes were later killed in the middle of the same burst. They started again and caught up, in one run. No release wrote such a log.
+With the bound, all three nodes were later killed in the middle of the same burst. They started again and caught up, in one run. Another run killed all three twice, with the same result. No release wrote such a log.

@@ -2,12 +2,14 @@ package io.lhstore.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Recovery;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Coordinate;
@@ -100,6 +102,20 @@ class FullHeapTest {
 
         cluster.up(withMemory(2048));
         patiently().until(() -> locks(1) == 3L * Limits.TRANSACTION_KEYS);
+    }
+
+    @KnownIssue("the start with less memory")
+    void aNodeServesItsLocksInLessMemory() throws IOException {
+        cluster = LocalCluster.at(folder);
+        cluster.up(withMemory(4096).nodes(1).replicas(1).set(Map.of("lock-expiry-millis", "600000")));
+        for (String prefix : List.of("a", "b", "c")) {
+            assertThat(lock(i -> key(prefix + i, ""), 560)).isTrue();
+        }
+        cluster.kill(1);
+
+        assertThat(catchThrowable(() -> cluster.up(withMemory(512))))
+                .as("the start with less memory")
+                .isNull();
     }
 
     private static LocalCluster.Options withMemory(long mebibytes) {
