@@ -32,6 +32,14 @@ class LinksTest {
     }
 
     @Test
+    void aRenewalAlsoTakesTheFirstConnectionInCaseTheSecondIsRefused() {
+        var unused = script.engine.begin().commit(writes("a", "bb"));
+        script.issueTimestamps();
+        download("1", 300);
+        assertThat(script.sent()).filteredOn(sent -> sent.request().hasRenew()).hasSize(2);
+    }
+
+    @Test
     void renewalsDoNotWaitForALargeAnswer() {
         var unused = script.engine.begin().commit(writes("a", "bb"));
         script.issueTimestamps();

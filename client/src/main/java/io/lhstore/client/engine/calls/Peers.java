@@ -166,7 +166,8 @@ public final class Peers {
         List<Request> renewals =
                 peer.outbox.stream().filter(Reminders::goesAside).toList();
         if (!renewals.isEmpty()) {
-            peer.outbox.removeIf(Reminders::goesAside);
+            // The node may have no room for a second connection.
+            peer.outbox.removeIf(request -> Reminders.goesAside(request) && !request.hasRenew());
             for (int first = 0; first < renewals.size(); ) {
                 Frame frame = pack(peer, renewals, first, cluster);
                 transport.sendAside(peer.address, frame);
