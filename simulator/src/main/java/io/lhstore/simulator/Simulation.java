@@ -202,7 +202,7 @@ public final class Simulation {
         world.after(8 * SECOND, operator::keepRemovingTheDead);
 
         world.await(Cluster.PATIENCE, restorer::unfinished);
-        LastJobs.await(cluster, workload);
+        world.await(Cluster.PATIENCE, workload::unfinished);
         workload.check();
         if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
             world.count("runs that lost a majority", 1);
@@ -222,7 +222,7 @@ public final class Simulation {
         // Before the audit, which would resolve the locks that it met.
         awaitRest();
         workload.audit();
-        LastJobs.await(cluster, workload);
+        world.await(Cluster.PATIENCE, workload::unfinished);
         observing.ifPresent(Observing::awaitIdle);
         awaitRest();
         workload.check();
@@ -291,7 +291,7 @@ public final class Simulation {
         operator.keepRemovingTheDead();
         restorer.rejoin();
         world.await(Cluster.PATIENCE, restorer::unfinished);
-        LastJobs.await(cluster, workload);
+        world.await(Cluster.PATIENCE, workload::unfinished);
         serveAgain(new Rescuer(cluster), restorer);
         auditLosses(workload, observing);
         if (losses.check(restorer, _ -> false)) {
@@ -309,7 +309,7 @@ public final class Simulation {
         awaitRest();
         workload.expectLosses();
         workload.audit();
-        LastJobs.await(cluster, workload);
+        world.await(Cluster.PATIENCE, workload::unfinished);
         observing.ifPresent(Observing::awaitIdle);
         // The commits of its secondaries linger, and reach the rows only after their locks are gone.
         awaitRest();

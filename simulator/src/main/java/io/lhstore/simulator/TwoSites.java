@@ -69,12 +69,6 @@ final class TwoSites {
         if (dice.chance(0.3) || StandbyPlans.whole(sites.job()) == 0) {
             healed = true;
             source.heal();
-            // A busy row may gain more keys in a round trip than a tiny page has, and then no standby could catch up.
-            world.after(
-                    Cluster.PATIENCE,
-                    () -> source.cluster
-                            .hosts()
-                            .forEach(host -> host.disk().rows().setKeysPerPage(100)));
             sites.awaitCaughtUp();
         }
         healed = true;

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** Rows in memory that drop everything a safe point allows, and lose some of their unflushed writes in a crash. */
 public final class MemoryRows implements Rows {
     /** Few, so that pages end early and empty even with little data. */
-    private int keysPerPage = 7;
+    private static final int KEYS_PER_PAGE = 7;
 
     /** What one write or one collection replaced. */
     private record Undo(
@@ -339,10 +339,6 @@ public final class MemoryRows implements Rows {
         return pagesRead;
     }
 
-    public void setKeysPerPage(int keys) {
-        keysPerPage = keys;
-    }
-
     private Page page(Query query) {
         pagesRead++;
         List<Version> page = new ArrayList<>();
@@ -361,7 +357,7 @@ public final class MemoryRows implements Rows {
         while (entries.hasNext()) {
             Map.Entry<ByteString, KeyHistory> entry = entries.next();
             ByteString key = entry.getKey();
-            if (page.size() >= query.limit() || size >= query.bytes() || visited++ >= keysPerPage) {
+            if (page.size() >= query.limit() || size >= query.bytes() || visited++ >= KEYS_PER_PAGE) {
                 return new Page(page, query.backwards() ? RowSpan.after(key) : key);
             }
             Version version = query.wanted().test(key) ? entry.getValue().read(query.before()) : null;
