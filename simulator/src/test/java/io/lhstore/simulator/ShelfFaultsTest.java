@@ -13,6 +13,7 @@ import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
@@ -111,6 +112,34 @@ class ShelfFaultsTest extends Script {
             from = await(on(someone, () -> Backlogs.page(someone.engine, asked, snapshot)))
                     .getResume();
         }
+    }
+
+    @KnownIssue("the pages beside notifications")
+    void notificationsCostAScanNoPages() {
+        start(3, 1);
+        int without = pagesOfAScanAfterWriting("first");
+        define("c");
+
+        assertThat(pagesOfAScanAfterWriting("second"))
+                .as("the pages beside notifications")
+                .isLessThanOrEqualTo(without + 1);
+    }
+
+    private int pagesOfAScanAfterWriting(String value) {
+        IntStream.range(100, 170).forEach(column -> put("queue/c" + column, value));
+        seconds(1);
+        int[] pages = {0};
+        cluster.wires.tap((from, _, frame) -> {
+            if (from.endpoint().equals(someone)) {
+                pages[0] += (int) frame.getRequestsList().stream()
+                        .filter(Request::hasScan)
+                        .count();
+            }
+            return frame;
+        });
+        Recorded reader = begin(someone);
+        assertThat(await(on(someone, () -> reader.scan(1000)))).hasSize(70);
+        return pages[0];
     }
 
     @Test

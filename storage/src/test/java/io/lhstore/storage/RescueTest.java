@@ -3,6 +3,7 @@ package io.lhstore.storage;
 import static io.lhstore.core.io.RowsContract.key;
 import static io.lhstore.core.io.RowsContract.version;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -17,7 +18,10 @@ import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.storage.kept.KeptFiles;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
+import io.lhstore.storage.parity.Parity;
+import io.lhstore.storage.parity.ParityFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -153,6 +157,28 @@ class RescueTest implements Rescue.Reader {
         }
         Rescue.read(contents, Range.ALL, this);
         assertThat(doubts).contains("the tables are older than the start of the log");
+    }
+
+    @Test
+    void inAFolderOfFormat5ItsParityShowsTheCut(@TempDir Path path) throws IOException {
+        try (TestFolder folder = new TestFolder()) {
+            folder.reopen(path);
+        }
+        Path contents = path.resolve("current");
+        String manifest =
+                "rows/" + Files.readString(contents.resolve("rows/CURRENT")).strip();
+        Files.deleteIfExists(contents.resolve(manifest.replace("MANIFEST", "COPY")));
+        ByteBuffer list = ByteBuffer.allocate(14 + manifest.length() + Parity.BYTES)
+                .putShort((short) manifest.length())
+                .put(manifest.getBytes(UTF_8))
+                .putInt((int) Files.size(contents.resolve(manifest)) + 1)
+                .put(new byte[Integer.BYTES + Parity.BYTES]);
+        list.putInt(Parity.checksum(list.slice(0, list.position())));
+        Files.write(contents.resolve(ParityFile.NAME), list.array());
+
+        Rescue.read(contents, Range.ALL, this);
+
+        assertThat(doubts).contains("the list of tables is cut short");
     }
 
     @Test
