@@ -397,9 +397,7 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 | `Sweeping` | It stamps its orders. | The client does. Without a stamp, the echo of a refused order can be granted. |
 | `LossCheck` | It reads a recovery's list from every table that it sees. | It threw on half a list. |
 | The check that no group loses its leader without faults | A first bucket may hold elections until it has had a leader. | The first can be a tie. |
-| The wait for clients' last jobs, in `LastJobs` | It lasts up to 600 s while scans of everything get new pages, and 60 s more beside a lost majority. | **Less strict.** Each call was in time, and nothing bounds a job of many. |
 | `Scenario` | Long runs of large files allow snapshots of 160 s, and not 20. | The audit could never fit in one. |
-| `TwoSites` | After 60 s of waiting for a standby, the source's pages have 100 keys, and not seven. The load and the deadline are the same. | **Less strict.** A busy row gained over seven keys in a round trip. |
 
 ## With the larger parities
 
@@ -417,7 +415,7 @@ A model that wrote none of them read the changes from f033560b to d2c88926. It s
 
 ## The loosenings of 0.5.0, undone or replaced
 
-No second reader has judged these yet.
+[A second reader](#the-reading-since-d2c88926) has read those that change existing tests.
 
 | what was loosened | now |
 |---|---|
@@ -453,3 +451,39 @@ These testers' scripts no longer reach their faults.
 | `two-nodes-get-one-id` | `GenerationFaultsTest.anEmptyFolderTakesNoIdThatOnlyTheOldSideGaveOut` |
 | `burst-of-large-reads-collapses.sh` | Any failed get is wrong. The burst is 20 s of the calm rate, and no longer 900 gets. | It passed though 509 gets failed, since it also wanted the rate to collapse. Of 900, some must fail on a slow machine. |
 | `NetworkTest.aFrameThatFindsNoRoomIsRefusedWithAnAnswer` | It also checks the refusals, and that each connection goes on. | It [passes now](bugs/large-frames-get-resets.md). |
+
+## The reading since d2c88926
+
+A model that had written none of them read each change from d2c88926 to a200c062 to an existing test, a check of the simulator or a script of a known issue. It did not read the cases that were only added. Its own repairs had no second reader.
+
+| test | verdict |
+|---|---|
+| The wait for clients' last jobs: up to 600 s for scans, and 60 s more beside a lost majority | **Undone.** The extra time went to every client, and so also to a hung call. Seeds 25746 and 8008031 fail again, which is [a known issue](bugs/scan-pages-through-notifications.md). Seeds 0 to 2,999 pass. |
+| `TwoSites`: pages of 100 keys after 60 s | **Undone.** It hid [a standby that never catches up](bugs/first-copy-stays-in-one-row.md), now a known issue. |
+| `Scenario`: snapshots of 160 s in long runs of large files | Kept. The old audit demanded that a snapshot outlive `snapshot-limit-millis`, which the manual rules out. The audit has 60 s as before, and open snapshots must last longer. |
+| The check of old copies | Right. It is stricter by node, and forgives a second catch only if the first never reached the log. |
+| `MemoryLog`, `Sweeping`, `LossCheck` | Right. The first two follow the real log and client, and the third reads more and excuses no more. No random run sends an unstamped order for a sweep now. |
+| A tied first election | Right. The check holds from a group's first leader on. |
+| `aCommitInFlightOnASoundBucketLearnsItsOutcome` | It now sets `keeps_oracle`, and its old form remains a `@KnownIssue`. As strict. |
+| `OverloadTest`: one forward, not two | Right at feature level 6, but it dropped the path that level 5 still takes. **Repaired:** it runs at both. |
+| `ArchitectureTest`: `Losses` may read a timestamp's milliseconds | Right. They enter only a minimum, so timestamps that are ahead can't make the period in doubt begin later. |
+| `RescueTest`, a cut manifest | It dropped the doubt that a folder of format 5 still gets. **Repaired.** |
+| `FailingDeviceTest` | Stricter with a parity. **Narrower without one:** reads meet such a table's bad sector, but no scrub or compaction does. |
+| The other tests of [the larger parities](#with-the-larger-parities) | As strict. |
+| `S3FaultsTest`, a server that lists late | The old server never listed. That case stays, and must be refused. As strict. |
+| `AnswerFlowTest`, two cases; the plant `standby-cleans-up-beside-lost-bucket` | Gone with their code. |
+| `burst-of-large-reads-collapses.sh` | Its burst is smaller, but any failed get is wrong. The old one could pass with most gets failed. |
+| `full-heap-breaks-client-class.sh` | It lost `-Xint`, and still showed its bug in one run. |
+| `OvertakenSweepTest`, `LoopsTest`, `CulpritTest`, `NetworkTest`, `StalledBucketTest`, `TableRules`, `Advice`, `chaos`, `bin/upgrade-test` | Stricter. |
+
+The rest follow an interface or add cases. Each deleted script has a successor, though the last three are only simulated:
+
+| script | successor |
+|---|---|
+| `bad-sector-stops-node` | `FailingDeviceTest`'s `VALUES_OUTLAST_IT_WHILE_THE_NODE_GOES_ON`, and its known issue for tables |
+| `check-passes-stalled-lock` | `CulpritTest` |
+| `restart-beside-full-node-stops-buckets` | `FullBenchTest.theOthersRestartBesideIt` |
+| `move-calls-sound-nodes-silent` | `BenchEvidenceTest.nodesThatShareNoGroupAnyMoreDoNotCallEachOtherSilent`, and `LastForwardTest` |
+| `old-disk-after-recovery-never-fills` | `ReplacedHistoryFaultsTest.theChildsTombstoneDoesNotKeepItsNodeRefilling` |
+
+Two gaps stay. The README's half transactions on a recovered standby have no expected failure of their own. And its line about commits that outlast their timeout on slow disks is gone, though timeouts [still don't grow there](slow-pace.md).

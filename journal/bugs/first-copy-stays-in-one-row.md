@@ -17,5 +17,7 @@ But the listing then leaves the row within 40 ms, and the first copy is whole at
 **Cost.** A page of notifications may take 250 ms longer. Pages of keys can chase a row in the same way. They did not here, since a key has several rows of notifications.
 
 **Later seeds.** 1000000005015 at a9fcb447 chased a row in a later round. At a5ace358, 1000000000043 got on, but each round took longer than the last: 60 s, and then over 128 s. Its busy rows grew faster than pages of seven keys could copy them.
-Real pages pass thousands. So the simulated source's pages now grow to 100 keys if a standby has not caught up in 60 s. Both seeds pass with pages of that size.
-A row that grows faster than real pages carry it would still outrun a standby, [as it does a listing](listing-chases-appends.md).
+
+**Open.** A row that grows by more than a page in each round trip outruns a standby, [as it does a listing](listing-chases-appends.md). Real pages pass up to 10,000 keys, and this was not tried on real processes.
+`BusyRowStandbyTest.andOneThatGrowsByMore` is expected to fail. It fails on d785ebff too, so the bug is not newer than that.
+Seed 1000000000043 passes on d785ebff, and again on a9e78c69 with pages of seven keys. Those two runs part after 7.6 s, so whether the seed meets the bug depends on its course.

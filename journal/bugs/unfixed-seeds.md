@@ -17,6 +17,8 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 8058, 123189 | 2264f4c9 | A bucket waited under the restart rule, but [`status` overlooked its shared vote](trust-all-misses-shared-votes.md) and advised no trust. In 8058 a recovery waited for it. | The two cases after `DiagnosisTest.fourRestartedVotersWithTwoVotesWaitForTrust` |
 | 15903; 90547 | bebfdbd7; 2264f4c9 | [A jump of the clocks ended a feed.](clock-jump-ends-feed.md) | `FeedFaultsTest.clocksThatJumpEndNone` |
 | 19486 | d785ebff | The fences of 1,778 buckets kept a `backlog-bytes` of 1,232 full. Hand-overs were ordered and given up for 1,738 s. Without that limit, all ended within 20 s. **Open.** | `StallFaultsTest.leadersComeToRestBesideCongestedDisks` |
+| 25746; 8008031 | bebfdbd7; c30eb61f | [Scans paged through notifications](scan-pages-through-notifications.md) for 100 and 175 s. Given that time, 8008031 then needs 500 s to copy its history in parts of 159 bytes. **Open.** | `ShelfFaultsTest.notificationsCostAScanNoPages` |
+| 1000000005015; 1000000000043 | a9fcb447; a5ace358 | A standby [could not follow a busy row](first-copy-stays-in-one-row.md). **Open.** | `BusyRowStandbyTest` |
 
 ## Mistakes of the simulator
 
@@ -29,10 +31,8 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 4494 | d785ebff | Its order for a rewind had no stamp, so an echo was granted after the refusal. See `OrderFaultsTest.anOrderThatWasRefusedStaysRefused`. |
 | 19921 | d785ebff | The check of losses missed the pages of a recovery's list that only new nodes were sent. |
 | 137877 | 2264f4c9 | A new bucket's first election was a tie. It had no leader to lose. |
-| 36705, 97169 | bebfdbd7 | Beside a lost bucket, a job made three calls that each waited for 30 s. |
-| 25746; 8008031 | bebfdbd7; c30eb61f | Scans of everything went on at seven keys a page, for 100 and 175 s. Given that time, 8008031 then needs 500 s to copy its history in parts of 159 bytes, which the check does not allow. |
+| 36705, 97169 | bebfdbd7 | Beside a lost bucket, a job made three calls that each waited for 30 s. The wait is still 60 s, so that can recur. |
 | 15916 | d785ebff | The audit of 1,909 buckets outlasted the run's limit on snapshots, 25 times. |
-| 1000000005015; 1000000000043 | a9fcb447; a5ace358 | A standby [could not follow a busy row](first-copy-stays-in-one-row.md) at seven keys a page. |
 | 11026 | bebfdbd7 | Probably the same, with 3,662 buckets and a limit of 24 s. Its replay was given up after half an hour. |
 
 ## `SlowClusterFaultsTest` on other seeds
