@@ -201,6 +201,9 @@ the [manual](../README.md#manual) describes the product. A *design study* is a p
 
 ## The fixes of 0.6.0
 
+- [Announcing the last forward](last-forward.md)
+- [Holes in the random checks](holes-in-the-random-checks.md)
+- [Promises that had dropped out of the manual](dropped-promises.md)
 - [A sector that can't be read is zeros](bad-sectors.md)
 - [What no fix can do](beyond-any-fix.md)
 - [Bounded work](bounded-work.md)

@@ -79,7 +79,7 @@ It held where it was written, and not where a second mechanism met it.
 - [`import --resume` skipped lines that a recovery may have lost](resumed-import-skips-lost-keys.md)
 - [A clean restart just after a death stopped every commit](clean-stop-before-the-bench.md)
 - [A move stopped its bucket when a node restarted beside a dead one](move-meets-restart-beside-dead.md)
-- [Beside a bench, an old disk from before a move stops that bucket (open)](old-disk-from-before-a-move.md)
+- [Beside a bench, an old disk from before a move stops that bucket](old-disk-from-before-a-move.md)
 
 ## Work starved, or waited in a circle
 
@@ -88,8 +88,8 @@ A shared queue, lock or limit let some work hold up the rest.
 - [Work that needs no permit starved its name's transactions](unrationed-work-starves-transactions.md)
 - [A recovery revived an imported page beneath earlier reads](recovery-revives-page.md)
 - [A power loss as one replica grew needed an operator](growth-needs-trust.md)
-- [Buckets that need a very slow disk for a quorum](quorum-needs-slow-disk.md)
-- [Seeds that fail and have no fix](unfixed-seeds.md)
+- [Buckets that need a very slow disk for a quorum (partly open)](quorum-needs-slow-disk.md)
+- [Seeds that failed, and why](unfixed-seeds.md)
 - [A Java store hung for good after its nodes were killed](failed-write-strands-a-store.md)
 - [Each listing and each recheck passed all locks of a large commit](listings-pass-all-locks.md)
 - [A node that was behind spent its time looking at what waited](waiting-calls-fill-the-loop.md)
@@ -285,7 +285,7 @@ The evidence that the code went by fitted both.
 - [A handle from after a recovery was called another cluster's](handle-from-after-a-recovery.md)
 - [A full queue of answers could hide a commit's doubt](held-answer-hides-doubt.md)
 - [A new node waited for ever if nobody was at its `--join`](join-to-given-up-nodes.md)
-- [A large commit from Python can get a reset instead of a refusal (open)](large-frames-get-resets.md)
+- [A large commit from Python got a reset instead of a refusal](large-frames-get-resets.md)
 - [A log without its newest file passes for whole](log-file-missing.md)
 - [A passing fault leaves a node down for good](passing-fault-stops-restarts.md)
 - [Python's `transact` reruns a `changes` whose history is gone](python-reruns-too-old-changes.md)
@@ -569,38 +569,46 @@ The file gives only a likely cause.
 - [The link agent sent a worker's commits to another cluster](agent-sends-worker-to-other-cluster.md)
 - [A release dies on an older processor](archive-crashes-on-other-processor.md)
 - [An observer's backlog fills a continuous backup's place (open)](backlog-fills-place.md)
+- [An observer's backlog filled a standby's disk](backlog-fills-standby.md)
 - [`backlog` was 0 after a commit whose run had not begun](backlog-omits-committed-changes.md)
 - [A backward listing gives overwritten values](backward-listing-gives-old-values.md)
 - [A backward listing leaves live columns out](backward-listing-omits-columns.md)
 - [One unreadable sector stops its node](bad-sector-stops-node.md)
+- [A batch could be newer than the feed that replaced its own](batch-newer-than-next-feed.md)
 - [A burst of large reads collapsed](burst-of-large-reads-collapses.md)
 - [A Java combiner leaked an entry for each fold in which additions cancelled](cancelled-sums-leak.md)
 - [A standby that caught up dropped the snapshot that it had just shown](catch-up-ends-fresh-snapshots.md)
 - [A restore of a chain's earlier link could not be joined](chain-restore-cannot-be-joined.md)
 - [The changes since a while ago lacked a commit](changes-since-a-while-ago-is-short.md)
 - [`restore --check` passed a backup with a damaged point](check-passes-damaged-points.md)
+- [`status --check` passed beside a stalled lock](check-passes-stalled-lock.md)
 - [A claim missed an item that was due now](claim-misses-item-due-now.md)
 - [A claim that had waited returned a lease that was over](claim-returns-ended-lease.md)
 - [A clean restart of a move's target stopped its bucket](clean-restart-of-a-moves-target-stops-bucket.md)
+- [A clock before the certificates' start left buckets without leaders](clock-before-certificate.md)
 - [A jump of the clocks ended a feed](clock-jump-ends-feed.md)
 - [A failed run showed a limited certificate another team's row](conflict-of-a-run-names-hidden-row.md)
+- [Busy groups kept a bucket off a congested disk](congested-disk-starves-bucket.md)
 - [A key with many markers is never mended](contended-key-is-never-mended.md)
 - [A crowd of listings all timed out](crowd-of-listings-all-time-out.md)
 - [A program dropped the prefixes of a printed cursor](cursor-prefixes-are-dropped.md)
+- [A manifest that loses its end forgets a mend](cut-manifest-forgets-mend.md)
 - [A lagging standby answered `--at AGE` from its last snapshot](cut-standby-answers-for-an-age.md)
 - [A table that is cut short stops its node](cut-table-stops-node.md)
 - [One bit in the newest catalog ended a continuous backup](damaged-catalog-ends-backup.md)
 - [Two kinds of damage got past a continuous backup's new check](damaged-file-ends-points.md)
 - [Restore points were added to a damaged full copy](damaged-full-copy-goes-unnoticed.md)
 - [One loop's damage empties another](damaged-loop-empties-its-sibling.md)
+- [A machine that died during a clean stop was never replaced](dead-leaver-holds-moves.md)
 - [A dead reader's mark never ran out in a full place](dead-reader-keeps-place-full.md)
 - [A bucket with millions of kept deletions could not be copied](deleted-keys-stop-copies.md)
-- [A recovery's period in doubt starts late if all clocks are ahead (open)](doubt-starts-late-if-all-clocks-are-ahead.md)
+- [A recovery's period in doubt started late if a bucket's clocks were ahead](doubt-starts-late-if-all-clocks-are-ahead.md)
 - [One cut link got a draining node benched](draining-node-is-benched-over-one-link.md)
 - [A node that stopped rationing dropped the reads that were waiting](ended-ration-drops-python-reads.md)
 - [Erasure after a move stops a node's writes](erasure-after-a-move-blocks-writes.md)
 - [Erasure ended a node whose disk was full](erasure-ends-full-node.md)
 - [An expiry rule hid an index's terms](expiry-rule-hides-index-terms.md)
+- [A lease that still held was called lost](extended-lease-is-called-lost.md)
 - [`DueQueue.extend` threw after it had committed, and the claim was lost](failed-extend-loses-claim.md)
 - [One fast clock ended leases, and made items due](fast-clock-ends-leases.md)
 - [One fast clock misdated restore points](fast-clock-misdates-restore-points.md)
@@ -612,14 +620,18 @@ The file gives only a likely cause.
 - [Reads that fail at random erase sound pages](flaky-reads-erase-sound-pages.md)
 - [A stopped follower left half a line, and the next one appended to it](follower-tears-its-file.md)
 - [Four replicas could keep two votes](four-replicas-keep-two-votes.md)
+- [A node waited for ever for the rest of a lost table](half-fetched-table-never-ends.md)
 - [On slow disks, a bucket's return to its preferred leader stalled it](hand-back-stalls-slow-bucket.md)
 - [A few hot values stopped erasure](hot-value-stops-erasure.md)
+- [An import over a slow link confirmed no line](import-on-slow-link.md)
 - [After a power loss, `import --resume` failed for ever](import-resume-after-power-loss.md)
 - [`import` took base64 that was cut short](import-takes-cut-base64.md)
 - [An import wrote a line again, over a later commit](import-undoes-later-commit.md)
 - [On Java 17, asynchronous calls outlasted their timeout](java-17-async-calls-outlast-timeout.md)
+- [A snapshot by time lacked a commit from just before an outage](jump-before-outage-is-misdated.md)
 - [A deletion whose command had been killed took later writes](killed-delete-takes-later-writes.md)
 - [A large answer waited for each paused client](large-answer-waits-for-each-paused-client.md)
+- [With no fault, a request's last forward missed the leader](last-forward-misses-leader.md)
 - [The last survivor gave up the only copy for a failed read](last-survivor-gives-up-only-copy.md)
 - [A limited certificate could keep others' locks and tickets alive](limited-client-holds-others-up.md)
 - [A limited client's serializable transaction starves on a key that it may only read (open)](limited-reader-starves.md)
@@ -629,7 +641,9 @@ The file gives only a likely cause.
 - [Listings beside a large commit stopped the cluster](listings-beside-large-commit-stop-cluster.md)
 - [`backup --since` failed if its check outlasted an open snapshot](long-chain-check-ends-backup.md)
 - [`outcome` said "too old" early for a long transaction](long-transactions-outcome-is-too-old.md)
+- [One lost block empties a node](lost-block-empties-node.md)
 - [A sweep gave a short count as exact after a bucket was lost](lost-ledger-counts-short.md)
+- [A lost value hides its older versions](lost-value-hides-older-versions.md)
 - [A mend crawls beside a replica that is behind](mend-crawls-beside-lagging-replica.md)
 - [A mend drops versions that a hold keeps](mend-drops-held-versions.md)
 - [A mend fills the disk for good](mend-fills-disk.md)
@@ -638,7 +652,7 @@ The file gives only a likely cause.
 - [A move made nodes call sound ones silent](move-calls-sound-nodes-silent.md)
 - [`node ok-to-stop` counted voters that share a vote](ok-to-stop-ignores-shared-votes.md)
 - [A replaced authority's certificate went on working through a link agent](old-authority-lives-on-through-agent.md)
-- [A disk from before a recovery is put back, and its node stays unhealthy (open)](old-disk-after-recovery-never-fills.md)
+- [A disk from before a recovery was put back, and its node stayed unhealthy](old-disk-after-recovery-never-fills.md)
 - [An old disk of a small cluster went on serving](old-disk-of-a-small-cluster-serves-on.md)
 - [A dropped feed's follower acknowledged its successor](old-follower-skips-first-copy.md)
 - [A dropped feed's follower skipped a replay](old-follower-skips-replay.md)
@@ -659,6 +673,7 @@ The file gives only a likely cause.
 - [Readers of several parts tore each other's lines](part-readers-tear-shared-file.md)
 - [A partial backup gave an observer its dropped namesake's notifications](partial-backup-takes-namesake.md)
 - [A node hangs after its quota is lifted](passed-quota-hangs-node.md)
+- [A fault that passes erases every copy](passing-fault-erases-all-copies.md)
 - [After a pause the time of day went back, and leases ended early](pause-shortens-leases.md)
 - [A late `backup --continuous` undid a later order, and dropped points](paused-node-drops-restore-points.md)
 - [`revoke` succeeded, and a paused node still served the certificate](paused-node-serves-revoked-certificate.md)
@@ -667,6 +682,7 @@ The file gives only a likely cause.
 - [A feed that was created again took an old follower's cursor](piped-follower-acks-new-feed.md)
 - [A planned switch after restarts lost commits](planned-switch-after-failover-loses-commits.md)
 - [`times.at(times.now())` was refused as in the future](present-is-in-the-future.md)
+- [During a promotion, `backlog` answered too little](promotion-counts-too-few-notifications.md)
 - [A promotion dropped the rest of a running backfill](promotion-drops-backfill.md)
 - [A promotion made a held snapshot too old](promotion-ends-held-snapshot.md)
 - [A hold that a standby took under 0.5.0 did not outlast its promotion](promotion-ends-hold-of-old-release.md)
@@ -686,15 +702,20 @@ The file gives only a likely cause.
 - [A certificate that could only read ended a standby](reader-stops-standby.md)
 - [Serializable readers queued for a key that nobody wrote](readers-of-a-setting-queue.md)
 - [A recheck behind a million deletions never ended](recheck-never-ends.md)
+- [A recovery listed a transaction whose primary's bucket was only away](recover-lists-excused-primary.md)
 - [`recover`'s list of writes in doubt had two gaps](recover-lists-no-deletion.md)
 - [`recover` names nodes that `status` does not have](recover-names-nodes-that-do-not-exist.md)
+- [`recover` waited out its timeout during an unfinished restore](recover-waits-for-restore.md)
 - [A source that was once recovered refused the snapshot that `promote` printed](recovered-source-refuses-way-back.md)
+- [A recovered standby had parts of transactions](recovered-standby-has-parts-of-transactions.md)
 - [An abandoned standby left its feed at the source](recovered-standby-leaves-its-feed.md)
 - [A recovered standby served no key of its snapshot](recovered-standby-serves-nothing.md)
 - [A recovery deleted live keys that 0.5.0 had refilled](recovery-deletes-keys-of-old-refill.md)
 - [A recovery dropped an acknowledged import, and listed nothing](recovery-drops-imported-page.md)
 - [A recovery gave up a bucket whose survivor had missed the promotion](recovery-drops-promoted-keys.md)
+- [After a recovery, a node sent no large answer any more](recovery-leaks-room-for-answers.md)
 - [A recovery left half a transaction, and its report did not say so](recovery-leaves-half-transaction.md)
+- [A recovery listed a transaction that could not have committed](recovery-lists-old-rollback.md)
 - [A recovery brought back keys that a rule in force had expired](recovery-revives-expired-keys.md)
 - [A redefined observer was told of commits from before the drop](redefined-observer-gets-old-notifications.md)
 - [A refill loaded a point that a restore had undone](refill-brings-undone-writes.md)
@@ -718,10 +739,11 @@ The file gives only a likely cause.
 - [Replicas that have lost different things can't mend each other (partly open)](replicas-lose-different-versions.md)
 - [A rewind that was run again undid itself](rerun-rewind-brings-bad-values-back.md)
 - [`node rescue` printed values that the node had refused as lost](rescue-forgets-holes.md)
+- [A rescue passes half a restore for whole](rescue-hides-unfinished-work.md)
 - [`node rescue` printed overwritten and deleted values, and exited with 0](rescue-lacks-last-minute.md)
 - [Under a hold, `node rescue` lacked far more than a minute](rescue-lacks-old-commits.md)
 - [`node rescue` took a cut manifest for whole](rescue-trusts-cut-manifest.md)
-- [A restart beside a full node stops their buckets (open)](restart-beside-full-node-stops-buckets.md)
+- [A restart beside a full node stopped their buckets](restart-beside-full-node-stops-buckets.md)
 - [A full node that restarted was never proven](restarted-full-node-is-never-proven.md)
 - [`restore monday` loaded Sunday's backup](restore-of-later-backup-loads-earlier.md)
 - [A restore without `--to` took an earlier restore's point](restore-takes-forgotten-point.md)
@@ -741,6 +763,7 @@ The file gives only a likely cause.
 - [A rewind skipped sound keys because of one lost old value](rewind-skips-sound-keys.md)
 - [One empty answer from S3 failed a backup](s3-empty-200-fails-backup.md)
 - [`scan` could not go on after a name that looks like an option](scan-cannot-resume-after-dashes.md)
+- [A scan pages through observers' notifications](scan-pages-through-notifications.md)
 - [The daily check read the kernel's cache, and not the disk](scrub-reads-page-cache.md)
 - [A second prefix widened a scan](second-prefix-widens-scan.md)
 - [One serializable transaction stopped the cluster](serializable-append-stops-cluster.md)
@@ -757,19 +780,25 @@ The file gives only a likely cause.
 - [On slow disks, a bucket never returned to its preferred leader](slow-bucket-is-never-handed-back.md)
 - [A start with a slow clock hid old copies](slow-clock-hides-old-copies.md)
 - [One slow clock silenced the standby's alert](slow-clock-silences-standby-alert.md)
+- [A slow copy left a small group on a bench for good](slow-copy-benches-nobody.md)
 - [A mend over a slow link never ends](slow-link-never-mends.md)
 - [A combiner with a slow listener never folded](slow-listener-never-folds.md)
 - [An observer that was slower than the store's timeout never committed on a busy key](slow-observer-starves.md)
+- [Slow readers held up a fast one's answers (partly open)](slow-readers-starve-fast-ones.md)
 - [A refill of large values over a slow link never ended](slow-refill.md)
 - [A slow serializable transaction never committed if it read many busy keys](slow-serializable-reader-starves.md)
+- [A slow transfer ended its client's open snapshots](slow-transfer-ends-open-snapshot.md)
 - [One bit in `rows/CURRENT` emptied a node](spoiled-current-empties-node.md)
 - [A transaction commits from a stale backward listing](stale-backward-listing-commits.md)
 - [A standby's changes lacked the deletions from before its first copy](standby-changes-lack-deletions.md)
 - [One fast clock ended a standby's retention time](standby-clock-ends-retention.md)
+- [A standby's recovery hid the buckets that had no survivor](standby-recovery-hides-lost-buckets.md)
 - [A standby's snapshot went back at a failover of its oracle](standby-snapshot-goes-back.md)
 - [A standby answered for timestamps between its snapshots](standby-snapshot-lacks-commit.md)
 - [`standby start` joined a standby that was being abandoned](start-joins-abandon.md)
 - [A node exits if its name can't be looked up at its start](start-without-name-server-exits.md)
+- [A recovery brought back all keys that a stopped deletion had taken](stopped-deletion-keys-come-back.md)
+- [A stopped standby kept its hold, and `status` gave wrong advice](stopped-standby-keeps-hold.md)
 - [A stuck standby filled its source's disk](stuck-standby-fills-source.md)
 - [A sweep left the keys that were written into a lost stretch](sweep-names-one-of-its-gaps.md)
 - [Sweeps and notifications waited at lost keys](sweep-waits-at-lost-keys.md)
@@ -782,6 +811,7 @@ The file gives only a likely cause.
 - [`node trust --all` missed a group with shared votes](trust-all-misses-shared-votes.md)
 - [Trust in an old disk lost commits](trust-in-an-old-disk-loses-commits.md)
 - [A node with --trust-disk benched nobody](trusted-node-benches-nobody.md)
+- [An overtaken process served with an old copy of its partner](twin-serves-with-old-copy.md)
 - [Two old disks of three lost commits unnoticed](two-old-disks-lose-commits.md)
 - [One node without the shared folder stopped all restore points](unmounted-node-stops-points.md)
 - [A rewind of other columns made a refill forget a deletion](unrelated-rewind-revives-deleted-keys.md)
