@@ -20,8 +20,8 @@ import java.util.stream.Stream;
 final class FlippedBits {
     private static final int BLOCK = 4096;
 
-    /** A frame has at least its header and its parity, and may have nothing but padding after those. */
-    private static final int LEAST_FRAME_BYTES = 540;
+    /** A frame's first two blocks each begin with a header. The parity follows the one, and the payload the other. */
+    private static final int FLIPPED_BYTES = 128;
 
     private static final int MOST_FILES = 3;
 
@@ -54,10 +54,9 @@ final class FlippedBits {
     }
 
     private static List<Path> tables(Path current) {
-        String covered = text(current.resolve("PARITY"));
         // Other tables are unfinished, or hold the node's own state and are yet to get their parity.
         return list(current.resolve("rows"), ".sst").stream()
-                .filter(table -> covered.contains(table.getFileName().toString())
+                .filter(table -> Files.exists(current.resolve("state_parities", table.getFileName() + ".parity"))
                         || Stream.of("default", "notes").anyMatch(text(table)::contains))
                 .toList();
     }
@@ -75,7 +74,7 @@ final class FlippedBits {
             String bytes = text(file);
             for (int at = 0; at < bytes.length(); at += BLOCK) {
                 if (bytes.startsWith(salt, at) && random.nextInt(10) == 0) {
-                    flip(file, at + random.nextInt(LEAST_FRAME_BYTES), "bits flipped in logs");
+                    flip(file, at + random.nextInt(2) * BLOCK + random.nextInt(FLIPPED_BYTES), "bits flipped in logs");
                 }
             }
         }
