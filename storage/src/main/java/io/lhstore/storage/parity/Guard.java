@@ -37,7 +37,7 @@ final class Guard {
         int[] sumsAt(int page);
     }
 
-    /** The file's length, the sums, and the checksums. No two pages share both their sums. */
+    /** The file's length with its checksum, the sums, and the checksums. No two pages share both their sums. */
     private record Crossed(int pages, int width) implements Layout {
         Crossed(int pages) {
             this(pages, (int) Math.ceil(Math.sqrt(pages)));
@@ -59,7 +59,7 @@ final class Guard {
         }
 
         private static int sumAt(int sum) {
-            return Long.BYTES + sum * PAGE_BYTES;
+            return HEADER_BYTES + sum * PAGE_BYTES;
         }
     }
 
@@ -88,6 +88,7 @@ final class Guard {
         ByteBuffer read(long offset, ByteBuffer into) throws IOException;
     }
 
+    private static final int HEADER_BYTES = Long.BYTES + Integer.BYTES;
     private static final int PAGES_PER_READ = 64;
 
     /** Each try may pass by chance, once in four billion times. */
@@ -109,6 +110,7 @@ final class Guard {
         Layout layout = new Crossed(pagesIn(file.size()));
         Guard guard = new Guard(file.size(), layout, new byte[Math.toIntExact(layout.bytes())]);
         ByteBuffer out = ByteBuffer.wrap(guard.bytes).putLong(guard.fileBytes);
+        out.putInt(Parity.checksum(out.slice(0, Long.BYTES)));
         guard.forEachPage((offset, into) -> Disk.read(file, offset, into), (content, page) -> {
             guard.addToSums(page, content);
             out.putInt(layout.checksumAt(page), Parity.checksum(ByteBuffer.wrap(content)));
@@ -124,9 +126,10 @@ final class Guard {
 
     /** Null unless it may have been saved for a file that has this length, or has been cut to it. */
     static @Nullable Guard parse(byte[] saved, long fileBytes) {
-        long written = saved.length < Long.BYTES ? 0 : ByteBuffer.wrap(saved).getLong();
-        boolean isCut = written > fileBytes && written / PAGE_BYTES < saved.length && fits(saved.length, written);
-        long length = isCut ? written : fileBytes;
+        ByteBuffer in = ByteBuffer.wrap(saved);
+        boolean hasLength =
+                saved.length >= HEADER_BYTES && in.getInt(Long.BYTES) == Parity.checksum(in.slice(0, Long.BYTES));
+        long length = hasLength ? Math.max(in.getLong(), fileBytes) : fileBytes;
         for (Layout layout : List.of(new Crossed(pagesIn(length)), new Striped(pagesIn(length)))) {
             if (layout.bytes() == saved.length) {
                 return new Guard(length, layout, saved);

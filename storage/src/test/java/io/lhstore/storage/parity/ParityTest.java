@@ -92,6 +92,22 @@ class ParityTest {
     }
 
     @Test
+    void noBitOfAParitySpoilsASoundFile() throws IOException {
+        byte[] sound = noise(PAGE + 100);
+        Path file = Files.write(folder.resolve("file"), sound);
+        Parities parities = Parities.ofState(folder);
+        parities.cover(List.of(file));
+        Path parity = folder.resolve("state_parities/file.parity");
+        for (int bit = -128; bit < 128; bit++) {
+            long at = Math.floorMod(bit >> 3, Files.size(parity));
+            FaultyDisk.flipBit(parity, at, bit & 7);
+            assertThat(parities.repairs(file)).as("bit %d", bit).isFalse();
+            assertThat(file).hasBinaryContent(sound);
+            FaultyDisk.flipBit(parity, at, bit & 7);
+        }
+    }
+
+    @Test
     void theParitiesOfAnOlderFolderStillRepair() throws IOException {
         byte[] sound = noise(2 * PAGE);
         ByteBuffer bytes = ByteBuffer.wrap(sound);
