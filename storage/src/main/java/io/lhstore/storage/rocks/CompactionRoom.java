@@ -32,6 +32,7 @@ final class CompactionRoom {
     private static final Duration RETRY = Duration.ofSeconds(1);
 
     private final RocksDB rocks;
+    private final ManifestCopy manifestCopy;
     private final List<ColumnFamilyHandle> families;
     private final SstFileManager files;
     private final long stageBytes;
@@ -48,8 +49,15 @@ final class CompactionRoom {
     private volatile boolean isLastResort;
 
     CompactionRoom(
-            RocksDB rocks, List<ColumnFamilyHandle> families, Tuning tuning, JobSizes sizes, Path folder, Disk disk) {
+            RocksDB rocks,
+            ManifestCopy manifestCopy,
+            List<ColumnFamilyHandle> families,
+            Tuning tuning,
+            JobSizes sizes,
+            Path folder,
+            Disk disk) {
         this.rocks = rocks;
+        this.manifestCopy = manifestCopy;
         this.families = families;
         this.sizes = sizes;
         this.folder = folder;
@@ -114,7 +122,7 @@ final class CompactionRoom {
             goesOn = false;
             for (ColumnFamilyHandle family : families) {
                 long room = Math.min(room(disk.freeBytes()) * 3 / 4, MAX_PIECE_BYTES);
-                PiecewiseCompaction compaction = new PiecewiseCompaction(rocks, family, room);
+                PiecewiseCompaction compaction = new PiecewiseCompaction(rocks, manifestCopy, family, room);
                 if (compaction.step()) {
                     pieces.increment();
                     goesOn = true;
@@ -130,7 +138,7 @@ final class CompactionRoom {
         isLastResort = true;
         try {
             review();
-            boolean stepped = new PiecewiseCompaction(rocks, family, room(disk.freeBytes())).step();
+            boolean stepped = new PiecewiseCompaction(rocks, manifestCopy, family, room(disk.freeBytes())).step();
             pieces.add(stepped ? 1 : 0);
             return stepped;
         } finally {

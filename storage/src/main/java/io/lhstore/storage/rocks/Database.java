@@ -31,8 +31,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.MutableDBOptions;
 import org.rocksdb.RocksDB;
@@ -81,6 +79,8 @@ public final class Database {
     /** See {@link State}. */
     public final ColumnFamilyHandle state;
 
+    final ManifestCopy manifestCopy;
+
     private final Path folder;
     private final Disk disk;
     private final Writes writes;
@@ -95,7 +95,6 @@ public final class Database {
     private final CompactionRoom room;
     private final Level0Merges merges;
     private final FailedJobs failedJobs;
-    private final ManifestCopy manifestCopy;
     private final Arena listening = Arena.ofAuto();
     private volatile @Nullable Salvager salvager;
 
@@ -164,8 +163,8 @@ public final class Database {
         lookups = new TableLookups(rocks, tuning.cache, tuning.cacheBytes, tuning.stageRecords());
         blockSizes = new BlockSizes(rocks, List.of(versions, notes));
         jobSizes = new JobSizes(rocks, versions, List.of(notes, state), tuning.stageBytes);
-        merges = new Level0Merges(rocks);
-        room = new CompactionRoom(rocks, families, tuning, jobSizes, folder, disk);
+        merges = new Level0Merges(rocks, manifestCopy);
+        room = new CompactionRoom(rocks, manifestCopy, families, tuning, jobSizes, folder, disk);
         try {
             run(() -> {
                 whenThereIsRoom(blockSizes::review);
@@ -247,9 +246,10 @@ public final class Database {
 
     /** Compacts a table by itself, which needs only its data and what is in memory. Returns false if that was put off. */
     public boolean rewrite(Table table) {
-        try (CompactionOptions options = new CompactionOptions().setCompression(CompressionType.LZ4_COMPRESSION)) {
+        try {
             List<String> name = List.of(table.path().getFileName().toString());
-            rocks.compactFiles(options, table.hasVersions() ? versions : notes, name, table.level(), 0, null);
+            manifestCopy.compactFiles(
+                    rocks, table.hasVersions() ? versions : notes, name, table.level(), Long.MAX_VALUE);
             return true;
         } catch (RocksDBException e) {
             if (Damage.isProvenBy(e)) {

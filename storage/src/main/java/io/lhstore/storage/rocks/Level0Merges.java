@@ -2,8 +2,6 @@ package io.lhstore.storage.rocks;
 
 import java.nio.file.Path;
 import java.util.List;
-import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
@@ -15,10 +13,12 @@ final class Level0Merges {
     private static final int TABLES = 12;
 
     private final RocksDB rocks;
+    private final ManifestCopy manifestCopy;
     private long reviewed = -1;
 
-    Level0Merges(RocksDB rocks) {
+    Level0Merges(RocksDB rocks, ManifestCopy manifestCopy) {
         this.rocks = rocks;
+        this.manifestCopy = manifestCopy;
     }
 
     /** For one thread, which does the work. The result is no larger than {@code mostBytes}. */
@@ -34,9 +34,8 @@ final class Level0Merges {
                 .map(table -> Path.of(table.fileName()).getFileName().toString())
                 .toList();
         if (newestFirst.size() >= TABLES) {
-            try (CompactionOptions options = new CompactionOptions().setCompression(CompressionType.LZ4_COMPRESSION)) {
-                rocks.compactFiles(options, newestFirst.reversed().subList(0, TABLES), 0, 0, null);
-            }
+            List<String> oldest = newestFirst.reversed().subList(0, TABLES);
+            manifestCopy.compactFiles(rocks, rocks.getDefaultColumnFamily(), oldest, 0, Long.MAX_VALUE);
         }
     }
 }

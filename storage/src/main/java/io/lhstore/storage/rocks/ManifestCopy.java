@@ -15,12 +15,18 @@ import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractEventListener;
+import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.CompactionJobInfo;
+import org.rocksdb.CompactionOptions;
+import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +56,19 @@ final class ManifestCopy extends AbstractEventListener {
     @Override
     public void onCompactionCompleted(RocksDB rocks, CompactionJobInfo compaction) {
         catchUp();
+    }
+
+    /** RocksDB tells no listener of such a compaction. An iterator keeps the old tables until the copy has its record. */
+    void compactFiles(RocksDB rocks, ColumnFamilyHandle family, List<String> names, int level, long tableBytes)
+            throws RocksDBException {
+        try (CompactionOptions options = new CompactionOptions();
+                View view = new View(View.NEWEST, null);
+                RocksIterator _ =
+                        family.getID() == 0 ? rocks.newIterator(family, view.options) : rocks.newIterator(family)) {
+            options.setCompression(CompressionType.LZ4_COMPRESSION).setOutputFileSizeLimit(tableBytes);
+            rocks.compactFiles(options, family, names, level, 0, null);
+            catchUp();
+        }
     }
 
     synchronized void catchUp() {

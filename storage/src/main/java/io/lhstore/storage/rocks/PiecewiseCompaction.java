@@ -7,8 +7,6 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactionOptions;
-import org.rocksdb.CompressionType;
 import org.rocksdb.LevelMetaData;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -32,13 +30,15 @@ final class PiecewiseCompaction {
     }
 
     private final RocksDB rocks;
+    private final ManifestCopy manifestCopy;
     private final ColumnFamilyHandle family;
     private final long room;
     private final int stampBytes;
     private final List<LevelMetaData> levels;
 
-    PiecewiseCompaction(RocksDB rocks, ColumnFamilyHandle family, long room) {
+    PiecewiseCompaction(RocksDB rocks, ManifestCopy manifestCopy, ColumnFamilyHandle family, long room) {
         this.rocks = rocks;
+        this.manifestCopy = manifestCopy;
         this.family = family;
         this.room = room;
         // Only the keys of the versions, which are the default family, end in a stamp.
@@ -58,12 +58,8 @@ final class PiecewiseCompaction {
         if (step == null) {
             return false;
         }
-        try (CompactionOptions options = new CompactionOptions()) {
-            options.setCompression(CompressionType.LZ4_COMPRESSION).setOutputFileSizeLimit(step.pieceBytes);
-            List<String> names =
-                    step.tables.stream().map(SstFileMetaData::fileName).toList();
-            rocks.compactFiles(options, family, names, step.level, 0, null);
-        }
+        List<String> names = step.tables.stream().map(SstFileMetaData::fileName).toList();
+        manifestCopy.compactFiles(rocks, family, names, step.level, step.pieceBytes);
         return true;
     }
 

@@ -78,7 +78,7 @@ class PiecewiseCompactionTest {
 
     @Test
     void onlyTheSmallTablesAboveALargeOneAreMergedWithinLevel0() throws RocksDBException {
-        Level0Merges merges = new Level0Merges(database.rocks);
+        Level0Merges merges = new Level0Merges(database.rocks, database.manifestCopy);
         for (int stamp = 1; stamp <= 14; stamp++) {
             merges.review(ROOM);
             write(0, stamp == 2 ? 100 : 10, stamp);
@@ -100,7 +100,7 @@ class PiecewiseCompactionTest {
     private void assertThatAStepKeepsToItsRoom() throws RocksDBException {
         var before = database.rocks.getLiveFilesMetaData();
 
-        assertThat(new PiecewiseCompaction(database.rocks, database.versions, ROOM).step())
+        assertThat(new PiecewiseCompaction(database.rocks, database.manifestCopy, database.versions, ROOM).step())
                 .isTrue();
 
         List<String> left = database.rocks.getLiveFilesMetaData().stream()
@@ -150,7 +150,7 @@ class PiecewiseCompactionTest {
         assertThat(NativeLibrary.raiseHistoryFloor(database.rocks, database.versions, Stored.stampBytes(2000)))
                 .isNull();
 
-        assertThat(new PiecewiseCompaction(database.rocks, database.versions, ROOM).step())
+        assertThat(new PiecewiseCompaction(database.rocks, database.manifestCopy, database.versions, ROOM).step())
                 .as("whether a step frees them")
                 .isTrue();
     }
