@@ -5,6 +5,7 @@ import static io.lhstore.core.io.LogContract.replay;
 import static io.lhstore.core.io.RowsContract.drain;
 import static io.lhstore.core.io.RowsContract.key;
 import static io.lhstore.core.io.RowsContract.version;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -48,6 +49,7 @@ class FailingDeviceTest {
     private static final int SMALL = 300;
     private static final int LARGE = 3000;
     private static final int PAGE = 4096;
+    private static final long DAY = 86_400_000;
     private static final String GOES_ON = "what stops the node";
 
     @TempDir
@@ -233,6 +235,27 @@ class FailingDeviceTest {
             assertThat(node.rows.holes().list()).isEmpty();
             assertThat(node.refused()).isEmpty();
         }),
+        ERASURE_IS_LATE_BESIDE_A_BAD_SECTOR_AND_ENDS_ONCE_THAT_CAN_BE_READ(node -> {
+            Version dead = version(key("row", "a"), 10, "secret".repeat(3600));
+            node.rows.write(1, List.of(dead, version(key("row", "b"), 10, "v".repeat(LARGE))));
+            node.rows.write(2, List.of(version(dead.key(), 20, "small")));
+            node.rows.write(3, List.of(version(key("row", "c"), 30, "later")));
+            node.rows.flush();
+            node.restart();
+            Path sector = node.switchOn("sector", ".values");
+            for (int start = 0; start < 2; start++) {
+                for (int hour = 0; hour < 36; hour++) {
+                    node.millis += DAY / 24;
+                    node.eraseWhatIsDue();
+                }
+                assertThat(node.rows.isErasureLate(node.millis, DAY)).isTrue();
+                node.restart();
+            }
+            Files.delete(sector);
+            node.eraseWhatIsDue();
+            assertThat(node.rows.isErasureLate(node.millis, DAY)).isFalse();
+            assertThat(Files.readString(node.largest(".values"), ISO_8859_1)).doesNotContain("secret");
+        }),
         AN_APPEND_KEEPS_THE_VALUES_IN_A_PAGE_THAT_IT_CANNOT_READ(node -> {
             node.write(LARGE);
             spoil(node.largest(".values"), -1);
@@ -342,7 +365,7 @@ class FailingDeviceTest {
         private volatile List<Version> newest = List.of();
         private Rows rows;
         private int sequence;
-        private long minutes;
+        private long millis;
 
         public static void main(String[] arguments) throws Throwable {
             Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> {
@@ -367,8 +390,18 @@ class FailingDeviceTest {
         void tend() throws InterruptedException {
             for (int call = 0; call < 30; call++) {
                 rows.collect(Long.MAX_VALUE / 2);
-                rows.erase(++minutes * 60_000, 60_000);
+                millis += 60_000;
+                rows.erase(millis, 60_000);
                 Thread.sleep(5);
+            }
+        }
+
+        void eraseWhatIsDue() throws InterruptedException {
+            for (int idle = 0; idle < 2; ) {
+                rows.collect(Long.MAX_VALUE / 2);
+                rows.erase(millis, DAY);
+                idle = ((RocksRows) rows).metrics().get("erasure_running") == 0 ? idle + 1 : 0;
+                Thread.sleep(1);
             }
         }
 

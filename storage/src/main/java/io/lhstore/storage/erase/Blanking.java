@@ -35,6 +35,7 @@ final class Blanking {
     private final Deque<Part> parts;
     private final @Nullable Survey survey;
     private @Nullable Records records;
+    private boolean hasSkipped;
 
     /** @param isExported whether an open export may read values at a position, even ones that are gone for all others */
     Blanking(
@@ -56,6 +57,11 @@ final class Blanking {
         return parts.isEmpty();
     }
 
+    /** Whether dead values may be left, in or beside pages that could not be read. */
+    boolean hasSkipped() {
+        return hasSkipped;
+    }
+
     /** Passes about so many bytes, and returns what is left of them. */
     long advance(long budget, long floor) throws IOException, RocksDBException {
         if (survey != null && !survey.isDone()) {
@@ -71,7 +77,9 @@ final class Blanking {
         if (!blanks.isEmpty()) {
             writer.flushRemovals(floor);
             values.erase(blanks);
+            hasSkipped |= values.isSuspect(part.file);
         }
+        hasSkipped |= file.hasSkipped();
         part.file.isBeingErased = false;
         records = file;
         if (file.offset() == part.end || !values.has(part.file)) {

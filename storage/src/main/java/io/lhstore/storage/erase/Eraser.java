@@ -67,7 +67,7 @@ public final class Eraser {
     private final long[] leftToFloor = new long[Sectors.COUNT];
 
     // Unix times, in the future until there is one.
-    private volatile long unprunedSinceMillis = Long.MAX_VALUE;
+    private volatile long leftSinceMillis = Long.MAX_VALUE;
     private volatile long firstCallMillis = Long.MAX_VALUE;
     private volatile long oldestMillis = Long.MAX_VALUE;
     private volatile long erasedThroughMillis = Long.MAX_VALUE;
@@ -117,7 +117,7 @@ public final class Eraser {
     /** It goes by the caller's clock, since calls may have stopped. */
     public boolean isLate(long now, long withinMillis) {
         long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
-        return now - erasedThroughMillis > deadline || now - unprunedSinceMillis > deadline / 4;
+        return now - erasedThroughMillis > deadline || now - leftSinceMillis > deadline / 4;
     }
 
     /** A node that was down gets a step's time to check its files. */
@@ -158,12 +158,18 @@ public final class Eraser {
         long age = Math.max(now - oldestMillis, caughtUp - sectors.erasedThroughMillis());
         if (hasRoom && step == null) {
             Sectors.Span span = sectors.next(sectorsPerStep());
+            Sectors.Span unfinished = sectors.nextUnfinished(this::sectorsPerStep);
             if (age >= roundMillis || now - sectors.newestMillis() >= roundMillis / Sectors.COUNT * span.size()) {
-                step = new Step(span, now, caughtUp, floor);
+                step = new Step(span, now, caughtUp, floor, true);
+            } else if (unfinished != null && filesOf(unfinished).stream().noneMatch(values::isSuspect)) {
+                step = new Step(unfinished, now, caughtUp, floor, false);
             }
         }
         if (hasRoom && step != null && step.advance(floor, budget(age, withinMillis))) {
-            sectors.erased(step.span, step.beganMillis, step.caughtUpMillis, step.floor);
+            if (step.isInTurn) {
+                sectors.erased(step.span, step.beganMillis, step.caughtUpMillis);
+            }
+            sectors.reached(step.span, step.hasSkipped ? Sectors.UNFINISHED : step.floor);
             long left = step.pruning == null ? 0 : step.pruning.leftToFloor();
             Arrays.fill(leftToFloor, step.span.from(), step.span.to(), left);
             step = null;
@@ -176,7 +182,8 @@ public final class Eraser {
             stampAtLastStep = Long.MAX_VALUE;
         }
         boolean isAnyLeft = Arrays.stream(leftToFloor).anyMatch(stamp -> stamp != 0 && stamp >= floor);
-        unprunedSinceMillis = isAnyLeft ? Math.min(unprunedSinceMillis, now) : Long.MAX_VALUE;
+        long leftSince = Math.min(isAnyLeft ? now : Long.MAX_VALUE, sectors.unfinishedSinceMillis());
+        leftSinceMillis = leftSince == Long.MAX_VALUE ? leftSince : Math.min(leftSinceMillis, leftSince);
         oldestMillis = sectors.oldestMillis();
         erasedThroughMillis = sectors.erasedThroughMillis();
         ageMillis = now - erasedThroughMillis;
@@ -196,11 +203,24 @@ public final class Eraser {
         return Integer.highestOneBit(Math.clamp(sectors, 1, Sectors.COUNT / LEAST_STEPS));
     }
 
+    private List<ValueFile> filesOf(Sectors.Span span) {
+        return values.files().stream()
+                .filter(file -> span.range().contains(file.range.first()))
+                .sorted(Comparator.comparingLong((ValueFile file) -> file.range.first())
+                        .thenComparingLong(file -> file.range.last()))
+                .toList();
+    }
+
     private final class Step {
         final Sectors.Span span;
         final long beganMillis;
         final long caughtUpMillis;
         final long floor;
+
+        /** If not, it makes up for what an earlier one has skipped, and the round keeps its order. */
+        final boolean isInTurn;
+
+        boolean hasSkipped;
 
         /** Whether anything can have died in it since its last step. */
         private final boolean isStale;
@@ -218,17 +238,15 @@ public final class Eraser {
         private @Nullable Blanking blanking;
         private @Nullable CompletableFuture<Boolean> compacted;
 
-        Step(Sectors.Span span, long beganMillis, long caughtUpMillis, long floor) throws RocksDBException {
+        Step(Sectors.Span span, long beganMillis, long caughtUpMillis, long floor, boolean isInTurn)
+                throws RocksDBException {
             this.span = span;
             this.beganMillis = beganMillis;
             this.caughtUpMillis = caughtUpMillis;
             this.floor = floor;
+            this.isInTurn = isInTurn;
             isStale = !sectors.isErasedThrough(span, writer.stamp());
-            List<ValueFile> files = values.files().stream()
-                    .filter(file -> span.range().contains(file.range.first()))
-                    .sorted(Comparator.comparingLong((ValueFile file) -> file.range.first())
-                            .thenComparingLong(file -> file.range.last()))
-                    .toList();
+            List<ValueFile> files = filesOf(span);
             if (isStale) {
                 files.forEach(file -> parts.add(new Blanking.Part(file, file.length)));
             }
@@ -271,6 +289,7 @@ public final class Eraser {
                 while (budget > 0 && (blanking != null || !parts.isEmpty())) {
                     blanking = blanking == null ? nextBlanking() : blanking;
                     budget = blanking.advance(budget, currentFloor);
+                    hasSkipped |= blanking.hasSkipped();
                     blanking = blanking.isDone() ? null : blanking;
                 }
             } catch (IOException e) {

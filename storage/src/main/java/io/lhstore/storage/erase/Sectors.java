@@ -4,11 +4,17 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ScrubProgress;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The positions in equal parts, and for each the time and the floor at which its last erasure began. */
 final class Sectors {
     static final int COUNT = 256;
+
+    /** In place of a floor, if the erasure had to skip a part of a file. */
+    static final long UNFINISHED = -1;
+
     private static final int POSITION_BITS = Long.SIZE - Integer.numberOfTrailingZeros(COUNT);
 
     /** The sectors from {@code from}, up to {@code to}. */
@@ -88,7 +94,28 @@ final class Sectors {
 
     /** The one that has waited longest, with those after it, up to the next multiple of {@code size}. */
     Span next(int size) {
-        int first = oldest();
+        return spanFrom(oldest(), size);
+    }
+
+    /** The same from the first that is {@link #UNFINISHED}, if any is. */
+    @Nullable
+    Span nextUnfinished(IntSupplier size) {
+        return unfinished()
+                .mapToObj(first -> spanFrom(first, size.getAsInt()))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** In the future if none is. */
+    long unfinishedSinceMillis() {
+        return unfinished().mapToLong(i -> millis[i]).min().orElse(Long.MAX_VALUE);
+    }
+
+    private IntStream unfinished() {
+        return IntStream.range(0, COUNT).filter(i -> floors[i] == UNFINISHED);
+    }
+
+    private static Span spanFrom(int first, int size) {
         return new Span(first, Math.min(COUNT, (first / size + 1) * size));
     }
 
@@ -106,11 +133,14 @@ final class Sectors {
         return IntStream.range(span.from, span.to).allMatch(i -> floors[i] > stamp);
     }
 
-    void erased(Span span, long beganMillis, long caughtUpMillis, long floor) {
+    void erased(Span span, long beganMillis, long caughtUpMillis) {
         for (int i = span.from; i < span.to; i++) {
             millis[i] = beganMillis;
             caughtUp[i] = caughtUpMillis;
-            floors[i] = floor;
         }
+    }
+
+    void reached(Span span, long floor) {
+        Arrays.fill(floors, span.from, span.to, floor);
     }
 }

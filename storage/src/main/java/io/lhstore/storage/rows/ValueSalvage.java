@@ -52,7 +52,7 @@ public final class ValueSalvage {
                 settle(file, null, List.of());
                 return;
             }
-            if (!file.hasUnreadableValues()) {
+            if (!file.hasLostPages()) {
                 LOG.warn("{} is damaged in {}", values.path(file.id), damaged);
             }
             writer.beginErasing(file);

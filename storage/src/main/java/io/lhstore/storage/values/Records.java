@@ -17,6 +17,7 @@ public final class Records {
     private final ByteBuffer window = ByteBuffer.allocate(READ_BYTES);
     private final LongConsumer lostPage;
     private int offset;
+    private boolean hasSkipped;
     private boolean hasMissedValues;
 
     public Records(ValueLog values, ValueFile file) {
@@ -32,6 +33,11 @@ public final class Records {
     /** How far the file has been read. */
     public int offset() {
         return offset;
+    }
+
+    /** Whether it has passed over anything that could not be read. */
+    public boolean hasSkipped() {
+        return hasSkipped;
     }
 
     /** Whether it has passed over values that are needed, and that could not be read. */
@@ -63,6 +69,7 @@ public final class Records {
         if (records != null || spared == null || !spared.stretches().contain(file.address(offset))) {
             return records;
         }
+        hasSkipped = true;
         hasMissedValues |= spared.isNeeded();
         offset = Math.min(end, spared.stretches().endOfThatAt(offset));
         return List.of();

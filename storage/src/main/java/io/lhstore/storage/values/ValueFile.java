@@ -137,6 +137,11 @@ public final class ValueFile {
         return (int) crc.getValue() ^ idOf(address) * 0x9e3779b9 ^ (int) address;
     }
 
+    /** As of its last salvage. */
+    public boolean hasLostPages() {
+        return spared != null;
+    }
+
     /** Whether values that are needed can't be read, so that the file can't be emptied. */
     public boolean hasUnreadableValues() {
         Spared left = spared;

@@ -127,6 +127,11 @@ public final class ValueLog implements AutoCloseable {
         return file != null;
     }
 
+    /** Whether it has damage that no salvage has ended, such as a page that an erasure could not write. */
+    public boolean isSuspect(ValueFile file) {
+        return suspects.contains(file);
+    }
+
     /** If not, a value that is missing has been freed or erased. */
     public boolean hasMetDamage() {
         return hasMetDamage;
@@ -147,7 +152,7 @@ public final class ValueLog implements AutoCloseable {
     public void salvageSuspects() {
         boolean triesAgain = ++salvageCalls % CALLS_BETWEEN_TRIES == 0;
         List.copyOf(suspects).stream()
-                .filter(file -> triesAgain || !file.hasUnreadableValues())
+                .filter(file -> triesAgain || !file.hasLostPages())
                 .forEach(this::salvage);
     }
 
@@ -157,7 +162,7 @@ public final class ValueLog implements AutoCloseable {
         boolean isSettled = false;
         try {
             salvager.accept(file);
-            isSettled = !file.hasUnreadableValues();
+            isSettled = !file.hasLostPages();
         } finally {
             if (!isSettled) {
                 suspects.add(file);
