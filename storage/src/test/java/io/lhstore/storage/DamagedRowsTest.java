@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
@@ -19,6 +20,7 @@ import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.chunks.RowChunks;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
@@ -537,6 +539,21 @@ class DamagedRowsTest {
             rows.collect(5);
             restart();
         }
+    }
+
+    @KnownIssue("the refusal")
+    void aVersionBetweenTwoLostOnesIsRead() throws Exception {
+        ByteString key = keyOf(7);
+        List<Version> versions = IntStream.rangeClosed(1, 3)
+                .mapToObj(i -> version(key, 10L * i, noise(2000)))
+                .toList();
+        write(versions);
+        rows.flush();
+        flipBitIn(versions.getFirst());
+        flipBitIn(versions.getLast());
+        assertThat(drain(rows.export(Range.ALL))).contains(versions.get(1));
+        assertThat(catchThrowable(() -> rows.read(key, 21))).as("the refusal").isNull();
+        assertThat(rows.read(key, 21)).isEqualTo(versions.get(1));
     }
 
     /** In the value, and in the record's lengths. */

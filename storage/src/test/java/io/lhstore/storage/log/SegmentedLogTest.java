@@ -3,11 +3,13 @@ package io.lhstore.storage.log;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Log;
 import io.lhstore.core.io.LogContract;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Snapshot;
@@ -429,6 +431,20 @@ class SegmentedLogTest extends LogContract {
         started(batches(1, 30, 100_000));
         Files.delete(path.resolve("1.segment"));
         assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
+    }
+
+    @KnownIssue("the damage")
+    void twoLostBlocksOfABatchDoNotEmptyTheNode() throws IOException {
+        started(batches(1, 30, 100_000));
+        FaultyDisk.overwrite(path.resolve("0.segment"), 5 * LogFrame.BLOCK, new byte[2 * LogFrame.BLOCK]);
+        assertThat(catchThrowable(() -> replay(restart(), 0))).as("the damage").isNull();
+    }
+
+    @KnownIssue("the damage")
+    void norDoesAMissingSegment() throws IOException {
+        started(batches(1, 30, 100_000));
+        Files.delete(path.resolve("1.segment"));
+        assertThat(catchThrowable(() -> replay(restart(), 0))).as("the damage").isNull();
     }
 
     @Test
