@@ -16,7 +16,7 @@ No test proves that a sector stays unreadable, and a fault may hit all replicas 
 | One of those, beyond repair | The node stops, and keeps its data. So it does if both `LOG_END` and a segment have lost pages, which could hide a batch. |
 | A small file that can be made anew | It counts as zeros. |
 | A value file | Its values there are holes that are not saved. A mend writes them elsewhere, and only then is the page cleared. Every tenth round of clean-up tries again, and ends the holes if it can read the page. |
-| The cleaner and erasure | They pass over it. The file is not freed. |
+| The cleaner and erasure | They pass over it. The file is not freed, and erasure [returns to it](bugs/erasure-skips-unreadable-page.md). |
 | An append behind it | The file's last page is kept in memory for that. After a start, another file takes the values. |
 | A snapshot or a move | It waits, even if all replicas have said that they lack the value. |
 
@@ -53,5 +53,6 @@ The node kept running and kept its folder, and `verify` passed. No physical disk
 
 ## Limits
 
-- While a needed value is unreadable, dead values that share its stretch are not erased, and its file's garbage stays.
+- While a needed value is unreadable, dead values that share its stretch are not erased, so health fails at erasure's deadline. Its file's garbage stays too.
+- A key has one hole, from its first lost version to its last. Sound versions between those are refused until it is mended.
 - If two replicas lack different versions of a key, one may take the other's and keep a lasting hole for the older ones. With over 2,048 unreadable values in one file, that can cover newest versions too. The other replica keeps its own.

@@ -31,7 +31,7 @@ Disks lose 4 KiB at a time, so 512 bytes [were too few](bugs/lost-block-empties-
 
 The state's tables and checkpoint files have [the tables' parity](mending.md#tables-repair-themselves).
 
-The manifest grows, and a parity that a thread keeps up is always behind. So it has a copy, which is synced before a flush returns, and in RocksDB's listener at a compaction's end, before the old tables can go.
+The manifest grows, and a parity that a thread keeps up is always behind. So it has a copy, which is synced before a flush returns, and in RocksDB's listener at a compaction's end, before the old tables can go. RocksDB tells no listener of a compaction whose tables we name, so there an iterator keeps them until then.
 The copy is applied before RocksDB opens, since RocksDB takes a wrong length for a torn end and then deletes the tables that follow.
 
 ## Cost of 512 bytes

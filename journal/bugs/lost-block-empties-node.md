@@ -8,7 +8,10 @@
 
 **Fix.** A frame has the parity of a whole block, a checkpoint one for any three pages, and the manifest a synced copy, which a rescue uses too. [The design](../damaged-logs.md#a-whole-block).
 
-**Test.** `SegmentedLogTest.aLostBlockCostsNothing`, `DataFolderTest.threeLostPagesOfACheckpointCostNothing`, `SpoiledFilesTest.theManifestOrItsCopyMayBeLostOrSpoiledAtItsEnd` and `FailingDeviceTest`. The tests of torn writes are unchanged. None shows that the copy precedes a compaction's deletions.
+**Test.** `SegmentedLogTest.aLostBlockCostsNothing`, `DataFolderTest.threeLostPagesOfACheckpointCostNothing`, `SpoiledFilesTest.theManifestOrItsCopyMayBeLostOrSpoiledAtItsEnd` and `FailingDeviceTest`. The tests of torn writes are unchanged. `bin/power-loss` passed once with the new frames: 13 cuts on ext4.
+
+A model then read that merges in level 0, piecewise compactions and a table's rewriting deleted their tables before the copy had them. A crash then, with damage to the manifest's end, would have left it naming deleted tables.
+They now keep those until it has (`ManifestCopyTest`). That holds one more memtable in memory meanwhile. On a full disk the copy can still fall behind. It never shortens a sound manifest.
 
 **Cost.** By arithmetic, and not timed:
 

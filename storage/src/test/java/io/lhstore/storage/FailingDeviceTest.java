@@ -50,6 +50,7 @@ class FailingDeviceTest {
     private static final int LARGE = 3000;
     private static final int PAGE = 4096;
     private static final long DAY = 86_400_000;
+    private static final String STAYS = "whether the dead value stays";
     private static final String GOES_ON = "what stops the node";
 
     @TempDir
@@ -236,25 +237,22 @@ class FailingDeviceTest {
             assertThat(node.refused()).isEmpty();
         }),
         ERASURE_IS_LATE_BESIDE_A_BAD_SECTOR_AND_ENDS_ONCE_THAT_CAN_BE_READ(node -> {
-            Version dead = version(key("row", "a"), 10, "secret".repeat(3600));
-            node.rows.write(1, List.of(dead, version(key("row", "b"), 10, "v".repeat(LARGE))));
-            node.rows.write(2, List.of(version(dead.key(), 20, "small")));
-            node.rows.write(3, List.of(version(key("row", "c"), 30, "later")));
-            node.rows.flush();
-            node.restart();
-            Path sector = node.switchOn("sector", ".values");
+            Path sector = node.failBetweenADeadAndALiveValue();
             for (int start = 0; start < 2; start++) {
-                for (int hour = 0; hour < 36; hour++) {
-                    node.millis += DAY / 24;
-                    node.eraseWhatIsDue();
-                }
+                node.passErasuresDeadline();
                 assertThat(node.rows.isErasureLate(node.millis, DAY)).isTrue();
                 node.restart();
             }
             Files.delete(sector);
             node.eraseWhatIsDue();
             assertThat(node.rows.isErasureLate(node.millis, DAY)).isFalse();
-            assertThat(Files.readString(node.largest(".values"), ISO_8859_1)).doesNotContain("secret");
+            assertThat(node.hasTheDeadValue()).isFalse();
+        }),
+        AND_ERASURE_GOES_ON(node -> {
+            Path sector = node.failBetweenADeadAndALiveValue();
+            node.passErasuresDeadline();
+            Files.delete(sector);
+            assertThat(node.hasTheDeadValue()).as(STAYS).isFalse();
         }),
         AN_APPEND_KEEPS_THE_VALUES_IN_A_PAGE_THAT_IT_CANNOT_READ(node -> {
             node.write(LARGE);
@@ -321,8 +319,17 @@ class FailingDeviceTest {
         assertThat(failure).isNull();
     }
 
+    @KnownIssue(STAYS)
+    void aValueIsErasedBesideOneThatCannotBeRead(@TempDir Path scratch) {
+        Throwable failure = catchThrowable(() -> holds(Case.AND_ERASURE_GOES_ON, scratch));
+        assertThat(String.valueOf(failure)).as(STAYS).doesNotContain(STAYS);
+        assertThat(failure).isNull();
+    }
+
     @ParameterizedTest
-    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "AND_ITS_NODE_GOES_ON")
+    @EnumSource(
+            mode = EnumSource.Mode.EXCLUDE,
+            names = {"AND_ITS_NODE_GOES_ON", "AND_ERASURE_GOES_ON"})
     void holds(Case test, @TempDir Path scratch) throws Exception {
         ProcessBuilder java = new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
@@ -393,6 +400,27 @@ class FailingDeviceTest {
                 millis += 60_000;
                 rows.erase(millis, 60_000);
                 Thread.sleep(5);
+            }
+        }
+
+        Path failBetweenADeadAndALiveValue() throws IOException {
+            Version dead = version(key("row", "a"), 10, "secret".repeat(3600));
+            rows.write(1, List.of(dead, version(key("row", "b"), 10, "v".repeat(LARGE))));
+            rows.write(2, List.of(version(dead.key(), 20, "small")));
+            rows.write(3, List.of(version(key("row", "c"), 30, "later")));
+            rows.flush();
+            restart();
+            return switchOn("sector", ".values");
+        }
+
+        boolean hasTheDeadValue() throws IOException {
+            return Files.readString(largest(".values"), ISO_8859_1).contains("secret");
+        }
+
+        void passErasuresDeadline() throws InterruptedException {
+            for (int hour = 0; hour < 36; hour++) {
+                millis += DAY / 24;
+                eraseWhatIsDue();
             }
         }
 
