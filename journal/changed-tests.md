@@ -454,7 +454,7 @@ These testers' scripts no longer reach their faults.
 
 ## The reading since d2c88926
 
-A model that had written none of them read each change from d2c88926 to a200c062 to an existing test, a check of the simulator or a script of a known issue. It did not read the cases that were only added. Its own repairs had no second reader.
+A model that had written none of them read each change from d2c88926 to 77be2769 to an existing test, a check of the simulator or a script of a known issue. It did not read the cases that were only added. Its own repairs had no second reader.
 
 | test | verdict |
 |---|---|
@@ -474,6 +474,7 @@ A model that had written none of them read each change from d2c88926 to a200c062
 | `AnswerFlowTest`, two cases; the plant `standby-cleans-up-beside-lost-bucket` | Gone with their code. |
 | `burst-of-large-reads-collapses.sh` | Its burst is smaller, but any failed get is wrong. The old one could pass with most gets failed. |
 | `full-heap-breaks-client-class.sh` | It lost `-Xint`, and still showed its bug in one run. |
+| The flipped bits of `chaos` | Stricter. They follow the new frames and parities, and so reach payloads and state tables again. |
 | `OvertakenSweepTest`, `LoopsTest`, `CulpritTest`, `NetworkTest`, `StalledBucketTest`, `TableRules`, `Advice`, `chaos`, `bin/upgrade-test` | Stricter. |
 
 The rest follow an interface or add cases. Each deleted script has a successor, though the last three are only simulated:
