@@ -23,14 +23,7 @@ class MissedDeletionsTest extends Script {
         Host away = followers(0).getFirst();
         until("it has caught up", () -> caughtUpMillis(away) > 0);
         long before = caughtUpMillis(away);
-        Runnable bringBack = switch (fault) {
-            case "pause" -> away.pause();
-            case "cut" -> isolate(away.port());
-            default -> {
-                away.crash();
-                yield away::start;
-            }
-        };
+        Runnable bringBack = takeAway(away, fault);
         seconds(10);
         await(on(someone, begin(someone).write("k/", null)::commit));
         seconds(10);
@@ -43,6 +36,37 @@ class MissedDeletionsTest extends Script {
                         rows -> assertThat(rows).isEmpty(),
                         rows -> assertThat(rows)
                                 .anyMatch(row -> row instanceof Version version && version.value() == null));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"crash", "pause", "cut"})
+    void norWhileItsLogHasAValueThatIsPastTheDeadline(String fault) {
+        settings = settings.with(Setting.ERASE_MILLIS, 240_000);
+        retentionMillis = 5000;
+        start(3, 1);
+        Host away = followers(0).getFirst();
+        until("it has caught up", () -> caughtUpMillis(away) > 0);
+        put("k/", "secret");
+        until("it has logged the value", () -> away.disk().log().holds("secret"));
+        long before = caughtUpMillis(away);
+        Runnable bringBack = takeAway(away, fault);
+        await(on(someone, begin(someone).write("k/", null)::commit));
+        seconds(260);
+        bringBack.run();
+
+        until("it has caught up again", () -> caughtUpMillis(away) > before + 250_000);
+        assertThat(away.disk().log().holds("secret")).isFalse();
+    }
+
+    private Runnable takeAway(Host host, String fault) {
+        return switch (fault) {
+            case "pause" -> host.pause();
+            case "cut" -> isolate(host.port());
+            default -> {
+                host.crash();
+                yield host::start;
+            }
+        };
     }
 
     private static long caughtUpMillis(Host host) {

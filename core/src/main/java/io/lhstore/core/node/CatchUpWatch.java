@@ -7,6 +7,7 @@ import io.lhstore.core.settings.Setting;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * Knows up to when this node has heard of every deletion. Each replica has a time of its own, since on a busy node some
@@ -19,6 +20,7 @@ final class CatchUpWatch {
     private final long pauseMillis;
 
     private final Replicas replicas;
+    private final LongConsumer onHeard;
     private final BooleanSupplier isNodeCurrent;
 
     /** For each group that was behind at the last look, when it last was not. */
@@ -27,12 +29,16 @@ final class CatchUpWatch {
     private long askedAt;
     private long resumedAt;
     private long lookedAt;
-    private long nodeCurrentAt;
+    private long caughtUpAt;
 
-    /** @param isNodeCurrent whether nothing but its replicas can be behind */
-    CatchUpWatch(Context context, Replicas replicas, BooleanSupplier isNodeCurrent) {
+    /**
+     * @param onHeard gets the time up to which all replicas have caught up, before {@code isNodeCurrent} is asked
+     * @param isNodeCurrent whether nothing but its replicas can be behind
+     */
+    CatchUpWatch(Context context, Replicas replicas, LongConsumer onHeard, BooleanSupplier isNodeCurrent) {
         pauseMillis = REPORTS_PER_PAUSE * context.settings.get(Setting.REPORT_MILLIS);
         this.replicas = replicas;
+        this.onHeard = onHeard;
         this.isNodeCurrent = isNodeCurrent;
     }
 
@@ -43,7 +49,7 @@ final class CatchUpWatch {
         if (now - resumedAt >= pauseMillis) {
             look(now);
         }
-        return behind.values().stream().reduce(nodeCurrentAt, Math::min);
+        return caughtUpAt;
     }
 
     private void look(long now) {
@@ -55,6 +61,8 @@ final class CatchUpWatch {
         }
         behind = still;
         lookedAt = now;
-        nodeCurrentAt = isNodeCurrent.getAsBoolean() ? now : nodeCurrentAt;
+        long heard = behind.values().stream().reduce(now, Math::min);
+        onHeard.accept(heard);
+        caughtUpAt = isNodeCurrent.getAsBoolean() ? heard : caughtUpAt;
     }
 }

@@ -66,7 +66,12 @@ final class Checkpoints {
     private long lastAt;
     private boolean saving;
     private boolean skipped;
-    private boolean hasEarlierLog;
+    private boolean renewing;
+    private boolean hasStaleLog;
+
+    // Unix times up to which the replicas have heard of every deletion, and had when the log last left its files.
+    private long heardMillis;
+    private long heardAtRenewalMillis = Long.MAX_VALUE;
 
     private long replayedSequence;
     private long replayedBytes;
@@ -135,13 +140,23 @@ final class Checkpoints {
         context.log.endReplay(replayedSequence, replayedBytes, replayedFileBytes);
         membership.ownership.adopt(replicas);
         // Nothing says how old the files of an earlier run are.
-        hasEarlierLog = replayedSequence != 0;
-        eraseAt = hasEarlierLog ? Math.min(eraseEveryMillis, EVERY_MILLIS) : eraseEveryMillis;
+        hasStaleLog = replayedSequence != 0;
+        eraseAt = hasStaleLog ? Math.min(eraseEveryMillis, EVERY_MILLIS) : eraseEveryMillis;
     }
 
-    /** Whether the log's files of an earlier run are yet to be erased. */
-    boolean hasEarlierLog() {
-        return hasEarlierLog;
+    /** After a long absence, the log may have values that were deleted long ago, so it can't wait for its turn. */
+    void observeHeard(long millis) {
+        heardMillis = millis;
+        heardAtRenewalMillis = Math.min(heardAtRenewalMillis, context.clock.wall());
+        if (!hasStaleLog && millis - heardAtRenewalMillis > 2 * eraseEveryMillis) {
+            hasStaleLog = true;
+            eraseAt = 0;
+        }
+    }
+
+    /** Whether the log's files of an earlier run, or from before a long absence ended, are yet to be erased. */
+    boolean hasStaleLog() {
+        return hasStaleLog;
     }
 
     /** What a restart would replay. */
@@ -162,7 +177,9 @@ final class Checkpoints {
         }
         if (erases) {
             eraseAt = context.clock.now() + (long) ((double) eraseEveryMillis * (1 + ownShare()) / 2);
-            inLogLane(Log::startAfresh, () -> hasEarlierLog = false);
+            heardAtRenewalMillis = heardMillis;
+            renewing = true;
+            inLogLane(Log::startAfresh, () -> {});
         }
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setTable(context.layout.whole())
@@ -226,6 +243,8 @@ final class Checkpoints {
     private void dropLog(long sequence) {
         inLogLane(log -> log.dropThrough(sequence), () -> {
             context.count(Counter.CHECKPOINTS);
+            hasStaleLog &= !renewing;
+            renewing = false;
             saving = false;
         });
     }

@@ -109,7 +109,11 @@ public final class Node {
                 oracleWatch,
                 admission.reserve,
                 admission.bulk::isYielding,
-                new CatchUpWatch(context, replicas, () -> reporter.isInformed() && !checkpoints.hasEarlierLog()));
+                new CatchUpWatch(
+                        context,
+                        replicas,
+                        checkpoints::observeHeard,
+                        () -> reporter.isInformed() && !checkpoints.hasStaleLog()));
         mender = new Mender(context, replicas, admission.reserve);
         context.rows.mendWith(mender);
         Activities activities = new Activities(context, replicas, admission.shares);

@@ -89,6 +89,12 @@ public final class MemoryLog implements Log {
         blockBytes = bytes;
     }
 
+    /** Whether a batch that has not been dropped has this text. */
+    public boolean holds(String text) {
+        return batches.stream()
+                .anyMatch(stored -> stored.batch.toByteString().toStringUtf8().contains(text));
+    }
+
     /** What the batches take that have not been dropped. */
     public long bytes() {
         return batches.stream()
