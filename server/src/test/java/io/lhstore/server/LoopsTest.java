@@ -10,6 +10,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Status;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.storage.DataFolder;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
@@ -159,6 +160,28 @@ class LoopsTest {
 
         assertThat(new LoopFolders(cluster.data(1)).count()).isOne();
         assertThat(cluster.data(1).resolve("memory")).hasContent(memory);
+    }
+
+    @KnownIssue("the folder's loops")
+    void norDoesThatOfAnotherClustersNodeWithTheSameAddress(@TempDir Path elsewhere) throws Exception {
+        LocalCluster cluster =
+                LocalCluster.at(folder).up(small(1).nodes(1).replicas(1).buckets(2));
+        try (LocalCluster other = LocalCluster.at(elsewhere)
+                        .up(small(1).nodes(1).replicas(1).buckets(2));
+                LoneNode wrong = new LoneNode(cluster.data(1).getParent(), "127.0.0.1", "-Xmx300m")) {
+            cluster.stop(1);
+            List<String> command = wrong.builder.command();
+            command.replaceAll(word ->
+                    word.replace("--memory=512MiB", "--memory=1536MiB").replace(wrong.address(), cluster.address(1)));
+            command.addAll(List.of("--loops=2", "--join=" + other.address(1)));
+            wrong.builder.redirectOutput(ProcessBuilder.Redirect.DISCARD);
+            Process process = wrong.start();
+            await().atMost(PATIENCE).until(() -> !process.isAlive() || new LoopFolders(cluster.data(1)).count() > 1);
+        }
+
+        assertThat(new LoopFolders(cluster.data(1)).count())
+                .as("the folder's loops")
+                .isOne();
     }
 
     @Test

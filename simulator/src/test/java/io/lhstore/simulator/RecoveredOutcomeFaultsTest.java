@@ -1,12 +1,21 @@
 package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.lhstore.checker.History;
+import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -100,6 +109,46 @@ class RecoveredOutcomeFaultsTest extends Script {
 
         assertThat(rescuer.casualties).extracting(Casualty::start).containsExactly(listed);
         assertThat(locks()).isZero();
+    }
+
+    @KnownIssue("whether the lost transaction committed")
+    void aHandleDoesNotNameALaterTransactionThatARebuiltOracleGaveTheSameStart() {
+        start(3, 1);
+        survivor = followers(0).getFirst();
+        doomed = List.of(leader(0), followers(0).getLast());
+        List<Integer> ids = doomed.stream().map(this::id).toList();
+        survivor.crash();
+        advanceOracle(timestamp() + Timestamps.ofMillis(3_600_000));
+        Client owner = new Client(cluster, new History(), "owner", impatient(5000));
+        Recorded lost = begin(owner);
+        long start = await(on(owner, lost::start));
+        Hold<Request> decision = hold(Request.class, Request::hasCommit);
+        String handle = catchThrowableOfType(
+                        CommitUnknownException.class, () -> await(on(owner, lost.write("k/", "lost")::commit)))
+                .handle();
+        isolate(owner.port);
+        doomed.forEach(Host::destroy);
+        decision.stopCatching();
+        survivor.start();
+        ids.forEach(_ -> cluster.add(Member.Role.ANY));
+        new Rescuer(cluster).recover(ids);
+        someone = client();
+        advanceOracle(start - 4);
+        long again = timestamp();
+        while (again < start) {
+            again = timestamp();
+        }
+        assertThat(again).isEqualTo(start);
+        assertThat(send(prewrite("k/", again, "k/", "another")).getCode()).isEqualTo(Code.OK);
+        assertThat(send(commit("k/", again, timestamp())).getCode()).isEqualTo(Code.OK);
+
+        assertThat(await(on(someone, () -> someone.engine.outcome(handle))).committed())
+                .as("whether the lost transaction committed")
+                .isFalse();
+    }
+
+    private void advanceOracle(long timestamp) {
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(timestamp)));
     }
 
     private long lockBoth(String primary) {

@@ -3,8 +3,11 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.lhstore.client.CommitUnknownException;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
@@ -170,6 +173,15 @@ class SlowClusterFaultsTest extends SweepScript {
         end(submit(task(SweepTask.Action.DELETE)));
         assertThat(values(keys)).containsOnly(ABSENT);
         speedUp.run();
+    }
+
+    @KnownIssue("the commit's timeout")
+    void aNewClustersFirstCommitEndsWithinTheDefaultTimeout() {
+        found(new Slowness(2000, 0, NODES));
+        Throwable timeout = catchThrowableOfType(CommitUnknownException.class, () -> store("old", keys("site", 10)));
+        speedUp.run();
+
+        assertThat(timeout).as("the commit's timeout").isNull();
     }
 
     /** The slowness begins before the first election. */

@@ -13,6 +13,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
@@ -493,6 +494,60 @@ class StandbyFaultsTest extends Script {
 
         assertThat(status().trouble()).contains("in part");
         assertThat(valuesAtStandby()).containsExactly("old", "new");
+    }
+
+    @KnownIssue("the keys of one transaction")
+    void itHasWholeTransactionsThoughItsSurvivorLaggedBeyondTheRetentionTime() {
+        setBackTheLowerHalf(2000, 20);
+
+        assertBothKeysAgree();
+    }
+
+    @KnownIssue("the keys of one transaction")
+    void soItHasThoughItsSurvivorIsBehindAPromotionThatHasServed() {
+        follow();
+        seconds(1);
+        Host survivor = standby.host(standby.layout.replicas(0).get(2));
+        survivor.kill();
+        Hold<RaftMessage> news =
+                new Hold<>(standby.wires, RaftMessage.class, sent -> sent.getGroup() == 0).to(survivor.port());
+        Hold<PeerMessage> copies =
+                new Hold<>(standby.wires, PeerMessage.class, PeerMessage::hasSnapshotPart).to(survivor.port());
+        survivor.start();
+        await(write(someone, "new", LOW, HIGH));
+        sites.awaitCaughtUp();
+        sites.promote();
+        news.stopCatching();
+        copies.stopCatching();
+        loseTwoReplicasOf(standby, 0);
+
+        assertBothKeysAgree();
+    }
+
+    @KnownIssue("the keys of one transaction")
+    void soItHasThoughANewReplicaLeadsBeforeTheSurvivorHasSettled() {
+        follow();
+        long later = copyOnlyTheLowerHalfOf("new");
+        Host survivor = standby.host(standby.layout.replicas(0).get(2));
+        Hold<RaftMessage> news = leaveBehind(survivor);
+        sites.cut = _ -> true;
+        sites.beginPromotion();
+        eventually("clean-up passes both", () -> survivor.inspect().getSafePoint() > later);
+        seconds(3);
+        news.stopCatching();
+        survivor.hang(List.of(Lane.READ));
+        loseTwoReplicasOf(standby, 0);
+        eventually(
+                "a new replica leads",
+                () -> standby.leader(0).filter(host -> !host.equals(survivor)).isPresent());
+        survivor.hang(List.of());
+
+        assertBothKeysAgree();
+    }
+
+    private void assertBothKeysAgree() {
+        List<String> values = valuesAtStandby();
+        assertThat(values).as("the keys of one transaction").containsOnly(values.getFirst());
     }
 
     /** Promotes a standby that lost a majority long before, and whose survivor had lagged so long in one bucket. */

@@ -161,6 +161,52 @@ class TimeOfDayTest extends Script {
         assertThatThrownBy(() -> times.at(disputed)).hasMessageContaining("wrong clock");
     }
 
+    /** A key's age counts from its commit's timestamp. */
+    @KnownIssue("the time from which the key ages")
+    void aFastClockOfTwoDoesNotDelayExpiry() {
+        Host down = followers(Groups.ORACLE).getFirst();
+        Host fast = followers(Groups.ORACLE).getLast();
+        down.crash();
+        seconds(2);
+        fast.clock().shiftWall(HOUR);
+        seconds(2);
+        long commit = await(write(someone, "value", "k/"));
+        fast.clock().correctWall();
+        down.start();
+
+        assertThat(Timestamps.millis(commit))
+                .as("the time from which the key ages")
+                .isLessThan(trueMillis() + 10_000);
+    }
+
+    @KnownIssue("the time that leases go by")
+    void theTimeIsRightThoughTwoStartWithDifferentClocks() {
+        Host down = followers(Groups.ORACLE).getFirst();
+        Host wrong = leader(Groups.ORACLE);
+        down.terminate();
+        restartUntilItLeads(wrong, HOUR, List.of(wrong, followers(Groups.ORACLE).getLast()));
+        seconds(4);
+        long error = toldMillis() - trueMillis();
+        wrong.clock().correctWall();
+        down.start();
+
+        assertThat(Math.abs(error)).as("the time that leases go by").isLessThanOrEqualTo(250);
+    }
+
+    @KnownIssue("the largest error of the time")
+    void theOraclesOwnClockMovesTheTimeByAQuarterOfASecondAtMost() {
+        Host oracle = leader(Groups.ORACLE);
+        long largest = 0;
+        for (long jump = -1000; jump <= 1000; jump += 5) {
+            oracle.clock().shiftWall(jump);
+            world.run(500 * World.MILLI);
+            largest = Math.max(largest, Math.abs(toldMillis() - trueMillis()));
+            oracle.clock().correctWall();
+        }
+
+        assertThat(largest).as("the largest error of the time").isLessThanOrEqualTo(250);
+    }
+
     @Test
     void aTimeThatAllClocksShowedTwiceIsRefused() {
         seconds(5);
