@@ -14,7 +14,7 @@ Seven kinds of bug had passed every random check. New ranges of seeds now cover 
 
 ## What they don't see
 
-- The oracle's leader believed a jump of its own clock by 255 ms, and dated timestamps by it. The runs therefore use jumps of a second or more.
+- The oracle's leader believed a jump of its own clock by 255 ms, and dated timestamps by it. That is [an open bug](time-of-day.md#what-is-left). The runs therefore use jumps of a second or more.
 - Beyond the history that is kept, a time is a guess, and is not judged. Nor is how far timestamps run ahead, so `oracle-follows-own-clock` needs its scripted test.
 - Certificates are the production guards on simulated wires, with no TLS, revocation, combiners or limited observers.
 - Only links between nodes are slow, and a simulated node never sees bytes queued for its peer.

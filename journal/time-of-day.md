@@ -31,6 +31,8 @@ as do a lease's early end, a restore and one fast clock, and they return at an e
 
 - While the oracle hears only one other clock, a fast one still moves the timestamps. Keys that are written then expire late, and a feed that is being read shows too small a lag.
 - If two nodes start at once with different clocks and hear no third, each believes its own. Snapshots by the times of that period are refused, but leases and lags go by the leader's clock.
+- A clock counts as right within a quarter of a second plus the doubt about the age of the others' readings. So the oracle's own can move the time by more than the quarter that the manual allows: by 272 ms in the simulator.
+  A smaller slack would not bound that doubt, and was not tried. `TimeOfDayTest` has this and the two above as expected failures.
 - While most clocks are wrong, as the only one of a single machine can be, an age counts back from their time.
 - With more than 512 marks in the history that is kept, the older ones are thinned out. Each line knows by how much it may be off, and a time that is in doubt by over a second is refused.
 - Times from before the last leader of an earlier release are still read from timestamps. A rebuilt oracle knows only the jumps that its survivor had heard of.

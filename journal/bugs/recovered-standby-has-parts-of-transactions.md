@@ -25,5 +25,6 @@
 A bucket also keeps its part of the next snapshot if a new replica takes over before the survivor has taken it back. The observers are those of the later snapshot, and a backfill that ended between the two is not resumed.
 
 **Test.** In `StandbyFaultsTest`, `itTakesBackItsPartOfALaterSnapshotThoughCleanUpHasPassedThat` and the two after it, with three plants.
+`itHasWholeTransactionsThoughItsSurvivorLaggedBeyondTheRetentionTime` and the two after it show the three ways to parts of transactions that are left, and are expected to fail.
 
 **Cost.** Such a promotion drops the commits between the two snapshots from the sound buckets too, and the source's feed may no longer list them. A recovered standby cleans up nothing until it is promoted or abandoned. One field in the log and the checkpoint.

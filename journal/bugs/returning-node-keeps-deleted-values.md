@@ -21,5 +21,9 @@ So did one flag for the node, since among thousands of replicas one is nearly al
 
 **Cost.** A node that was away for over a quarter of the deadline, 6 hours by default, fails health until it has erased the overdue ranges. That takes at least a minute, and hours on a large node. The state has 2 KB more.
 
-**Not covered.** Entries that a node gets while it catches up stay in its log until that is next written anew, up to a quarter of the deadline later.
+**The log.** A node that had been paused past the deadline vouched for that time with a deleted value still in its log, since the log's turn goes by ticks.
+Now a node whose replicas have caught up by over half the deadline since the log was last written anew does that at once, and vouches only afterwards. That costs one checkpoint.
+`MissedDeletionsTest.norWhileItsLogHasAValueThatIsPastTheDeadline` failed without it after a pause, though not after a crash or a cut. It has a plant.
+
+**Not covered.** By reading, entries that a paused node has spilled to disk for another replica also expire by ticks, so they stay longer by the pause.
 A node that stops in a cluster's first minute, before there is a safe point, still counts from its return.

@@ -12,4 +12,4 @@
 
 **Cost.** One more replay at a start that raises `--loops`.
 
-**Not covered.** A folder of another cluster's node with the same address still grows, since only the network shows that mistake. A wrong start by a newer release still raises the folder's format, so its owner needs that release too.
+**Not covered.** A folder of another cluster's node with the same address still grows, since only the network shows that mistake. `LoopsTest.norDoesThatOfAnotherClustersNodeWithTheSameAddress` is expected to fail. A wrong start by a newer release still raises the folder's format, so its owner needs that release too.
