@@ -1,5 +1,7 @@
 package io.lhstore.simulator.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Log;
 import io.lhstore.protocol.wire.LogBatch;
@@ -91,8 +93,7 @@ public final class MemoryLog implements Log {
 
     /** Whether a batch that has not been dropped has this text. */
     public boolean holds(String text) {
-        return batches.stream()
-                .anyMatch(stored -> stored.batch.toByteString().toStringUtf8().contains(text));
+        return batches.stream().anyMatch(stored -> new String(stored.batch.toByteArray(), ISO_8859_1).contains(text));
     }
 
     /** What the batches take that have not been dropped. */
