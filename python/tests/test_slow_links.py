@@ -141,6 +141,32 @@ def test_only_renewals_and_outcomes_go_round_a_slow_transfer(monkeypatch, transf
     assert copies == (pressing if transfer else [])
 
 
+def test_a_second_connection_that_fails_costs_neither_the_node_nor_an_outcome(monkeypatch):
+    links = []
+
+    async def open_link(connection, _):
+        links.append(Link(connection))
+
+    async def main():
+        cluster = Cluster(["127.0.0.1:1", "127.0.0.1:2"], None, 30)
+        cluster._loop = asyncio.get_running_loop()
+        cluster.post(Request(key=bytes(1 << 20)))
+        await asyncio.sleep(0)
+        links[0].carry(1000, answers=False)
+        first = links[0].connection
+        for _ in range(2):
+            first.tick(0, wanted=True)
+        outcome = Request(coordinate={"outcome": {}})
+        second = cluster._way_for(outcome)
+        assert second is not first
+        second.ask(outcome, 0, cluster.now() + 5, 5, impatient=False)
+        second.close("the node has no room")
+        assert cluster._way_for(outcome) is first
+
+    monkeypatch.setattr(Connection, "_open", open_link)
+    asyncio.run(main())
+
+
 def test_the_kernel_tells_what_a_node_that_reads_nothing_has_not_taken():
     async def main(listener):
         loop = asyncio.get_running_loop()

@@ -111,6 +111,7 @@ class Cluster:
         self._connections: dict[str, Connection] = {}
         #: For what must not wait, beside those that are crowded.
         self._aside: dict[str, Connection] = {}
+        self._aside_doubted_until = 0.0
         self._agent = Agent(link, tls) if link else None
         self._linked: dict[str, LinkedConnection] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -273,11 +274,11 @@ class Cluster:
     def _way_to(self, address: str, request: Message) -> Connection:
         """If a renewal would wait there behind a slow transfer, this also sends a copy round it."""
         way = self._usual_way_to(address, request)
-        if way.is_crowded and request.coordinate.HasField("outcome"):
+        if way.is_crowded and request.coordinate.HasField("outcome") and self.now() >= self._aside_doubted_until:
             # The transfer may be the very commit that has run out of time.
-            return self._connection_among(self._aside, address)
+            return self._connection_among(self._aside, address, self._doubt_aside)
         if way.is_crowded and _renews(request):
-            aside = self._connection_among(self._aside, address)
+            aside = self._connection_among(self._aside, address, self._doubt_aside)
             aside.ask(copy.copy(request), self.generation, self.now() + _ASIDE_SECONDS, _ASIDE_SECONDS, impatient=False)
         return way
 
@@ -299,18 +300,25 @@ class Cluster:
         return linked
 
     def _connection(self, address: str) -> Connection:
-        return self._connection_among(self._connections, address)
+        return self._connection_among(self._connections, address, self._leave_if_failed)
 
-    def _connection_among(self, connections: dict[str, Connection], address: str) -> Connection:
+    def _connection_among(
+        self, connections: dict[str, Connection], address: str, answered: Callable[[str, Message | None], None]
+    ) -> Connection:
         connection = connections.get(address)
         if connection is None or connection.closed:
             if self._tls_folder:
                 # Renewed files count from the next connection on, once they are all there.
                 with contextlib.suppress(ValueError):
                     self._tls = load_tls(self._tls_folder)
-            connection = Connection(address, self._tls, self._names, self._believe, self._leave_if_failed)
+            connection = Connection(address, self._tls, self._names, self._believe, answered)
             connections[address] = connection
         return connection
+
+    def _doubt_aside(self, _: str, response: Message | None) -> None:
+        """A node may have no room for a second connection, and serve the first all the same."""
+        if response is None or response.reason == "connections":
+            self._aside_doubted_until = self.now() + _ASIDE_SECONDS
 
     def _leave_if_failed(self, address: str, response: Message | None) -> None:
         served = response is not None and (response.code in _FINAL or response.coordinated.start_delay_millis)
