@@ -153,6 +153,11 @@ final class Donor {
                         part.mergeFrom(header)
                                 .setSafePoint(context.safePoint())
                                 .setDeletionsFrom(context.deletionsFrom());
+                    } else if (part.getVerdict() == Verdict.DAMAGED
+                            && !request.getTakesEarlierHole()
+                            && context.rows.mayRegain(new Span(request.getFrom(), part.getTo()))) {
+                        // Its hole's bounds tell this from any other UNABLE. An older asker just waits.
+                        part.setVerdict(Verdict.UNABLE);
                     }
                     send(node, request, part);
                 });

@@ -37,8 +37,12 @@ final class Fetch implements SharedRows.Watcher {
 
     record Mended(long bytes) implements Outcome {}
 
-    /** The other replicas have said that they have no sound copy either, except for these. */
-    record Failed(Span span, long through, List<Integer> unheard) implements Outcome {}
+    /**
+     * The other replicas have said that they have no sound copy either, except for the unheard.
+     *
+     * @param mayReturn whether the disk of one may read it again
+     */
+    record Failed(Span span, long through, List<Integer> unheard, boolean mayReturn) implements Outcome {}
 
     /** The bucket has been split, cleared or replaced, or has given the keys up. */
     record Overtaken() implements Outcome {}
@@ -62,6 +66,7 @@ final class Fetch implements SharedRows.Watcher {
     private final List<Damaged> damaged = new ArrayList<>();
 
     private boolean isLastResort;
+    private boolean mayReturn;
 
     private final List<Integer> unheard = new ArrayList<>();
     private final List<Supplier<List<RowChange>>> noted = new ArrayList<>();
@@ -143,13 +148,14 @@ final class Fetch implements SharedRows.Watcher {
         }
         MendAnswer answer = question.answer();
         span = question.span();
+        mayReturn |= answer != null && answer.getVerdict() == Verdict.UNABLE && answer.getThrough() != 0;
         if (answer == null) {
-            return notedBytes > MOST_NOTED_BYTES ? new Failed(span, through, List.of(context.self())) : null;
+            return notedBytes > MOST_NOTED_BYTES ? new Failed(span, through, List.of(context.self()), mayReturn) : null;
         } else if (answer.getVerdict() == Verdict.SOUND
                 || answer.getVerdict() == Verdict.EARLIER
                 || !answer.getRows().isEmpty()) {
             return take(question, answer);
-        } else if (answer.getVerdict() != Verdict.DAMAGED || answer.getThrough() == 0) {
+        } else if (answer.getThrough() == 0) {
             unheard.add(question.node);
         } else if (!isLastResort && answer.getThrough() < (span.isOneKey() ? Long.MAX_VALUE : through)) {
             damaged.add(new Damaged(question.node, answer.getThrough()));
@@ -166,7 +172,7 @@ final class Fetch implements SharedRows.Watcher {
             damaged.removeIf(other -> other.through >= through);
         }
         if (isLastResort && damaged.isEmpty()) {
-            return new Failed(span, through, unheard);
+            return new Failed(span, through, unheard, mayReturn);
         }
         MendRequest.Builder request = MendRequest.newBuilder()
                 .setBucket(replica.group())
@@ -201,7 +207,7 @@ final class Fetch implements SharedRows.Watcher {
             unheard.add(donor.node);
             return askNext();
         } else if (replica.raft().applied() < answer.getApplied()) {
-            return context.now() > deadline ? new Failed(span, through, List.of(context.self())) : null;
+            return context.now() > deadline ? new Failed(span, through, List.of(context.self()), mayReturn) : null;
         }
         context.raiseSafePoint(answer.getSafePoint(), answer.getDeletionsFrom());
         mendWith(splice.rows(), donor.bytes());

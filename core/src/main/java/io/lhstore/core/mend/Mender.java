@@ -62,6 +62,9 @@ public final class Mender implements Mending {
     /** What no replica has. Later damage to the same keys is not, until that has been asked for too. */
     private Holes lost = Holes.NONE;
 
+    /** What another replica's disk may read again. A move would delete it there. */
+    private Holes awaited = Holes.NONE;
+
     private @Nullable Fetch fetch;
     private boolean isWriting;
     private long nextAt;
@@ -142,6 +145,7 @@ public final class Mender implements Mending {
     @Override
     public boolean awaitsMend(Span span) {
         return context.rows.mayRegain(span)
+                || !awaited.within(span).isEmpty()
                 || !context.rows.holes().within(span).stream().allMatch(hole -> isLost(hole.span()));
     }
 
@@ -217,6 +221,7 @@ public final class Mender implements Mending {
             }
             holes = current;
             resting = stillDamaged(resting);
+            awaited = stillDamaged(awaited);
             lost = new Holes(stillLost(Span.of(Range.ALL)));
         }
     }
@@ -307,7 +312,8 @@ public final class Mender implements Mending {
                 nextAt = context.now() + 1000 * bytes / CopyPace.steadyBytesPerSecond(context.settings);
                 awaitWrite();
             }
-            case Fetch.Failed(Span span, long through, List<Integer> unheard) -> {
+            case Fetch.Failed(Span span, long through, List<Integer> unheard, boolean mayReturn) -> {
+                awaited = mayReturn ? awaited.with(new Hole(span, through)) : awaited.without(span);
                 boolean isLost = unheard.stream().allMatch(this::isRemoved);
                 if (isLost && lost.at(span.from()) == null) {
                     LOG.error("no replica has a sound copy of {}", KeyText.of(span));

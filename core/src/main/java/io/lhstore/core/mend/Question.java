@@ -70,7 +70,7 @@ final class Question {
         if (last.getVerdict() != Verdict.SOUND) {
             patience.noteWaitFor(node);
         }
-        if (last.getVerdict() != Verdict.UNABLE) {
+        if (last.getVerdict() != Verdict.UNABLE || last.getThrough() != 0) {
             span = span.endingAt(last.getTo());
         }
         for (RowChange row : RowChunks.decode(last.getRows())) {

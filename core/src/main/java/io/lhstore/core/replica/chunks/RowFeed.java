@@ -114,7 +114,8 @@ public final class RowFeed {
             }
             Chunk chunk = found.get();
             isSpoiled = !chunk.holes.stream()
-                    .allMatch(hole -> context.rows.mending().isLost(hole) && !context.rows.mayRegain(hole));
+                    .allMatch(hole -> context.rows.mending().isLost(hole)
+                            && !context.rows.mending().awaitsMend(hole));
             if (resume()) {
                 done.accept(isSpoiled ? null : chunk.encoded);
             }
