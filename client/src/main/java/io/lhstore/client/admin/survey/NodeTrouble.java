@@ -62,7 +62,8 @@ public final class NodeTrouble {
             case KEYS_LOST ->
                 "has damaged rows of which no replica has a sound copy: "
                         + String.join("; ", info.getCondition().getLostKeysList())
-                        + ". A key that is named can be written or deleted. For a stretch of positions, restore a backup or an export with --skip-unavailable into a new cluster.";
+                        + ". If a node's log names a bad sector, see to that disk first: the values return once it reads them."
+                        + " Otherwise a key that is named can be written or deleted. For a stretch of positions, restore a backup or an export with --skip-unavailable into a new cluster.";
 
             case DISK_FULL ->
                 "has a full disk. Its buckets go on without it, and move to other nodes if that lasts. Free some space"
