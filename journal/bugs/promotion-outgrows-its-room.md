@@ -6,6 +6,6 @@
 
 **Fix.** It adds 48 bytes for each key.
 
-**Checked** only by one run of the tester's script, in which no sample showed under 195 MiB free. No test in CI fails without it.
+**Checked** by one run of the tester's script, in which no sample showed under 195 MiB free. `StandbyRoomTest.smallKeysNeedRoomForTheirTimestamps` fails without it, and has a plant.
 
 **Cost.** With small keys a standby counts as full sooner: there at 400 MiB free, and before at 237.

@@ -22,6 +22,7 @@
 | Trust that all nodes have kept the snapshot | Built first. One that gets the replica later has not, and would take each missing version for a deletion. |
 
 **What is left.** If the survivor was behind by more than the retention time, or is behind the kept snapshot of a promotion that others have served, no snapshot is whole. That is [half a transaction](../beyond-any-fix.md#half-a-transaction), and `promote` or `recover` says so.
+That includes a promotion that is given before the recovery, since the sound buckets serve at once. `EarlyPromotionTest` has both orders, and expects that one to fail. The manual says to recover first.
 A bucket also keeps its part of the next snapshot if a new replica takes over before the survivor has taken it back. The observers are those of the later snapshot, and a backfill that ended between the two is not resumed.
 
 **Test.** In `StandbyFaultsTest`, `itTakesBackItsPartOfALaterSnapshotThoughCleanUpHasPassedThat` and the two after it, with three plants.

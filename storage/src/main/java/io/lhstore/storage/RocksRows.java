@@ -481,6 +481,11 @@ final class RocksRows implements Rows, AutoCloseable {
         eraser.yieldToTransactions(areRunning);
     }
 
+    @Override
+    public void leaveRoom(long bytes) {
+        cleaner.leaveRoom(bytes);
+    }
+
     private boolean isExported(long position) {
         synchronized (exports) {
             return exports.stream().anyMatch(export -> export.mayReadValuesAt(position));

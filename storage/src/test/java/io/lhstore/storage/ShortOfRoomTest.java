@@ -108,6 +108,21 @@ class ShortOfRoomTest {
     }
 
     @Test
+    void noValuesAreMovedIntoRoomThatIsKeptForAJob() throws Exception {
+        write(0, 3000, 20_000);
+        write(0, 1500, 0);
+        free = RESERVE + 100 * MIB;
+        rows.leaveRoom(100 * MIB);
+        for (int round = 0; round < 50; round++) {
+            collect();
+        }
+        assertThat(metric("rows_value_moved_bytes_total")).isZero();
+
+        rows.leaveRoom(0);
+        collectUntil(() -> metric("rows_value_moved_bytes_total") > 0);
+    }
+
+    @Test
     void aTenthOfTheSmallValuesComesBackOnAFullDisk() throws Exception {
         write(0, 60_000, 500);
         collectUntil(() -> metric("rows_compaction_pending_bytes") + metric("rows_compactions_running") == 0);

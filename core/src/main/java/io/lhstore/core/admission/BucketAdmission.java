@@ -68,6 +68,10 @@ public final class BucketAdmission {
         return node.reserve.canPromise(bytes);
     }
 
+    public void promise(long bytes) {
+        node.reserve.promise(bytes);
+    }
+
     /** For a page whose room has been kept. It leaves what clean-up and the control group need. */
     public boolean admitsOwed() {
         return node.reserve.hasRoomForNextPart()

@@ -30,6 +30,10 @@ public final class Reserve implements SnapshotRoom {
     private long unloggedBytes;
     private long promisedBytes;
 
+    // Promises are observed only once they are logged. These were given since the last measurement, and just before it.
+    private long newlyPromisedBytes;
+    private long latelyPromisedBytes;
+
     /** The writes that were on their way to the disk at the last measurement. */
     private long unwrittenBytes;
 
@@ -66,6 +70,8 @@ public final class Reserve implements SnapshotRoom {
             roomAt = measuredAt;
         }
         freeBytes = bytes;
+        latelyPromisedBytes = newlyPromisedBytes;
+        newlyPromisedBytes = 0;
         unwrittenBytes = context.backlogBytes();
         owedBytes = unwrittenBytes + lockBytes;
         isReplayUnmeasured = log.isReplaying();
@@ -87,8 +93,14 @@ public final class Reserve implements SnapshotRoom {
         review();
     }
 
+    /** Unlike other work, this may not borrow from the reserve: the job could then never end. */
     boolean canPromise(long bytes) {
-        return bytes <= freeBytes - promisedBytes - reserveBytes;
+        long promised = promisedBytes + newlyPromisedBytes + latelyPromisedBytes;
+        return bytes <= freeBytes - promised - aheadBytes() - reserveBytes;
+    }
+
+    void promise(long bytes) {
+        newlyPromisedBytes += bytes;
     }
 
     /** Rows that go to the disk past the log, as a mend's do, take room like any others. */

@@ -305,6 +305,9 @@ public interface Rows {
     /** While transactions run, {@link #erase} does less in a call, for as long as it keeps to its schedule. */
     default void yieldToTransactions(boolean areRunning) {}
 
+    /** So much room beyond the reserve is kept for a job, and {@link #collect} moves no values into it. */
+    default void leaveRoom(long bytes) {}
+
     /** Whether deletions take room that {@link #collect} is yet to win back. It never waits, so the node's thread may ask. */
     default boolean isFreeingSpace() {
         return false;

@@ -89,12 +89,14 @@ final class Upkeep {
         boolean isBusy = transactionsRun.getAsBoolean();
         long keptFrom = keeper.keptFrom();
         long deletionsFrom = context.deletionsFrom();
+        long promised = promisedBytes;
         long issued = oracle.newest();
         long writtenThrough = writtenThroughMillis;
         context.log.afterSync(() -> context.rows.inBulk(
                 rows -> {
                     rows.keepCommitsFrom(keptFrom);
                     rows.keepDeletionsFrom(deletionsFrom);
+                    rows.leaveRoom(promised);
                     rows.collect(safePoint);
                     boolean wantsTime = rows.observeOracle(issued);
                     rows.yieldToTransactions(isBusy);

@@ -37,6 +37,9 @@ public final class Copier {
     /** The changes of a longer time may well fill their pages. */
     private static final long LONG_ROUND = Timestamps.ofMillis(10_000);
 
+    /** A page that found no room is not fetched again for so long, unless the room has come. A split may shrink it. */
+    private static final long REFUSAL_MILLIS = 60_000;
+
     private final Bucket bucket;
     private final Tenure tenure;
     private final Context context;
@@ -48,6 +51,8 @@ public final class Copier {
 
     private boolean busy;
     private long restUntil = Long.MIN_VALUE;
+    private long refusedBytes;
+    private long refusedUntil = Long.MIN_VALUE;
 
     public Copier(Bucket bucket, Tenure tenure, CopySlots slots, BucketAdmission admission) {
         this.bucket = bucket;
@@ -151,6 +156,8 @@ public final class Copier {
             if (admission.lacksRoomForLoad()) {
                 slots.noteTrouble(FULL, context.now());
             }
+        } else if (context.now() < refusedUntil && !admission.canPromise(refusedBytes)) {
+            slots.noteTrouble(FULL, context.now());
         } else if (next > at.getNext()) {
             fetch(
                     plan,
@@ -190,11 +197,16 @@ public final class Copier {
                 (Rows rows) -> TakeBack.added(page, rows, whole),
                 _ -> Long.BYTES,
                 tenure.whileLasting((Long bytes) -> {
-                    // A small page of deletions may stand for gigabytes.
-                    if (!admission.canPromise(bytes)) {
+                    // A small page of deletions may stand for gigabytes. The page itself goes to the log and the rows.
+                    long needed = bytes + 2L * page.getSerializedSize();
+                    if (!admission.canPromise(needed)) {
+                        refusedBytes = needed;
+                        refusedUntil = context.now() + REFUSAL_MILLIS;
                         rest(FULL);
                         return;
                     }
+                    refusedUntil = Long.MIN_VALUE;
+                    admission.promise(needed);
                     CopyPage.Builder owing = page.toBuilder();
                     owing.getProgressBuilder().setOwed(page.getProgress().getOwed() + bytes);
                     log(tenure, owing.build(), this::noteWritten);

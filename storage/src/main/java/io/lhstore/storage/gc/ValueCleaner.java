@@ -56,6 +56,7 @@ public final class ValueCleaner {
     private final Intake intake = new Intake();
     private @Nullable Evacuation running;
     private volatile long excessGarbage;
+    private volatile long promisedBytes;
 
     /** From when the disk is short of room until it has plenty, whatever was removed is given back, at any price. */
     private boolean isPressed;
@@ -96,6 +97,10 @@ public final class ValueCleaner {
     /** Whether files are being emptied, or wait to be freed. */
     public boolean isAtWork() {
         return running != null || retiredBytes() > 0;
+    }
+
+    public void leaveRoom(long bytes) {
+        promisedBytes = bytes;
     }
 
     /** Does a bounded amount of work. The stamp is the last change's. */
@@ -184,6 +189,10 @@ public final class ValueCleaner {
         long retired = retiredBytes();
         long free = disk.freeBytes();
         long spare = disk.spareBytes();
+        if (promisedBytes > 0 && bytes > spare - promisedBytes) {
+            // The job holds the safe point, so the move's space would return only after its end.
+            return false;
+        }
         if (retired == 0) {
             return 2 * bytes <= free;
         }
