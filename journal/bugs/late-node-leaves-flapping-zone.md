@@ -12,3 +12,6 @@ When one of those was killed soon after, three of twelve buckets had no majority
 **Test.** `LateZoneNodeTest.soTheyDoIfTheZoneHasFlapped` failed without the fix.
 
 **Cost.** If that node falls silent again, the copy goes elsewhere, and what was sent is wasted.
+
+**Still open.** That copy then gives another zone two replicas, as before the fix. A model tester showed it with one more pause of 4 s. No fix was tried.
+`LateZoneNodeTest.soTheyDoIfItsNeighbourFlapsAgainDuringTheRepair` is expected to fail.

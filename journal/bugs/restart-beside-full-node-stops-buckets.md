@@ -1,4 +1,4 @@
-# A restart beside a full node stopped their buckets
+# A restart beside a full node stopped their buckets (partly open)
 
 **Found by** a model tester, on real processes, in 0.5.0.
 
@@ -18,3 +18,9 @@ So only one that can't catch up should be benched, and its leaders learn that on
 **Cost.** If one of the pair then dies, room on the full disk no longer helps: the bucket waits for that node, or for `node trust --lost`, as beside any bench.
 
 **What stays.** A restart in those first 15 s, and [the death of another node](full-follower-overrun.md).
+So does a restart beside [two full disks](full-node-with-room-stays-benched.md). A model tester found two more, for which no fix was tried:
+
+- A backlog that one append holds counts as none. So 90 MB in 128 buckets benched nobody, and a restart then took the full disk's last byte.
+- The oracle and the control group never bench a full node. A restart stops them if another program has taken every byte of its disk.
+
+The README names the tests that are expected to fail.

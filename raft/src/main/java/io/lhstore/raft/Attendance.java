@@ -132,12 +132,16 @@ final class Attendance {
                                 > raft.tuning().appendBytes());
     }
 
-    /** Whether a full disk may keep it from catching up. A new leader has yet to hear, and keeps the bench meanwhile. */
+    /**
+     * Whether a full disk may keep it from catching up. A new leader has yet to hear, and keeps the bench meanwhile. But
+     * a replica is asked only while a quorum has room.
+     */
     boolean mayLackRoom(Progress replica) {
         return replica != self
                 && replica.room != Progress.Room.ENOUGH
                 && host.isFull(replica.node)
-                && (replica.probing || isFarBehind(replica));
+                && (replica.probing || isFarBehind(replica))
+                && areQuorum(voter -> host.isFull(voter.node) ? Standing.VOID : Standing.PROVEN);
     }
 
     /** Once a tick. */

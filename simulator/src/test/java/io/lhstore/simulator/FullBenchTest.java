@@ -4,6 +4,9 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.Random;
@@ -23,7 +26,54 @@ class FullBenchTest extends BenchScript {
     @ParameterizedTest(name = "{0} buckets")
     @ValueSource(ints = {1, 16})
     void theOthersRestartBesideIt(int buckets) {
-        Host full = missRows(48, buckets);
+        assertRestartsServeBeside(missRows(48, buckets), buckets);
+    }
+
+    /** A simulated disk takes more than is free. A real one stops the buckets when another node restarts. */
+    @KnownIssue("the benched buckets")
+    void oneThatMissedLittleOfEachOfManyBucketsIsBenched() {
+        Host full = missRows(64, 64);
+        long benched = IntStream.range(0, 64)
+                .filter(bucket -> configuration(bucket).hasBench())
+                .count();
+        full.disk().log().setFull(false);
+
+        assertThat(benched).as("the benched buckets").isPositive();
+    }
+
+    @KnownIssue("a majority serves")
+    void theOthersRestartBesideItWhenASecondDiskIsFull() {
+        Host full = missRows(48, 1);
+        others().getFirst().disk().log().setFull(true);
+        seconds(20);
+        restart(List.of(others().getLast()));
+
+        try {
+            var read = read(client(), "k/");
+            assertThat(world.runUntil(read::isDone, 20 * SECOND))
+                    .as("a majority serves")
+                    .isTrue();
+        } finally {
+            full.disk().log().setFull(false);
+        }
+    }
+
+    /** On real disks, the oracle then stops when another node restarts. */
+    @KnownIssue("the oracle has benched it")
+    void theOracleBenchesOneWithNoByteLeft() {
+        start(3, 1);
+        var log = cluster.host(3).disk().log();
+        log.setFreeBytes(0);
+        seconds(3);
+        put("k/", value);
+        seconds(30);
+        boolean benched = configuration(Groups.ORACLE).hasBench();
+        log.setFull(false);
+
+        assertThat(benched).as("the oracle has benched it").isTrue();
+    }
+
+    private void assertRestartsServeBeside(Host full, int buckets) {
         for (Host host : others()) {
             restart(List.of(host));
             seconds(3);
@@ -49,13 +99,42 @@ class FullBenchTest extends BenchScript {
         assertThat(took).isLessThan(3 * SECOND);
     }
 
-    @Test
-    void oneThatHasRoomStandsInForADeadNode() {
-        Host full = missRows(3, 1);
+    /** Eight rows take most of its room. */
+    @ParameterizedTest(name = "{0} rows")
+    @ValueSource(ints = {3, 8})
+    void oneThatHasRoomStandsInForADeadNode(int rows) {
+        Host full = missRows(rows, 1);
         others().getFirst().kill();
 
         assertAMajorityServesWithout(others().getFirst());
         full.disk().log().setFull(false);
+    }
+
+    @Test
+    void oneThatHasRoomEndsItsBenchBesideASecondFullDisk() {
+        Host full = bench(missRows(3, 1));
+        Host second = others().getFirst();
+        second.disk().log().setFull(true);
+        seconds(3);
+        full.start();
+        seconds(20);
+        second.kill();
+
+        assertAMajorityServesWithout(second);
+        full.disk().log().setFull(false);
+        second.disk().log().setFull(false);
+    }
+
+    @Test
+    void oneThatIsTooOldToTellItsRoomEndsItsBench() {
+        featureLevel = FeatureLevel.OLDEST;
+        Host full = bench(missRows(48, 1));
+        full.start();
+        seconds(20);
+        boolean benched = configuration(0).hasBench();
+        full.disk().log().setFull(false);
+
+        assertThat(benched).isFalse();
     }
 
     private Host missRows(int rows, int buckets) {

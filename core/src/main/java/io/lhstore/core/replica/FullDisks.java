@@ -10,6 +10,8 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.Period;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Spared;
@@ -79,7 +81,17 @@ public final class FullDisks {
     private void tellSpared(Replica replica) {
         Leader leader = replica.raft().leading();
         Machine machine = replica.machine();
-        if (leader != null && machine != null && !hasHoles(replica)) {
+        if (leader == null || machine == null) {
+            return;
+        }
+        boolean hasHoles = hasHoles(replica);
+        for (int voter : replica.raft().configuration().getVotersList()) {
+            // No bench waits for an answer that will not come.
+            if (hasHoles || !tellsRoom(voter)) {
+                leader.noteRoom(voter, true);
+            }
+        }
+        if (!hasHoles) {
             leader.forEachSpared(node -> context.outbox.send(
                     node,
                     PeerMessage.newBuilder()
@@ -93,11 +105,16 @@ public final class FullDisks {
         }
     }
 
+    private boolean tellsRoom(int node) {
+        Member member = context.layout.member(node);
+        return member != null && member.getFeatureLevel() >= FeatureLevel.ROOM_ANSWERS;
+    }
+
     public void receive(int from, Spared spared, SnapshotRoom room) {
         Replica replica = replicas.find(spared.getGroup());
         Leader leader = replica == null ? null : replica.raft().leading();
         if (spared.hasFits()) {
-            if (leader != null) {
+            if (leader != null && tellsRoom(from)) {
                 leader.noteRoom(from, spared.getFits());
             }
         } else if (replica != null && context.disk.isFull()) {
@@ -118,8 +135,8 @@ public final class FullDisks {
                 || (spared.getMissedBytes() > 0 && holder != null && (!hasParent || byEntries.contains(parent)))) {
             byEntries.add(group);
         }
-        // All is logged, and written again as rows.
-        long missedBytes = 2 * (byEntries.contains(group) ? spared.getMissedBytes() : Math.max(1, spared.getBytes()));
+        // The least that it takes, as the log is trimmed meanwhile. One that might catch up must not be benched.
+        long missedBytes = byEntries.contains(group) ? spared.getMissedBytes() : Math.max(1, spared.getBytes());
         allFittedAt = lacking.isEmpty() ? context.now() : allFittedAt;
         fittingBytes -= fitting.remove(group);
         boolean fits = missedBytes == 0

@@ -25,6 +25,9 @@ public final class FeatureLevel {
     /** From here on, a request's last forward is announced. */
     public static final int ANNOUNCED_FORWARDS = 6;
 
+    /** From here on, a full node says whether it has room for what it has missed. */
+    public static final int ROOM_ANSWERS = 6;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

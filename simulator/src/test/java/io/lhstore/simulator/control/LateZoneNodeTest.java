@@ -3,6 +3,7 @@ package io.lhstore.simulator.control;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Settings;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Member;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,15 +16,34 @@ class LateZoneNodeTest {
 
     @Test
     void itsReplicasStayInItsZone() {
-        assertSpreadAfter(40_000);
+        assertSpread(after(40_000));
     }
 
     @Test
     void soTheyDoIfTheZoneHasFlapped() {
-        assertSpreadAfter(4000, 4000, 40_000);
+        assertSpread(after(4000, 4000, 40_000));
     }
 
-    private static void assertSpreadAfter(long... silencesMillis) {
+    @KnownIssue(SPREAD)
+    void soTheyDoIfItsNeighbourFlapsAgainDuringTheRepair() {
+        ModelCluster cluster = after(4000, 4000, 40_000);
+        assertThat(cluster.runUntil(
+                        () -> IntStream.range(0, BUCKETS)
+                                .anyMatch(bucket -> cluster.layout
+                                                .placement(bucket)
+                                                .getTargetList()
+                                                .contains(3)
+                                        && !cluster.file.group(bucket).voters.contains(3)),
+                        45_000))
+                .isNotNegative();
+        cluster.setAlive(3, false);
+        cluster.run(4000);
+        cluster.setAlive(3, true);
+
+        assertSpread(cluster);
+    }
+
+    private static ModelCluster after(long... silencesMillis) {
         List<Member> members = IntStream.rangeClosed(1, 6)
                 .mapToObj(id -> ModelCluster.member(id, 1, 1).toBuilder()
                         .setZone("zone" + id % 3)
@@ -40,6 +60,10 @@ class LateZoneNodeTest {
             cluster.run(silence);
             cluster.setAlive(3, true);
         }
+        return cluster;
+    }
+
+    private static void assertSpread(ModelCluster cluster) {
         cluster.run(45_000);
 
         for (int bucket = 0; bucket < BUCKETS; bucket++) {
