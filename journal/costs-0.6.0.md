@@ -25,4 +25,15 @@ The same, after the fixes of crashes and hangs:
 
 Here an import takes 2.9 times as long, and the crawl again shows no difference. The two series ran on different machines, so they don't tell whether these fixes added to the import's cost.
 
+The same, with larger parities and announced forwards:
+
+| | 0.5.0 | acd24285 |
+|---|---|---|
+| `import`, seconds | 10.3, 5.8, 5.3 | 14.2, 13.7, 12.4 |
+| `crawl`, p50 in ms | 4.7, 4.8, 4.2 | 5.0, 4.6, 4.3 |
+| `crawl`, p99 in ms | 13.8, 12.8, 11.1 | 12.8, 12.4, 13.3 |
+| `crawl`, p99.9 in ms | 22.8, 22.7, 15.3 | 43.3, 47.1, 40.2 |
+
+An import takes 2.3 times as long. The crawl's p99.9 has doubled: each new run had one slow second, its 16th or 17th. That was not traced, and p99.9 was not noted in the earlier series.
+
 **Not timed:** moves, slow serializable transactions, queues and indexes, backward listings, `backup --since`, `import --finish`, a standby's lag, and recoveries that repeat many deletions.

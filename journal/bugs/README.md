@@ -607,6 +607,7 @@ The file gives only a likely cause.
 - [A node that stopped rationing dropped the reads that were waiting](ended-ration-drops-python-reads.md)
 - [Erasure after a move stops a node's writes](erasure-after-a-move-blocks-writes.md)
 - [Erasure ended a node whose disk was full](erasure-ends-full-node.md)
+- [Erasure skips an unreadable page, and calls that done](erasure-skips-unreadable-page.md)
 - [An expiry rule hid an index's terms](expiry-rule-hides-index-terms.md)
 - [A lease that still held was called lost](extended-lease-is-called-lost.md)
 - [`DueQueue.extend` threw after it had committed, and the claim was lost](failed-extend-loses-claim.md)
@@ -620,8 +621,11 @@ The file gives only a likely cause.
 - [Reads that fail at random erase sound pages](flaky-reads-erase-sound-pages.md)
 - [A stopped follower left half a line, and the next one appended to it](follower-tears-its-file.md)
 - [Four replicas could keep two votes](four-replicas-keep-two-votes.md)
+- [At a node's limit of connections, renewals and outcomes were lost](full-node-refuses-second-connection.md)
+- [A full node that had room to catch up was benched](full-node-with-room-stays-benched.md)
 - [A node waited for ever for the rest of a lost table](half-fetched-table-never-ends.md)
 - [On slow disks, a bucket's return to its preferred leader stalled it](hand-back-stalls-slow-bucket.md)
+- [After a recovery, a handle can name another transaction (open)](handle-names-another-transaction.md)
 - [A few hot values stopped erasure](hot-value-stops-erasure.md)
 - [An import over a slow link confirmed no line](import-on-slow-link.md)
 - [After a power loss, `import --resume` failed for ever](import-resume-after-power-loss.md)
@@ -650,6 +654,7 @@ The file gives only a likely cause.
 - [A mend of deleted keys fills the heap](mend-of-deleted-keys-fills-heap.md)
 - [One missing file spoiled all later restore points](missing-file-spoils-all-points.md)
 - [A move made nodes call sound ones silent](move-calls-sound-nodes-silent.md)
+- [A move drops the last copy while a follower can't read it](move-drops-unreadable-copy.md)
 - [`node ok-to-stop` counted voters that share a vote](ok-to-stop-ignores-shared-votes.md)
 - [A replaced authority's certificate went on working through a link agent](old-authority-lives-on-through-agent.md)
 - [A disk from before a recovery was put back, and its node stayed unhealthy](old-disk-after-recovery-never-fills.md)
@@ -670,6 +675,7 @@ The file gives only a likely cause.
 - [On slow disks, the oracle's return to its preferred leader stopped all transactions](oracle-hands-back-on-slow-disks.md)
 - [One team's backlog kept another's worker from its notifications](other-teams-backlog-starves-observer.md)
 - [`lhstore outcome` refused a handle from Python](outcome-refuses-python-handle.md)
+- [A bit in a parity spoils a sound table](parity-bit-spoils-table.md)
 - [Readers of several parts tore each other's lines](part-readers-tear-shared-file.md)
 - [A partial backup gave an observer its dropped namesake's notifications](partial-backup-takes-namesake.md)
 - [A node hangs after its quota is lifted](passed-quota-hangs-node.md)
@@ -690,6 +696,7 @@ The file gives only a likely cause.
 - [After a promotion, the old source could not list what the standby never got](promotion-forgets-lost-changes.md)
 - [A promotion never passed a lost value](promotion-never-passes-lost-value.md)
 - [A promotion of small keys needed more room than was kept](promotion-outgrows-its-room.md)
+- [Other work took the room that was kept for a promotion](promotion-stands-still.md)
 - [A purged queue hid new items](purged-queue-hides-items.md)
 - [Under Python 3.14 and gevent, a blocking call from a coroutine hung](python-3.14-gevent-hangs.md)
 - [A Python reader of a prefix emptied another's feed, if it acknowledged by cursor](python-cursor-acks-other-prefixes.md)
@@ -743,7 +750,7 @@ The file gives only a likely cause.
 - [`node rescue` printed overwritten and deleted values, and exited with 0](rescue-lacks-last-minute.md)
 - [Under a hold, `node rescue` lacked far more than a minute](rescue-lacks-old-commits.md)
 - [`node rescue` took a cut manifest for whole](rescue-trusts-cut-manifest.md)
-- [A restart beside a full node stopped their buckets](restart-beside-full-node-stops-buckets.md)
+- [A restart beside a full node stopped their buckets (partly open)](restart-beside-full-node-stops-buckets.md)
 - [A full node that restarted was never proven](restarted-full-node-is-never-proven.md)
 - [`restore monday` loaded Sunday's backup](restore-of-later-backup-loads-earlier.md)
 - [A restore without `--to` took an earlier restore's point](restore-takes-forgotten-point.md)
