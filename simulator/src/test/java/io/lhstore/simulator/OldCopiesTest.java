@@ -368,6 +368,27 @@ class OldCopiesTest extends Script {
         speedUp.run();
     }
 
+    /** A real node ticks before it reads a frame. A simulated one may log a table first, and its folder then has no id. */
+    @KnownIssue("new disks taken for old copies")
+    void aNewDiskThatCrashesAsItJoinsIsNoOldCopy() {
+        settings = settings.with(Setting.TICK_MILLIS, 50);
+        loopsEach = 3;
+        start(3, 1);
+        Host host = cluster.host(1);
+        for (int millis = 10; millis < 50; millis++) {
+            seconds(5);
+            restartEmpty(host);
+            world.run(millis * MILLI);
+            host.crash();
+            host.start();
+            awaitRest();
+
+            assertThat(counter("old_copies_caught"))
+                    .as("new disks taken for old copies")
+                    .isZero();
+        }
+    }
+
     /** Node 3 is down, and lacks the commit. Returns the copies of the others, which it has heard since. */
     private List<Disk> commitAfterCopies() {
         start(3, 1);
