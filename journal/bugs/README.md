@@ -604,6 +604,7 @@ The file gives only a likely cause.
 - [A bucket with millions of kept deletions could not be copied](deleted-keys-stop-copies.md)
 - [A recovery's period in doubt started late if a bucket's clocks were ahead](doubt-starts-late-if-all-clocks-are-ahead.md)
 - [One cut link got a draining node benched](draining-node-is-benched-over-one-link.md)
+- [A recovered standby misdates the snapshot that it goes back to (open)](earlier-snapshot-is-misdated.md)
 - [A node that stopped rationing dropped the reads that were waiting](ended-ration-drops-python-reads.md)
 - [Erasure after a move stops a node's writes](erasure-after-a-move-blocks-writes.md)
 - [Erasure ended a node whose disk was full](erasure-ends-full-node.md)

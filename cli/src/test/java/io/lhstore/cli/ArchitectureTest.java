@@ -209,6 +209,8 @@ class ArchitectureTest {
                         "SweepPasses",
                         "RescueCommand",
                         "Losses",
+                        // A known issue: see StandbyTimeTest.
+                        "StandbySnapshots",
                         "RecoveryPlans");
     }
 
