@@ -18,3 +18,8 @@ Seven kinds of bug had passed every random check. New ranges of seeds now cover 
 - Beyond the history that is kept, a time is a guess, and is not judged. Nor is how far timestamps run ahead, so `oracle-follows-own-clock` needs its scripted test.
 - Certificates are the production guards on simulated wires, with no TLS, revocation, combiners or limited observers.
 - Only links between nodes are slow, and a simulated node never sees bytes queued for its peer.
+
+## Plants that are missed
+
+A run of all 340 plants, at about 4e39daf9, missed `expiry-trusts-one-clock`, `full-node-stays-unproven`, `drop-leaves-locks`, `light-names-rationed` and `recovery-doubt-by-leaders-clock`.
+It was stopped before `standby-retains-by-own-timestamps` had a verdict. None has been traced.

@@ -696,6 +696,7 @@ The file gives only a likely cause.
 - [A promotion took the last byte of a disk](promotion-fills-disk.md)
 - [After a promotion, the old source could not list what the standby never got](promotion-forgets-lost-changes.md)
 - [A promotion never passed a lost value](promotion-never-passes-lost-value.md)
+- [A promotion stands still if a standby's disks differ in free room (open)](promotion-outgrows-followers.md)
 - [A promotion of small keys needed more room than was kept](promotion-outgrows-its-room.md)
 - [Other work took the room that was kept for a promotion](promotion-stands-still.md)
 - [A purged queue hid new items](purged-queue-hides-items.md)
