@@ -19,7 +19,11 @@ Seven kinds of bug had passed every random check. New ranges of seeds now cover 
 - Certificates are the production guards on simulated wires, with no TLS, revocation, combiners or limited observers.
 - Only links between nodes are slow, and a simulated node never sees bytes queued for its peer.
 
-## Plants that are missed
+## Plants that were missed
 
 A run of all 340 plants, at about 4e39daf9, missed `expiry-trusts-one-clock`, `full-node-stays-unproven`, `drop-leaves-locks`, `light-names-rationed` and `recovery-doubt-by-leaders-clock`.
-It was stopped before `standby-retains-by-own-timestamps` had a verdict. None has been traced.
+It was stopped before `standby-retains-by-own-timestamps` had a verdict.
+
+- `light-names-rationed` named a test that had been deleted. Another test catches it, and `bin/lint` now refuses a plant whose test is gone.
+- `drop-leaves-locks` no longer changed an answer, since a bucket's history of drops keeps an old commit from the successor. What is left of the rule spares a backup the wait for a lease, and `ShelfFaultsTest.aSurveySettlesTheDecidedLocksFromBeforeADrop` shows that.
+- `full-node-stays-unproven`: its test dropped the entries for both followers. The leader then needed the full one, and caught it up for that reason. A second case drops only the full one's.

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What gets a node benched, and what must not. */
 class BenchEvidenceTest extends BenchScript {
@@ -108,8 +110,10 @@ class BenchEvidenceTest extends BenchScript {
         assertThat(saysSo.hasCaught()).isTrue();
     }
 
-    @Test
-    void aFullNodeThatRestartsIsProvenBeforeItIsNeeded() {
+    /** If the other follower loses entries too, the leader needs the full one, and catches it up for that reason. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFullNodeThatRestartsIsProvenBeforeItIsNeeded(boolean onlyItLosesEntries) {
         controlNodes = 3;
         start(3, 1);
         put("k/", "kept");
@@ -122,6 +126,9 @@ class BenchEvidenceTest extends BenchScript {
         }
         Hold<RaftMessage> early = hold(RaftMessage.class, sent -> sent.getGroup() == 0 && sent.getEntriesCount() > 0);
         restart(List.of(full));
+        if (onlyItLosesEntries) {
+            early.to(full.port());
+        }
         seconds(1);
         early.stopCatching();
         seconds(20);

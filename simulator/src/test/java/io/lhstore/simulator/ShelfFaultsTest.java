@@ -179,6 +179,21 @@ class ShelfFaultsTest extends Script {
         assertASuccessorHasNothing();
     }
 
+    /** Otherwise a backup of a snapshot from before the drop would wait for that lock's lease. */
+    @Test
+    void aSurveySettlesTheDecidedLocksFromBeforeADrop() {
+        start(3, 2);
+        define("c");
+        commitOnlyThePrimary();
+        drop();
+        assertThat(locks()).isPositive();
+
+        survey();
+        seconds(1);
+
+        assertThat(locks()).isZero();
+    }
+
     @Test
     void norIsOneThatIsDefinedBeforeTheDropReturns() {
         start(3, 2);
