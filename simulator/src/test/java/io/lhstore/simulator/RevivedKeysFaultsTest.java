@@ -8,6 +8,7 @@ import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepPlan;
@@ -17,6 +18,8 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -215,9 +218,80 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void soItDoesWhatItHadDoneOfTheOthersToTheColumn(int buckets) {
+        controlNodes = 3;
+        start(3, buckets);
+        String row = keyIn(0, buckets, "site-wide");
+        List<String> columns =
+                IntStream.range(1000, 4000).mapToObj(column -> row + column).toList();
+        List<String> keys = Stream.concat(columns.stream(), KEYS.stream()).toList();
+        store("old", keys);
+        seconds(2);
+        List<Host> doomed = List.copyOf(cluster.hosts().subList(3, 5));
+        Host survivor = cluster.hosts().getLast();
+        survivor.crash();
+        seconds(8);
+        Set<ByteString> deleted = watchDeletions();
+        ByteString first = Recorded.encode(columns.getFirst());
+        Hold<RaftMessage> steps = hold(
+                RaftMessage.class,
+                message -> message.getGroup() == 0 && message.getEntriesCount() > 0 && deleted.contains(first));
+        ClusterJob deletion = submit(task(Action.DELETE));
+        eventually("its first step is done", steps::hasCaught);
+        seconds(1);
+        order(JobOrder.newBuilder().setRound(deletion.getRound()).setAbandon(true));
+        seconds(1);
+        steps.release();
+        stop(deletion);
+        List<String> left = values(keys);
+        assertThat(values(columns)).contains("old", ABSENT);
+        doomed.forEach(Script::restartEmpty);
+        survivor.start();
+        new Rescuer(cluster).recover();
+
+        for (int wait : List.of(0, 20)) {
+            seconds(wait);
+            assertThat(values(keys)).isEqualTo(left);
+        }
+    }
+
     @Test
     void soItDoesThoseThatAreReportedAfterTheOrderToStop() {
         assertAStoppedDeletionsKeysStayGone(true);
+    }
+
+    @KnownIssue("the keys that stayed deleted")
+    void aSurvivorLacksWhatARewindLeftOfADeletion() {
+        loseARewindToBefore(OTHERS);
+        assertThat(values(REWOUND)).containsOnly("old");
+        assertThat(values(OTHERS)).as("the keys that stayed deleted").containsOnly(ABSENT);
+    }
+
+    @Test
+    void aRecoveryDeletesNoKeyThatARewindBroughtBackWithAnEarlierVersion() {
+        loseARewindToBefore(KEYS);
+        assertThat(values(REWOUND)).containsOnly("old");
+    }
+
+    /** The survivor misses a deletion of all keys, and a rewind of all to before those were written. */
+    private void loseARewindToBefore(List<String> written) {
+        controlNodes = 3;
+        start(5, 1);
+        store("old", REWOUND);
+        long before = timestamp();
+        store("old", written);
+        seconds(2);
+        List<Host> doomed = List.of(leader(0), followers(0).getLast());
+        Host survivor = followers(0).getFirst();
+        survivor.crash();
+        end(submit(task(Action.DELETE)));
+        end(submit(task(Action.REWIND).setTo(before)));
+        assertOnlyRewoundKeysLive();
+        doomed.forEach(Script::restartEmpty);
+        survivor.start();
+        new Rescuer(cluster).recover();
     }
 
     @KnownIssue("the deleted keys")

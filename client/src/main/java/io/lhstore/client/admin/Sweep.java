@@ -2,6 +2,7 @@ package io.lhstore.client.admin;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
@@ -109,7 +110,7 @@ public record Sweep(
             String name = wire.getName().matches("[\\w.:/-]*") ? wire.getName() : quoted(wire.getNameBytes());
             String command = switch (wire.getAction()) {
                 case DELETE ->
-                    wire.getBelow() != 0
+                    SweepPlans.isPartial(wire)
                             ? "(what a stopped delete is known to have taken)"
                             : name.isEmpty() ? "delete" : "(what the rule " + name + " had expired)";
                 case REWIND -> "rewind --to " + wire.getTo();

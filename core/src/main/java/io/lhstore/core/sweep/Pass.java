@@ -16,10 +16,13 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.table.SweepPlans;
+import io.lhstore.protocol.table.SweptSpans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepReport;
+import io.lhstore.protocol.wire.SweepTask;
+import io.lhstore.protocol.wire.SweptSpan;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -173,7 +176,21 @@ final class Pass {
                 report.addPartsBuilder().setFirst(part.first).setLast(part.last).setKeys(part.keys);
             }
         }
+        report.clearSwept();
+        if (isStoppedDeletion() && report.getFailure().isEmpty()) {
+            report.addAllSwept(SweptSpans.union(parts.values().stream().map(Part::swept)));
+        }
         return report.build();
+    }
+
+    /** The pass that counts for it goes over keys that it has spared. */
+    private boolean isStoppedDeletion() {
+        SweepTask task = plan.getTask();
+        return plan.getStage() == SweepPlan.Stage.STOPPING
+                && plan.getCountAt() == 0
+                && task.getAction() == SweepTask.Action.DELETE
+                && !task.getDryRun()
+                && !task.getAgain();
     }
 
     private void step() {
@@ -277,6 +294,10 @@ final class Pass {
 
         boolean isDone() {
             return cursor.isEmpty();
+        }
+
+        SweptSpan swept() {
+            return SweptSpans.of(first, isDone() && last != Range.ALL.last() ? Keys.startOf(last + 1) : cursor);
         }
 
         @Override

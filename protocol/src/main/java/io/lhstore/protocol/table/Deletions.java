@@ -26,7 +26,8 @@ public final class Deletions {
     /** The timestamp of a reach that has only the keys of its refills. */
     public static final long ONLY_REFILLS = 1;
 
-    private static final int SPARING_LEVEL = 6;
+    /** From which a deletion can be repeated in part. */
+    public static final int SPARING_LEVEL = 6;
 
     private final List<ClusterJob> jobs;
     private final List<ClusterJob> rewinds;
@@ -89,14 +90,16 @@ public final class Deletions {
                 .filter(deletion -> deletion.getStage() == SweepPlan.Stage.STOPPING
                         || (stopsAll && deletion.getStage() == SweepPlan.Stage.SWEEPING))
                 .map(Deletions::donePart)
-                .filter(part -> part.getTask().getBelow() != 0)
+                .filter(part -> SweepPlans.isPartial(part.getTask()))
                 .flatMap(part -> lessRewinds(part, 0));
     }
 
     /** While it counts, its position moves on over keys that it has spared. */
     private static SweepPlan donePart(SweepPlan deletion) {
         SweepPlan.Builder part = deletion.toBuilder();
-        part.getTaskBuilder().setBelow(deletion.getCountAt() != 0 ? deletion.getStoppedAt() : deletion.getPosition());
+        part.getTaskBuilder()
+                .setBelow(deletion.getCountAt() != 0 ? deletion.getStoppedAt() : deletion.getPosition())
+                .addAllWithin(deletion.getSweptList());
         return part.build();
     }
 

@@ -84,9 +84,16 @@ public final class SweepPlans {
                 && (task.getAction() == SweepTask.Action.REWIND || !RowCounts.includes(key))
                 && (!CombinerQueues.includes(row) || CombinerQueues.includes(task.getRowPrefix()))
                 && KeyKind.of(key) == KeyKind.USER
-                && (task.getBelow() == 0 || Long.compareUnsigned(Keys.position(key), task.getBelow()) < 0)
+                && (!isPartial(task)
+                        || Long.compareUnsigned(Keys.position(key), task.getBelow()) < 0
+                        || SweptSpans.include(task.getWithinList(), key))
                 && (task.getSparedCount() == 0
                         || task.getSparedList().stream().noneMatch(rewind -> takes(rewind, key)));
+    }
+
+    /** Whether it repeats what a stopped deletion had done. */
+    public static boolean isPartial(SweepTask task) {
+        return task.getBelow() != 0 || task.getWithinCount() > 0;
     }
 
     /** Whether some key has the prefixes of both. */

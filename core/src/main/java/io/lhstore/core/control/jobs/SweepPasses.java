@@ -132,7 +132,11 @@ public final class SweepPasses implements JobKind {
         job.clearProgress()
                 .setSweep(SweepPlan.newBuilder()
                         .setWrittenBefore(SweepPlans.countsFromOrder(task) && Timestamps.isValid(ordered) ? ordered : 0)
-                        .setTask(task.toBuilder().clearAgain().clearSpared().clearBelow())
+                        .setTask(task.toBuilder()
+                                .clearAgain()
+                                .clearSpared()
+                                .clearBelow()
+                                .clearWithin())
                         .setRecovery(recovery()));
         boolean rule = SweepPlans.isRule(task);
         long alike = running.stream()
@@ -213,6 +217,9 @@ public final class SweepPasses implements JobKind {
             }
             case SWEEPING -> carryOn(job, watch, fresh);
             case STOPPING, UNRECOGNIZED -> {
+                if (layout.featureLevel() >= Deletions.SPARING_LEVEL) {
+                    watch.tally.recordSwept(job);
+                }
                 if (fresh > plan.getLease()) {
                     windUp(job, watch, fresh);
                 }

@@ -1,18 +1,23 @@
 package io.lhstore.core.control.jobs;
 
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.SweptSpans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.SweepReport;
+import io.lhstore.protocol.wire.SweptSpan;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Adds up the nodes' reports of one pass. It moves on only by a part that begins where it stands. */
 final class SweepTally {
     private final long timestamp;
     private final NavigableMap<Long, SweepReport.Part> ahead = new TreeMap<>(Long::compareUnsigned);
     private final Map<Long, Long> counters = new HashMap<>();
+    private List<SweptSpan> swept;
     private long position;
     private long keysBehind;
     private boolean whole;
@@ -21,6 +26,7 @@ final class SweepTally {
     SweepTally(ClusterJob.Builder job) {
         timestamp = job.getSweep().getTimestamp();
         position = job.getSweep().getPosition();
+        swept = job.getSweep().getSweptList();
         whole = position == Range.ALL.last();
         keysBehind = job.getSweep().getTallied()
                 ? job.getSweep().getKeysBehind()
@@ -33,6 +39,7 @@ final class SweepTally {
         }
         counters.merge(report.getCounter(), report.getKeys(), Math::max);
         failure = failure.isEmpty() ? report.getFailure() : failure;
+        swept = SweptSpans.union(Stream.concat(swept.stream(), report.getSweptList().stream()));
         report.getPartsList().forEach(part -> ahead.putIfAbsent(part.getFirst(), part));
         for (SweepReport.Part part; !whole && (part = ahead.remove(position)) != null; ) {
             keysBehind += part.getKeys();
@@ -40,6 +47,10 @@ final class SweepTally {
             position = part.getLast() + (whole ? 0 : 1);
         }
         ahead.headMap(position).clear();
+    }
+
+    void recordSwept(ClusterJob.Builder job) {
+        job.getSweepBuilder().clearSwept().addAllSwept(swept);
     }
 
     boolean isWhole() {
