@@ -221,6 +221,31 @@ class LimitedClientsTest {
         }
     }
 
+    @Test
+    void norDoesItEndOneThatIsBehindManyOfItsOwn() {
+        new Combiner(admin, "long", 1).define();
+        try (Store owner = sharing("long", "long-owner", false);
+                Store other = sharing("long", "long-other", false)) {
+            Combiner sums = new Combiner(other, "long", 1);
+            for (int i = 0; i < 10; i++) {
+                other.transact(tx -> {
+                    IntStream.range(0, 4500).forEach(_ -> sums.add(tx, Key.of("long-other"), 1));
+                    return true;
+                });
+            }
+            add(owner, new Combiner(owner, "long", 1), Key.of("long-owner"));
+            // One notification then covers all.
+            admin.observers().drop("long");
+            admin.observers().define("long");
+            await().atMost(PATIENCE).until(() -> admin.observers().backlog("long") == 1);
+
+            try (var _ = other.observers().run("long", 1, (_, _) -> {})) {
+                await().atMost(PATIENCE).until(() -> isStuckOrDone("long"));
+            }
+            assertThat(admin.observers().backlog("long")).isOne();
+        }
+    }
+
     @KnownIssue("the owner's total")
     void aTeamsAdditionDoesNotHoldUpAnothersFold() {
         new Combiner(admin, "mixed", 1).define();

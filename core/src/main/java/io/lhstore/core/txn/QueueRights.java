@@ -15,6 +15,7 @@ import io.lhstore.protocol.rights.Rights;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,8 +26,7 @@ final class QueueRights implements LockHook {
     private static final int PAGE_RECORDS = 5000;
     private static final int PAGE_BYTES = 1 << 20;
 
-    /** A long queue takes many folds, and each must not read all of it. A record beyond these can still not be deleted. */
-    private static final int MOST_PAGES = 8;
+    private record Found(boolean any, @Nullable ByteString resume) {}
 
     private final Cells cells;
 
@@ -50,15 +50,31 @@ final class QueueRights implements LockHook {
         } else if (hasRead) {
             return true;
         }
-        cells.readPinned(
-                cell, prewrite, rows -> isRun ? others.areUnder(first, rows) : others.areAt(first, rows), found -> {
-                    if (found) {
-                        refuse(prewrite);
-                    } else {
-                        again.run();
-                    }
-                });
+        search(
+                prewrite,
+                cell,
+                rows -> isRun ? others.under(first, first, rows) : others.at(first, rows),
+                others,
+                again);
         return false;
+    }
+
+    /** Reads a page at a time, so that a long queue holds up no other reads. */
+    private void search(Call prewrite, Cell cell, Function<Rows, Found> read, Search others, Runnable again) {
+        cells.readPinned(cell, prewrite, read, found -> {
+            ByteString resume = found.resume();
+            if (found.any()) {
+                refuse(prewrite);
+            } else if (resume == null
+                    || cell.isWrittenSince(others.snapshot)
+                    || cell.outcomeOf(others.snapshot) != null) {
+                // A conflict ends it early, since the next read's pin would not keep that in memory.
+                again.run();
+            } else {
+                ByteString slot = Notices.subject(cell.key);
+                search(prewrite, cell, rows -> others.under(slot, resume, rows), others, again);
+            }
+        });
     }
 
     private static void refuse(Call prewrite) {
@@ -76,21 +92,14 @@ final class QueueRights implements LockHook {
                     || (version != null && areInValue(version.value));
         }
 
-        boolean areAt(ByteString key, Rows rows) {
+        Found at(ByteString key, Rows rows) {
             Version version = rows.read(key, snapshot);
-            return version != null && areInValue(version.value());
+            return new Found(version != null && areInValue(version.value()), null);
         }
 
-        boolean areUnder(ByteString prefix, Rows rows) {
-            ByteString from = prefix;
-            for (int pages = 0; from != null && pages < MOST_PAGES; pages++) {
-                Rows.Page page = rows.scan(from, prefix, Keys.position(prefix), snapshot, PAGE_RECORDS, PAGE_BYTES);
-                if (page.versions().stream().anyMatch(version -> areInValue(version.value()))) {
-                    return true;
-                }
-                from = page.resume();
-            }
-            return false;
+        Found under(ByteString prefix, ByteString from, Rows rows) {
+            Rows.Page page = rows.scan(from, prefix, Keys.position(prefix), snapshot, PAGE_RECORDS, PAGE_BYTES);
+            return new Found(page.versions().stream().anyMatch(version -> areInValue(version.value())), page.resume());
         }
 
         private boolean areInValue(@Nullable ByteString stored) {
