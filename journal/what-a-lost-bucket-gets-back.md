@@ -25,10 +25,11 @@ A model made these changes. Only the chosen designs were built, and the others l
 
 ## What is left
 
-- **A survivor brings back what an unfinished sweep took in its period in doubt.** A sweep that goes on takes it again, and one that was stopped is [repeated only up to its position](bugs/stopped-deletion-keys-come-back.md). Only the lost replicas knew which keys it took beyond that.
+- **A survivor brings back what an unfinished sweep took in its period in doubt.** A sweep that goes on takes it again, and one that was stopped is [repeated only as far as the nodes reported](bugs/stopped-deletion-keys-come-back.md). Only the lost replicas knew which keys it took beyond that.
   Two histories, in which the sweep did and did not reach a key before its stop, leave the survivor the same. To delete the key loses data in one, and to keep it revives it in the other.
+  To record each step before it is taken would not tell whether it committed, and to record it afterwards leaves the same gap.
   So these deletions are lost like any other write of that period. `RevivedKeysFaultsTest.aSurvivorLacksWhatAStoppedDeletionTook` shows it.
 - So it does with a deletion that no surviving node has heard of, or that it has missed together with 1,024 later jobs.
-- So it does under the prefixes of a rewind that changed some key, and may have undone the sweep. The report says so.
+- So it does under the prefixes of a rewind that changed some key, and may have undone the sweep. The report says so. [An attempt at that](bugs/rewound-deletion-comes-back.md) deleted live keys.
 - A deletion that is stopped while a refill loads spares its keys there, without the refusal.
 - The refusals are made by whoever directs the refill. A node or command of 0.5.0 makes only its own.

@@ -8,8 +8,11 @@
 
 **Fix.** From feature level 6 a recovery hides and repeats it below that position. So it does with a running one that a rebuilt control group stops.
 
-**What is left.** Above the position, [only the lost replicas knew](../what-a-lost-bucket-gets-back.md#what-is-left). The position starts at 0 again if the sweep starts over. The last pass of a dropped rule is not repeated.
+That still brought back a bucket that was half done, and whole ones above the position. But their leaders knew. So while a deletion stops, each node reports what it has done, to the key, and the table keeps that (`SweptSpans`).
 
-**Test.** `RevivedKeysFaultsTest.aStoppedDeletionKeepsTheBucketsThatItHadFinishedAndNoOthers` and the next, and two in `DeletionsTest`. The plants are `recovery-forgets-stopped-deletion` and `recovery-completes-stopped-deletion`.
+**What is left.** Keys come back if no report of them arrived during the stop, as when their leader was lost or had handed over. [No fix exists](../what-a-lost-bucket-gets-back.md#what-is-left) for the last of those.
+The table keeps 256 spans, and 128 bytes of each one's end. All starts at 0 again if the sweep starts over. The last pass of a dropped rule is not repeated.
 
-**Cost.** `SweepTask.below`, and one more pass after a recovery for each such deletion.
+**Test.** `RevivedKeysFaultsTest.aStoppedDeletionKeepsTheBucketsThatItHadFinishedAndNoOthers` and the next two, `SweptSpansTest`, and two in `DeletionsTest`. The plants are `recovery-forgets-stopped-deletion`, `recovery-completes-stopped-deletion`, `stop-forgets-swept-spans` and `stop-takes-counted-for-swept`.
+
+**Cost.** `SweepTask.below` and `within`, `swept` in the plan and the report, a few more changes of the table during a stop, and one more pass after a recovery for each such deletion.

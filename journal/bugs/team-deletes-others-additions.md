@@ -22,4 +22,4 @@
 **Cost.** For limited certificates only: the leader reads a key for each write in a queue, and a fold's records once more. It was not timed. Leaders of 0.5.0 ignore the prefixes.
 
 **What is left.** Teams that share a combiner still share its folds. One that covers two teams' records fails, and loses nothing, until a worker with both teams' rights takes it: `LimitedClientsTest.aTeamsAdditionDoesNotHoldUpAnothersFold`.
-Curing that takes a notification for each team, and so another form of queue. The check of a run ends after 8 MiB or 40,000 records, so a record beyond that can lose its notification, until the combiner is dropped and defined again.
+Curing that takes a notification for each team, and so another form of queue.
