@@ -1,10 +1,14 @@
-# A recovered standby misdates the snapshot that it goes back to (open)
+# A recovered standby misdated the snapshot that it went back to
 
 **Found by** `ArchitectureTest`, which lists the classes that read a time from a timestamp.
 
-**Cause.** [Such a promotion](recovered-standby-has-parts-of-transactions.md) goes back to an earlier snapshot, and only the last one's time is stored. It subtracts the difference of their timestamps,
-which is wrong if the source's timestamps jumped in between, or were ahead.
+**How it showed.** In a unit test, the time was a minute off. It was not tried on real processes.
 
-**Fix.** None yet. Each listed snapshot needs its time. Until then, that test's list has `StandbySnapshots`.
+**Cause.** [Such a promotion](recovered-standby-has-parts-of-transactions.md) goes back to an earlier snapshot, and only the last one's time was stored. It subtracted the difference of their timestamps,
+which is wrong if the source's timestamps jumped in between.
 
-**Test.** `StandbyTimeTest` is expected to fail. It was not tried on real processes.
+**Fix.** The job's record has the time of each listed snapshot. One from before the upgrade was finalized has none, and is dated by its timestamp, as it was then.
+
+**Test.** `StandbyTimeTest`. `StandbySnapshots` is off that list again.
+
+**Cost.** One field. It adds 6 bytes for each listed snapshot to a standby's changes of the table, which is under 1 kB with the default retention time, and 24 kB at most.

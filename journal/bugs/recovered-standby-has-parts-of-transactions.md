@@ -14,6 +14,8 @@
 1. A promotion waits for the recovery's end, and goes back to the last snapshot that all buckets have. A standby keeps a retention time before its last snapshot, and its fence now stands after a recovery.
    `promote --after` is refused, since it promises to lose nothing.
 2. A node's own clean-up stays at the kept snapshot while it has a replica that has not settled. It logs how far it has cleaned up, and a bucket goes by that.
+   A rebuilt bucket gets no other replica until its survivor has settled. A new one could lead without the old versions, and kept the part of the next snapshot.
+3. A promotion that comes first [waits for the recovery](promotion-before-recovery.md).
 
 | also weighed | why not |
 |---|---|
@@ -22,10 +24,11 @@
 | Trust that all nodes have kept the snapshot | Built first. One that gets the replica later has not, and would take each missing version for a deletion. |
 
 **What is left.** If the survivor was behind by more than the retention time, or is behind the kept snapshot of a promotion that others have served, no snapshot is whole. That is [half a transaction](../beyond-any-fix.md#half-a-transaction), and `promote` or `recover` says so.
-That includes a promotion that is given before the recovery, since the sound buckets serve at once. `EarlyPromotionTest` has both orders, and expects that one to fail. The manual says to recover first.
-A bucket also keeps its part of the next snapshot if a new replica takes over before the survivor has taken it back. The observers are those of the later snapshot, and a backfill that ended between the two is not resumed.
+The observers are those of the later snapshot, and a backfill that ended between the two is not resumed.
 
 **Test.** In `StandbyFaultsTest`, `itTakesBackItsPartOfALaterSnapshotThoughCleanUpHasPassedThat` and the two after it, with three plants.
-`itHasWholeTransactionsThoughItsSurvivorLaggedBeyondTheRetentionTime` and the two after it show the three ways to parts of transactions that are left, and are expected to fail.
+`itHasWholeTransactionsThoughItsSurvivorLaggedBeyondTheRetentionTime` and the one after it show the two ways to parts of transactions that are left, and are expected to fail.
+`soItHasThoughTheSurvivorIsSlowToSettle` has the plant `unsettled-survivor-is-repaired`.
 
 **Cost.** Such a promotion drops the commits between the two snapshots from the sound buckets too, and the source's feed may no longer list them. A recovered standby cleans up nothing until it is promoted or abandoned. One field in the log and the checkpoint.
+A survivor that missed the promotion stays the only replica for as long as it takes to settle, and needs room on its own disk for that.

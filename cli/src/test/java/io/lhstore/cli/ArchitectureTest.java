@@ -209,8 +209,6 @@ class ArchitectureTest {
                         "SweepPasses",
                         "RescueCommand",
                         "Losses",
-                        // A known issue: see StandbyTimeTest.
-                        "StandbySnapshots",
                         "RecoveryPlans");
     }
 

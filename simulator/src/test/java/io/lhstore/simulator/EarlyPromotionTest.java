@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.calls.Options;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.cluster.Client;
@@ -33,6 +33,7 @@ class EarlyPromotionTest extends Script {
 
     @BeforeEach
     void loseABucket() {
+        retentionMillis = 10_000;
         start(3, 2);
         standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
         IntStream.range(0, 8).forEach(_ -> standby.add(Member.Role.ANY));
@@ -71,16 +72,19 @@ class EarlyPromotionTest extends Script {
         assertThat(values()).containsOnly("old");
     }
 
-    @KnownIssue("the keys of one transaction")
+    /** The recovery comes long after the retention time. */
+    @Test
     void soHasOneBeforeIt() {
-        sites.beginPromotion();
+        sites.order(JobOrder.newBuilder().setRound(sites.job().getRound()).setPromote(true));
+        seconds(150);
+        String trouble = sites.job().getTrouble();
         Rescuer rescuer = new Rescuer(standby);
         rescuer.recover(lost);
         assertThat(rescuer.rebuilt)
                 .anyMatch(loss -> loss.group() == 0 && loss.sinceMillis() <= Timestamps.millis(commit));
 
-        List<String> values = values();
-        assertThat(values).as("the keys of one transaction").containsOnly(values.getFirst());
+        assertThat(values()).as("the keys of one transaction").containsOnly("old");
+        assertThat(trouble).contains("lhstore recover");
     }
 
     private List<String> values() {

@@ -161,6 +161,26 @@ class StandbyFaultsTest extends Script {
                 .isEqualTo(Response.Code.TOO_OLD);
     }
 
+    @Test
+    void soItDoesForANewOracleThatHasNotShownThatSnapshot() {
+        standby.admin(
+                standby.hosts().getFirst(),
+                AdminRequest.newBuilder()
+                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(60_000)));
+        sites.start();
+        sites.awaitCaughtUp();
+        askStandby(anHourAhead());
+        seconds(70);
+        Request.Builder old = getAt(LOW, status().timestamp());
+        seconds(5);
+        standby.leader(Groups.ORACLE).orElseThrow().kill();
+        seconds(45);
+
+        assertThat(askStandby(old).getCode()).isEqualTo(Response.Code.OK);
+        seconds(45);
+        assertThat(askStandby(old).getCode()).isEqualTo(Response.Code.TOO_OLD);
+    }
+
     private Request.Builder anHourAhead() {
         return Request.newBuilder()
                 .setAdmin(AdminRequest.newBuilder().setAdvanceOracle(timestamp() + Timestamps.ofMillis(3_600_000)));
@@ -524,8 +544,8 @@ class StandbyFaultsTest extends Script {
         assertBothKeysAgree();
     }
 
-    @KnownIssue("the keys of one transaction")
-    void soItHasThoughANewReplicaLeadsBeforeTheSurvivorHasSettled() {
+    @Test
+    void soItHasThoughTheSurvivorIsSlowToSettle() {
         follow();
         long later = copyOnlyTheLowerHalfOf("new");
         Host survivor = standby.host(standby.layout.replicas(0).get(2));
@@ -537,12 +557,12 @@ class StandbyFaultsTest extends Script {
         news.stopCatching();
         survivor.hang(List.of(Lane.READ));
         loseTwoReplicasOf(standby, 0);
-        eventually(
-                "a new replica leads",
-                () -> standby.leader(0).filter(host -> !host.equals(survivor)).isPresent());
+        // Time enough for a new replica to take over, if it may.
+        seconds(120);
         survivor.hang(List.of());
 
-        assertBothKeysAgree();
+        assertThat(valuesAtStandby()).containsOnly("old");
+        eventually("it is repaired", () -> standby.layout.replicas(0).size() == 3);
     }
 
     private void assertBothKeysAgree() {

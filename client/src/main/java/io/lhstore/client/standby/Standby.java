@@ -98,12 +98,21 @@ public final class Standby {
      * source, goes on if the caller dies, and may be repeated.
      *
      * @throws RefusedException if it has no whole snapshot
+     * @throws UnavailableException if a bucket has no leader for the whole timeout. The promotion goes on once it has
      */
     public StandbyStatus promote() {
         long began = System.nanoTime();
-        ClusterJob ended = end(
-                JobOrder.newBuilder().setPromote(true),
-                job -> job.getRestore().getStandby().getServing() && System.nanoTime() - began > SETTLING_NANOS);
+        ClusterJob ended = end(JobOrder.newBuilder().setPromote(true), job -> {
+            long waited = System.nanoTime() - began;
+            StandbyPlan plan = job.getRestore().getStandby();
+            if (plan.getPromoting()
+                    && job.getRestore().getPhase() == RestorePlan.Phase.LOADING
+                    && !job.getTrouble().isEmpty()
+                    && TimeUnit.NANOSECONDS.toMillis(waited) > cluster.timeoutMillis()) {
+                throw new UnavailableException("the promotion has begun, but " + job.getTrouble());
+            }
+            return plan.getServing() && waited > SETTLING_NANOS;
+        });
         if (ended.getState() != ClusterJob.State.DONE && ended.getState() != ClusterJob.State.RUNNING) {
             throw new RefusedException("this standby is " + statusOf(ended));
         }

@@ -15,6 +15,7 @@ import io.lhstore.core.time.Period;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.Directive;
 import io.lhstore.protocol.wire.GroupFact;
@@ -310,6 +311,10 @@ final class Reporter {
 
     private Report report() {
         reports++;
+        if (StandbyPlans.isAboutToOpen(context.layout.jobs())) {
+            // It waits for a new word from every bucket.
+            told.clear();
+        }
         int rotation = Math.max(ROTATION, told.size() / REPEATS_PER_REPORT) | 1;
         Report.Builder report = Report.newBuilder()
                 .setMember(membership.self())

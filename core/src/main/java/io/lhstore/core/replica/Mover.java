@@ -89,10 +89,24 @@ final class Mover {
                 && replica.service() != null
                 && leader.mayReconfigure()
                 && !replicas.absentees.holdsMoves(raft.configuration())
+                && !settlesAlone(replica, placement)
                 && !Generations.isReplaced(placement.getConfigIndex(), raft.configurationIndex())
                 && placement.getVersion() >= raft.configuration().getEpoch()) {
             step(replica, leader, placement);
         }
+    }
+
+    /**
+     * A survivor that missed a standby's promotion first takes back its part of the next snapshot. Other nodes may have
+     * cleaned up past the versions that this takes, so a leader there would have to keep that part.
+     */
+    private boolean settlesAlone(Replica replica, Placement placement) {
+        Machine machine = replica.machine();
+        return machine != null
+                && machine.readsOldVersions()
+                && replica.raft().configuration().getVotersCount() == 1
+                && wanted(placement).size() > 1
+                && context.limitsCleanUp();
     }
 
     /** If it has missed a split, it has the rows of a child that may be staying. */

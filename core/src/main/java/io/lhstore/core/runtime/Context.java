@@ -71,6 +71,11 @@ public final class Context extends PeerContext {
         pin = oldestPinned;
     }
 
+    /** Whether a replica here pins versions that other nodes don't keep for it. */
+    public boolean limitsCleanUp() {
+        return pin.getAsLong() != Long.MAX_VALUE;
+    }
+
     /** For {@code deletions}, 0 stands for the same timestamp. */
     public void raiseSafePoint(long timestamp, long deletions) {
         // A replay goes by the records alone.

@@ -79,6 +79,14 @@ public final class StandbyPlans {
                 && job.getRestore().getStandby().getRecovery() != RecoveryPlans.id(table.recovery());
     }
 
+    /** Whether a promotion has been ordered, and may still have to go back to an earlier snapshot. */
+    public static boolean isAboutToOpen(List<ClusterJob> jobs) {
+        ClusterJob job = running(jobs);
+        return job != null
+                && job.getRestore().getPhase() == RestorePlan.Phase.LOADING
+                && job.getRestore().getStandby().getPromoting();
+    }
+
     public static long commitOf(long snapshot) {
         return snapshot - 1;
     }

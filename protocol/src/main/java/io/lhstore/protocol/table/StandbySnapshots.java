@@ -1,14 +1,14 @@
 package io.lhstore.protocol.table;
 
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.StandbyPlan;
 import io.lhstore.protocol.wire.SweepPlan;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 
 /** The snapshots that a standby has. Its rows can't answer for a timestamp between two, since they lack the commits there. */
@@ -42,14 +42,27 @@ public final class StandbySnapshots {
 
     /** Makes an earlier one the last. Nothing says how far the backfills were then. */
     public static void goBack(StandbyPlan.Builder plan, long earlier) {
-        StandbyPlan.Snapshot.Builder whole = plan.getWholeBuilder();
-        whole.setMillis(Math.max(0, whole.getMillis() - Timestamps.millis(whole.getTimestamp() - earlier)))
+        NavigableMap<Long, Long> times = times(plan);
+        plan.getWholeBuilder()
+                .setMillis(times.getOrDefault(earlier, 0L))
                 .setTimestamp(earlier)
                 .getBackfillsBuilderList()
                 .forEach(SweepPlan.Builder::clearPosition);
-        List<Long> listed =
-                plan.getListedList().stream().filter(any -> any <= earlier).toList();
-        plan.clearListed().addAllListed(listed);
+        list(plan, times.headMap(earlier, true));
+    }
+
+    /** The Unix time of each listed one, or 0 if it was listed without. */
+    private static NavigableMap<Long, Long> times(StandbyPlan.Builder plan) {
+        boolean areDated = plan.getListedMillisCount() == plan.getListedCount();
+        NavigableMap<Long, Long> times = new TreeMap<>();
+        for (int i = 0; i < plan.getListedCount(); i++) {
+            times.put(plan.getListed(i), areDated ? plan.getListedMillis(i) : 0);
+        }
+        return times;
+    }
+
+    private static void list(StandbyPlan.Builder plan, NavigableMap<Long, Long> times) {
+        plan.clearListed().addAllListed(times.keySet()).clearListedMillis().addAllListedMillis(times.values());
     }
 
     /** Those that it has and that are held, in order. */
@@ -85,12 +98,16 @@ public final class StandbySnapshots {
      */
     public static void addWhole(StandbyPlan.Builder plan, long keptFrom, LongPredicate isInUse) {
         long whole = plan.getWhole().getTimestamp();
-        List<Long> listed = new ArrayList<>(plan.getListedList());
-        listed.removeIf(timestamp -> timestamp < keptFrom);
-        if (listed.size() >= MOST) {
-            listed.stream().filter(any -> !isInUse.test(any)).findFirst().ifPresent(listed::remove);
+        NavigableMap<Long, Long> times = times(plan);
+        times.headMap(keptFrom).clear();
+        if (times.size() >= MOST) {
+            times.keySet().stream()
+                    .filter(any -> !isInUse.test(any))
+                    .findFirst()
+                    .ifPresent(times::remove);
         }
-        plan.clearListed().addAllListed(listed).addListed(whole);
+        times.put(whole, plan.getWhole().getMillis());
+        list(plan, times);
         if (plan.getListedFrom() == 0) {
             plan.setListedFrom(whole);
         }

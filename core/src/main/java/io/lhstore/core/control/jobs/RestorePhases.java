@@ -162,8 +162,13 @@ final class RestorePhases implements JobKind {
         if (job.getRestore().hasStandby()) {
             var _ = promote(job);
             List<Long> kept = hearing.oracleShowsNone ? heldSnapshots(job) : List.of();
-            job.getRestoreBuilder().getStandbyBuilder().clearListed().addAllListed(kept);
             job.getRestoreBuilder()
+                    .getStandbyBuilder()
+                    .clearListedMillis()
+                    .clearListed()
+                    .addAllListed(kept);
+            job.clearTrouble()
+                    .getRestoreBuilder()
                     .setTimestamp(
                             StandbyPlans.endOf(job.getRestore().getStandby().getNewest()));
         }
@@ -311,7 +316,7 @@ final class RestorePhases implements JobKind {
                     .clearRanges()
                     .addAllRanges(first);
             if (plan.hasStandby() && plan.getPhase() != Phase.OPENING) {
-                plan.getStandbyBuilder().clearListed();
+                plan.getStandbyBuilder().clearListed().clearListedMillis();
             }
         }
         return null;

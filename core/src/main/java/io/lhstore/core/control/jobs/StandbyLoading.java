@@ -15,8 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The loading phase of a standby's job: it hears how far the buckets are, and ends with a promotion. */
 final class StandbyLoading {
+    private static final String LEADERLESS = "it waits until every bucket has a leader. If `lhstore status` shows one"
+            + " that has lost its majority, bring its nodes back or run `lhstore recover`";
+
     private final Layout layout;
     private final StandbyProgress progress = new StandbyProgress();
+
+    /** The buckets whose leaders have spoken since the promotion was ordered. */
     private final RangeSet heard = new RangeSet();
 
     /** The earliest last snapshot of any bucket, since the standby's own recovery. */
@@ -35,7 +40,9 @@ final class StandbyLoading {
     void hear(int bucket, RestoreStep step, Range range) {
         CopyProgress copy = step.getCopy();
         progress.hear(bucket, copy);
-        heard.add(range);
+        if (StandbyPlans.isAboutToOpen(layout.jobs())) {
+            heard.add(range);
+        }
         if (copy.getWhole() != 0 && StandbyPlans.isRecovered(layout)) {
             earliest = Math.min(earliest, copy.getWhole());
         }
@@ -61,7 +68,7 @@ final class StandbyLoading {
             }
         }
         if (plan.getPromoting() || !plan.getStopped().isEmpty()) {
-            job.clearTrouble();
+            job.setTrouble(plan.getPromoting() && !heard.covers(Range.ALL) ? LEADERLESS : "");
             ClusterJob durable = StandbyPlans.running(layout.jobs());
             if (!released
                     && durable != null
@@ -84,15 +91,18 @@ final class StandbyLoading {
     }
 
     /**
-     * For a promotion: goes back to the last snapshot that a recovery has left in all buckets.
+     * For a promotion: goes back to the last snapshot that a recovery has left in all buckets. A bucket without a
+     * leader may yet need one, and there is no going back once another has served.
      *
      * @param fence as the table's next version has it
      * @return false while that is not known
      */
     boolean findCommonSnapshot(StandbyPlan.Builder plan, long fence) {
-        if (!StandbyPlans.isRecovered(layout)) {
+        if (!heard.covers(Range.ALL)) {
+            return false;
+        } else if (!StandbyPlans.isRecovered(layout)) {
             return true;
-        } else if (RecoveryPlans.isRunning(layout.recovery()) || !heard.covers(Range.ALL)) {
+        } else if (RecoveryPlans.isRunning(layout.recovery())) {
             return false;
         } else if (earliest >= plan.getWhole().getTimestamp()) {
             return true;

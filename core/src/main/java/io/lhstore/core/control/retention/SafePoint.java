@@ -81,11 +81,12 @@ public final class SafePoint {
             safe = fence;
             excuses.roundEnded();
         }
-        // A recovered standby's promotion may have to go back to an earlier snapshot.
+        // After a recovery, a standby's promotion may have to go back to an earlier snapshot.
         if (safe == fence
                 && collectable > fence
                 && now - raisedAt >= roundMillis()
-                && !StandbyPlans.isRecovered(layout)) {
+                && !StandbyPlans.isRecovered(layout)
+                && !StandbyPlans.isAboutToOpen(layout.jobs())) {
             fence = collectable;
             raisedAt = now;
             clean.clear();
