@@ -9,7 +9,7 @@ public final class SteadyClock {
     private long advancedAt;
     private long wall;
 
-    /** How far the others' time has gone on beyond {@link #millis}. */
+    /** How far the others' time has gone on beyond {@link #millis}. A reading that ran ahead and fell back leaves a debt. */
     private long credit;
 
     public SteadyClock(long now) {
@@ -18,10 +18,12 @@ public final class SteadyClock {
 
     /** Takes this node's own time, and the others' time of day or 0 if that is unknown. Returns how much has passed. */
     public long advance(long now, long wallMillis) {
-        credit = Math.min(MOST_CREDIT_MILLIS, credit + (wall == 0 ? 0 : Math.max(0, wallMillis - wall)));
+        credit = wall == 0 || wallMillis == 0
+                ? credit
+                : Math.clamp(credit + wallMillis - wall, -MOST_CREDIT_MILLIS, MOST_CREDIT_MILLIS);
         wall = wallMillis;
-        long passed = wall == 0 ? now - advancedAt : Math.min(now - advancedAt, credit);
-        credit = Math.max(0, credit - passed);
+        long passed = wall == 0 ? now - advancedAt : Math.min(now - advancedAt, Math.max(0, credit));
+        credit -= Math.clamp(credit, 0, passed);
         millis += passed;
         advancedAt = now;
         return passed;
