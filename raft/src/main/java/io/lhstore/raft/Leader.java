@@ -401,7 +401,8 @@ public final class Leader {
             }
             default -> throw new IllegalArgumentException("not for a leader: " + message.getKind());
         }
-        if (isNews && log.configuration().hasBench()) {
+        // A benched replica's first answer may come before its node's first beat, and so end nothing.
+        if ((isNews && log.configuration().hasBench()) || members.isBenched(follower)) {
             stepBench();
         }
     }
