@@ -85,6 +85,7 @@ final class Succession {
         boolean related = theirs.getCluster() == context.lineage().getCluster();
         if (behind) {
             answerJoin(frame);
+            answerStranger(frame);
             greetSender(frame);
         } else if (!related) {
             // It may be ahead, and says so in answer. If it is of another cluster, the member of that id is none the
@@ -125,6 +126,19 @@ final class Succession {
                 .filter(PeerMessage::hasJoin)
                 .forEach(message ->
                         context.outbox.send(message.getJoin().getAddress(), PeerMessage.getDefaultInstance()));
+    }
+
+    /** The old side may have admitted it, and have stopped since. Then only its report says where it is. */
+    private void answerStranger(Frame frame) {
+        frame.getPeerList().stream()
+                .map(message -> message.getReport().getMember())
+                .filter(member -> member.getId() == frame.getFrom() && !isKnown(member))
+                .forEach(member -> context.outbox.send(member.getAddress(), PeerMessage.getDefaultInstance()));
+    }
+
+    private boolean isKnown(Member member) {
+        Member known = context.layout.member(member.getId());
+        return known != null && known.getAddress().equals(member.getAddress());
     }
 
     private void greetSender(Frame frame) {
