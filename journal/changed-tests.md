@@ -488,3 +488,13 @@ The rest follow an interface or add cases. Each deleted script has a successor, 
 | `old-disk-after-recovery-never-fills` | `ReplacedHistoryFaultsTest.theChildsTombstoneDoesNotKeepItsNodeRefilling` |
 
 Two gaps stay. The README's half transactions on a recovered standby have no expected failure of their own. And its line about commits that outlast their timeout on slow disks is gone, though timeouts [still don't grow there](slow-pace.md).
+
+## With the first tick of simulated nodes
+
+A simulated node now ticks before it reads a frame, as a real one does. That shifted every run, and four of 1,456 tests failed. Three had passed by luck, and are unchanged:
+the product was fixed for [a fast clock](bugs/fast-clock-shortens-retention.md), [a bench](bugs/bench-outlasts-return.md) and [a latecomer](bugs/latecomer-outlives-old-side.md).
+
+| test | change | was the old one wrong? | as strict? |
+|---|---|---|---|
+| `OldCopiesTest.aNewDiskThatCrashesAsItJoinsIsNoOldCopy` | It is no longer expected to fail. | No. | The same. |
+| `CoordinatorFaultsTest.readsThatWaitForALockHoldUpNoOtherBehindLargeAnswers` | The node has no room for answers until all reads have come. | Yes: it waited for the simulator's dice to take the room, and did not reach its case on 8 of 20 seeds. | Yes: the same reads and limits. It reaches its case on all 20. |

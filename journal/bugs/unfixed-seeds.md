@@ -32,6 +32,7 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 19921 | d785ebff | The check of losses missed the pages of a recovery's list that only new nodes were sent. |
 | 137877 | 2264f4c9 | A new bucket's first election was a tie. It had no leader to lose. |
 | 36705, 97169 | bebfdbd7 | Beside a lost bucket, a job made three calls that each waited for 30 s. The wait is still 60 s, so that can recur. |
+| 6227 | a12c4880 | An emptied node logged a table from another of its loops before its first tick, and stopped. Its folder so got no id, and was taken for an old copy. A simulated node now ticks before it reads a frame, as a real one does. `OldCopiesTest.aNewDiskThatCrashesAsItJoinsIsNoOldCopy` has the case. |
 | 15916 | d785ebff | The audit of 1,909 buckets outlasted the run's limit on snapshots, 25 times. |
 | 11026 | bebfdbd7 | Probably the same, with 3,662 buckets and a limit of 24 s. Its replay was given up after half an hour. |
 
@@ -39,7 +40,6 @@ These still fail:
 
 | seeds | commit | cause |
 |---|---|---|
-| 6227 | a12c4880 | An emptied node logged a table from another of its loops before its first tick, and stopped. Its folder so got no id, and was taken for an old copy while still empty. A real node ticks before it reads a frame. Doing so in the simulator would change every seed. `OldCopiesTest.aNewDiskThatCrashesAsItJoinsIsNoOldCopy` has the case. |
 | 11026 | a12c4880 | A scan of 4,047 buckets, one after another, was 96% done when the wait of 60 s ended. It needs 70 s. |
 | 5990 | a12c4880 | With a `backlog-bytes` of 1,553 and one snapshot at a time, an old disk took about 150 s to catch up on 262 buckets. The moves that followed were still advancing when the wait of 222 s ended. Given 242 s, the seed passes. Why the refill was so slow was not traced. |
 

@@ -363,12 +363,15 @@ class CoordinatorFaultsTest extends Script {
 
         List<CompletableFuture<Response>> free = new ArrayList<>();
         long held = counter("answers_held");
+        Runnable makeRoom = host.fillRoomForAnswers();
         IntStream.range(0, 60).forEach(i -> free.add(ask(host, read(start, "large/"))));
         until("large answers wait for room", () -> counter("answers_held") > held + 20);
         List<CompletableFuture<Response>> waiting = IntStream.range(0, 20)
                 .mapToObj(i -> ask(host, read(start, PRIMARY)))
                 .toList();
         free.add(ask(host, read(start, "free/")));
+        world.run(MILLI);
+        makeRoom.run();
         seconds(3);
 
         assertThat(waiting).noneMatch(CompletableFuture::isDone);

@@ -368,8 +368,8 @@ class OldCopiesTest extends Script {
         speedUp.run();
     }
 
-    /** A real node ticks before it reads a frame. A simulated one may log a table first, and its folder then has no id. */
-    @KnownIssue("new disks taken for old copies")
+    /** A node must tick before it reads a frame. If it logged a table first, its folder would have no id. */
+    @Test
     void aNewDiskThatCrashesAsItJoinsIsNoOldCopy() {
         settings = settings.with(Setting.TICK_MILLIS, 50);
         loopsEach = 3;

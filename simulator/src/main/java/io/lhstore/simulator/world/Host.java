@@ -59,6 +59,7 @@ public final class Host implements Wires.Endpoint {
     private boolean wanted;
     private boolean twinned;
     private boolean destroyed;
+    private boolean lacksRoom;
     /** Only the process has ended, so the machine refuses what is sent to it. */
     private boolean refusing;
 
@@ -129,6 +130,12 @@ public final class Host implements Wires.Endpoint {
         Hardware sound = hardware;
         hardware = new Hardware(sound.log(), sound.write(), Latency.steady(micros), sound.bulk(), sound.loop());
         return () -> hardware = sound;
+    }
+
+    /** As if clients took none of their answers. Returns the repair. */
+    public Runnable fillRoomForAnswers() {
+        lacksRoom = true;
+        return () -> lacksRoom = false;
     }
 
     /** Runs input on the running node's thread, unless that has ended by then. */
@@ -478,9 +485,10 @@ public final class Host implements Wires.Endpoint {
                     new Environment(this, lanes, disk.log(), disk.rows(), new MemorySpill(), dice.split()));
             node.surroundWith(surroundings);
             node.coordinateWith(EngineCoordinator::new);
-            loop.tickEvery(
-                    settings.get(Setting.TICK_MILLIS) * World.MILLI,
-                    () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis())));
+            Runnable tick = () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis()));
+            // A real node also ticks before it reads a frame.
+            loop.submit(tick);
+            loop.tickEvery(settings.get(Setting.TICK_MILLIS) * World.MILLI, tick);
         }
 
         private void flush() {
@@ -514,7 +522,7 @@ public final class Host implements Wires.Endpoint {
         /** Now and then there is none, so that large answers are held back and their requests served again. */
         @Override
         public long room() {
-            return dice.chance(0.05) ? 0 : Long.MAX_VALUE;
+            return lacksRoom || dice.chance(0.05) ? 0 : Long.MAX_VALUE;
         }
 
         /** Later loops are shorter of cores. */
