@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.ThrowingConsumer;
@@ -123,6 +124,28 @@ class FailingDeviceTest {
             }
             assertThat(node.rows.holes().list()).isEmpty();
         }),
+        WITH_NO_PARITY_THE_DAILY_CHECK_STOPS_THE_NODE_AND_KEEPS_THE_TABLE(node -> {
+            node.write(SMALL);
+            node.restart();
+            node.assertStopsAndKeepsItsTable(() -> {
+                for (long minute = 1; minute < 2000; minute++) {
+                    node.rows.scrub(minute * 60_000, 60_000);
+                    node.rows.erase(minute * 60_000, 60_000);
+                    Thread.sleep(5);
+                }
+            });
+        }),
+        AND_SO_DOES_A_COMPACTION(node -> {
+            node.write(SMALL);
+            List<Version> first = node.newest;
+            node.assertStopsAndKeepsItsTable(() -> {
+                for (int round = 0; round < 100; round++) {
+                    node.write(SMALL);
+                    Thread.sleep(round < 10 ? 0 : 500);
+                }
+            });
+            assertThat(first).allMatch(old -> old.equals(node.rows.read(old.key(), old.commit() + 1)));
+        }),
         SMALL_FILES_AND_THE_UNUSED_LOG_COST_NOTHING(node -> {
             node.write(SMALL);
             node.restart().guardTables();
@@ -153,6 +176,11 @@ class FailingDeviceTest {
             assertThat(node.refused()).isEmpty();
         }),
         NOR_DOES_ONE_IN_THE_LOG_OR_TWO_IN_A_CHECKPOINT(node -> {
+            spoil(node.largest(".segment"), 0);
+            node.restart();
+            assertThat(Files.readAllBytes(node.largest(".segment")))
+                    .as("it is readable again")
+                    .isNotEmpty();
             spoil(node.largest(".segment"), 0);
             for (int bytes : List.of(100_000, 5 << 20)) {
                 byte[] checkpoint = new byte[bytes];
@@ -401,6 +429,19 @@ class FailingDeviceTest {
                 rows.erase(millis, 60_000);
                 Thread.sleep(5);
             }
+        }
+
+        void assertStopsAndKeepsItsTable(ThrowingCallable work) throws IOException {
+            Path table = largest(".sst");
+            byte[] sound = Files.readAllBytes(table);
+            Path sector = switchOn("sector", table.getFileName().toString());
+            assertThatThrownBy(work).hasMessageContaining("can't be read or rebuilt");
+            folder.close();
+            Files.delete(sector);
+            assertThat(table).hasBinaryContent(sound);
+            restart();
+            assertThat(rows.holes().list()).isEmpty();
+            assertThat(drain(rows.export(Range.ALL))).hasSizeGreaterThanOrEqualTo(KEYS);
         }
 
         Path failBetweenADeadAndALiveValue() throws IOException {

@@ -215,6 +215,27 @@ class SpoiledFilesTest {
         assertThat(folder.reopen(path).rows().sequence()).isEqualTo(99);
     }
 
+    @ParameterizedTest(name = "its copy too: {0}")
+    @ValueSource(booleans = {false, true})
+    void aManifestThatIsDeletedUnderARunningNodeReturnsWhole(boolean withItsCopy) throws IOException {
+        Disk.deleteTree(path.resolve("current"));
+        DataFolder open = folder.reopen(path);
+        Path manifest = manifest();
+        Files.delete(manifest);
+        if (withItsCopy) {
+            Files.delete(copyOf(manifest));
+        }
+        open.rows().write(99, List.of(row(99)));
+        open.rows().flush();
+        byte[] atTheCrash = Files.readAllBytes(copyOf(manifest));
+        // Unlike a crash, a closing writes a new manifest.
+        folder.close();
+        Files.delete(manifest());
+        Files.writeString(manifest.resolveSibling("CURRENT"), manifest.getFileName() + "\n");
+        Files.write(copyOf(manifest), atTheCrash);
+        assertThat(folder.reopen(path).rows().sequence()).isEqualTo(99);
+    }
+
     private static Path copyOf(Path manifest) {
         return Path.of(manifest.toString().replace("MANIFEST", "COPY"));
     }

@@ -81,11 +81,16 @@ public record LogFrame(long sequence, int length, int checksum, Layout layout) {
         out.flush();
         LogFrame frame = new LogFrame(
                 batch.getSequence(), length, Parity.checksum(buffer.slice(PAYLOAD_AT, length)), Layout.BLOCK_PARITY);
-        byte[] parity = Parity.of(frame.blocksWithOnlyPayload(buffer), BLOCK);
-        buffer.put(0, parity).put(BLOCK + HEADER_BYTES, parity, 0, HEADER_BYTES);
-        frame.putHeader(salt, buffer);
-        frame.putHeader(secondSalt(salt), buffer.slice(BLOCK, HEADER_BYTES));
+        frame.putHeadersAndParity(salt, buffer);
         return frame.bytes();
+    }
+
+    /** For a frame with a block's parity, whose payload is in the buffer. */
+    void putHeadersAndParity(long salt, ByteBuffer buffer) {
+        byte[] parity = Parity.of(blocksWithOnlyPayload(buffer), BLOCK);
+        buffer.put(0, parity).put(BLOCK + HEADER_BYTES, parity, 0, HEADER_BYTES);
+        putHeader(salt, buffer);
+        putHeader(secondSalt(salt), buffer.slice(BLOCK, HEADER_BYTES));
     }
 
     void putHeader(long salt, ByteBuffer buffer) {

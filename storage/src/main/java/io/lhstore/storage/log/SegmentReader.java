@@ -1,22 +1,32 @@
 package io.lhstore.storage.log;
 
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.storage.os.BadSectors;
+import io.lhstore.storage.parity.Parity;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Reads the frames of one segment file, trusting none of its bytes. */
 final class SegmentReader implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
+
     /** A longer one is read off the heap. */
     private static final int LONG_BATCH_BYTES = 16 << 20;
 
@@ -24,6 +34,7 @@ final class SegmentReader implements AutoCloseable {
     private final FileChannel channel;
     private final long salt;
     private final LongConsumer lostPage;
+    private final Set<Long> lost = new HashSet<>();
 
     SegmentReader(Path file, long salt) throws IOException {
         this(file, salt, _ -> {});
@@ -31,7 +42,10 @@ final class SegmentReader implements AutoCloseable {
 
     /** @param unreadable gets the file whenever zeros stand for a lost page of it */
     SegmentReader(Path file, long salt, Consumer<Path> unreadable) throws IOException {
-        lostPage = _ -> unreadable.accept(file);
+        lostPage = page -> {
+            lost.add(page);
+            unreadable.accept(file);
+        };
         this.file = file;
         this.channel = FileChannel.open(file);
         this.salt = salt;
@@ -48,30 +62,77 @@ final class SegmentReader implements AutoCloseable {
 
     @Nullable
     LogBatch batchAt(long offset, LogFrame frame) throws IOException {
-        LogBatch batch = decode(offset, frame);
-        if (batch != null && batch.getSequence() != frame.sequence()) {
-            throw new DamagedException(
-                    file.toString(), "has a batch " + frame.sequence() + " that calls itself " + batch.getSequence());
-        }
-        return batch;
-    }
-
-    private @Nullable LogBatch decode(long at, LogFrame frame) throws IOException {
-        if (frame.length() <= LONG_BATCH_BYTES) {
-            return frame.decode(read(at, frame.bytes()));
-        }
-        try (Arena arena = Arena.ofConfined()) {
-            long length = Math.clamp(channel.size() - at, 0, frame.bytes());
-            return frame.decode(
-                    BadSectors.read(file, channel, at, arena.allocate(length).asByteBuffer(), lostPage));
-        }
+        return batchAt(offset, frame, false);
     }
 
     /** Null unless the frame there is readable and has this sequence. */
     @Nullable
     LogBatch batchAt(long offset, long sequence) throws IOException {
+        return batchAt(offset, sequence, false);
+    }
+
+    /** The same, and the frame's bad blocks are written anew, so that damage does not add up. */
+    @Nullable
+    LogBatch mendBatchAt(long offset, long sequence) throws IOException {
+        return batchAt(offset, sequence, true);
+    }
+
+    private @Nullable LogBatch batchAt(long offset, long sequence, boolean mends) throws IOException {
         LogFrame frame = frameAt(offset);
-        return frame == null || frame.sequence() != sequence ? null : batchAt(offset, frame);
+        return frame == null || frame.sequence() != sequence ? null : batchAt(offset, frame, mends);
+    }
+
+    private @Nullable LogBatch batchAt(long offset, LogFrame frame, boolean mends) throws IOException {
+        try (Arena arena = Arena.ofConfined()) {
+            int length = Math.clamp(channel.size() - offset, 0, frame.bytes());
+            ByteBuffer bytes = frame.length() <= LONG_BATCH_BYTES
+                    ? ByteBuffer.allocate(length)
+                    : arena.allocate(length).asByteBuffer();
+            BadSectors.read(file, channel, offset, bytes, lostPage);
+            int[] found = checksumsOfBlocks(bytes);
+            LogBatch batch = frame.decode(bytes);
+            if (batch != null && batch.getSequence() != frame.sequence()) {
+                throw new DamagedException(
+                        file.toString(),
+                        "has a batch " + frame.sequence() + " that calls itself " + batch.getSequence());
+            }
+            if (batch != null && mends && frame.layout() == LogFrame.Layout.BLOCK_PARITY) {
+                frame.putHeadersAndParity(salt, bytes);
+                writeBack(offset, bytes, found);
+            }
+            return batch;
+        }
+    }
+
+    /** A write can tear, so no sound block is written, and the payload is whole before the parity is touched. */
+    private void writeBack(long offset, ByteBuffer frame, int[] found) {
+        int[] right = checksumsOfBlocks(frame);
+        for (int i = right.length - 1; i >= 0; i--) {
+            long at = offset + (long) i * LogFrame.BLOCK;
+            if (right[i] != found[i] || lost.contains(at)) {
+                try (FileChannel out = FileChannel.open(file, WRITE)) {
+                    byte[] block = ByteBuffer.allocate(LogFrame.BLOCK)
+                            .put(block(frame, i))
+                            .array();
+                    BadSectors.replace(file, out, at, block);
+                    out.force(false);
+                } catch (IOException e) {
+                    LOG.warn("{} stays damaged after byte {}: {}", file, at, e.getMessage());
+                    return;
+                }
+            }
+        }
+    }
+
+    private static int[] checksumsOfBlocks(ByteBuffer frame) {
+        return IntStream.range(0, Math.ceilDiv(frame.limit(), LogFrame.BLOCK))
+                .map(i -> Parity.checksum(block(frame, i)))
+                .toArray();
+    }
+
+    private static ByteBuffer block(ByteBuffer frame, int index) {
+        int at = index * LogFrame.BLOCK;
+        return frame.slice(at, Math.min(LogFrame.BLOCK, frame.limit() - at));
     }
 
     /** Where the first header with this sequence is. */

@@ -48,6 +48,9 @@ final class ManifestCopy extends AbstractEventListener {
     private long copied;
     private long length;
 
+    /** It stays open, since RocksDB goes on writing to a manifest that somebody has deleted. */
+    private @Nullable FileChannel manifest;
+
     ManifestCopy(Path folder) {
         super(EnabledEventCallback.ON_COMPACTION_COMPLETED);
         this.folder = folder;
@@ -75,20 +78,41 @@ final class ManifestCopy extends AbstractEventListener {
         try {
             String named = Manifest.name(folder);
             String current = named.matches(Manifest.NAMES) || name.isEmpty() ? named : name;
-            try (FileChannel manifest = FileChannel.open(folder.resolve(current))) {
-                if (!current.equals(name)) {
-                    deleteAllBut(folder, "");
-                    name = current;
-                    copied = 0;
-                    length = 0;
-                }
-                if (manifest.size() > copied) {
-                    append(manifest, manifest.size());
-                }
+            if (manifest == null || !manifest.isOpen() || !current.equals(name)) {
+                release();
+                manifest = FileChannel.open(folder.resolve(current));
+            }
+            if (!current.equals(name) || isCut()) {
+                deleteAllBut(folder, "");
+                name = current;
+                copied = 0;
+                length = 0;
+            }
+            if (manifest.size() > copied) {
+                append(manifest, manifest.size());
             }
         } catch (IOException | InvalidPathException e) {
             // As on a full disk. A failure that matters also fails writes.
             LOG.debug("The manifest's copy is put off", e);
+        }
+    }
+
+    private boolean isCut() throws IOException {
+        Path copy = copyOf(folder, name);
+        return length > (Disk.exists(copy) ? Files.size(copy) : 0);
+    }
+
+    @Override
+    public void close() {
+        release();
+        super.close();
+    }
+
+    private synchronized void release() {
+        try (FileChannel _ = manifest) {
+            manifest = null;
+        } catch (IOException e) {
+            LOG.debug("The manifest was only read", e);
         }
     }
 

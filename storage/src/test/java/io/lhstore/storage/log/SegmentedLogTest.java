@@ -375,6 +375,19 @@ class SegmentedLogTest extends LogContract {
     }
 
     @Test
+    void aBatchMayLoseAnotherBlockAfterEachStart() throws IOException {
+        List<LogBatch> batches = batches(1, 3, 30_000);
+        started(batches);
+        Place place = places().get(1);
+        byte[] noise = new byte[LogFrame.BLOCK];
+        new Random(1).nextBytes(noise);
+        for (int at = 0; at < place.frame.span(); at += LogFrame.BLOCK) {
+            FaultyDisk.overwrite(place.file, place.offset + at, noise);
+            assertThat(replay(restart(), 0).equals(batches)).as("at %d", at).isTrue();
+        }
+    }
+
+    @Test
     void aFrameOfFormat5IsRepairedAndFollowedByNewOnes() throws IOException {
         ByteBuffer payload = ByteBuffer.wrap(batch(1, 2000).toByteArray());
         ByteBuffer frame = ByteBuffer.allocate(LogFrame.BLOCK).position(LogFrame.HEADER_BYTES);
