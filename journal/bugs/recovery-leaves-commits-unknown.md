@@ -10,9 +10,8 @@ and Java's `Commit.decide` takes the `Voided` answer as unknown.
 
 **Fix.** A generation says whether its recovery kept the oracle. If so, both clients ask the primary in the new generation.
 
-**What is left.** Two oracles can give one start to two transactions with the same primary. So after a rebuilt oracle the commit stays unknown, which is never wrong.
-By reasoning, `store.outcome` can then answer for the other transaction. Nobody has reproduced that.
+Two oracles can give one start to two transactions, so after a rebuilt oracle the commit stayed unknown at first. From feature level 6 on, [the primary refuses such a start](handle-names-another-transaction.md), and clients ask after any recovery.
 
-**Test.** `GenerationFaultsTest.aCommitInFlightOnASoundBucketLearnsItsOutcome`, and Python's `test_a_commit_in_flight_outlasts_a_recovery_that_keeps_the_oracle`. `soItDoesThoughTheOracleIsRebuilt` is expected to fail.
+**Test.** `GenerationFaultsTest.aCommitInFlightOnASoundBucketLearnsItsOutcome`, `RecoveredOutcomeFaultsTest.aCommitInFlightOnASoundBucketLearnsItsOutcomeThoughTheOracleIsRebuilt`, and Python's `test_a_commit_in_flight_outlasts_a_recovery`.
 
 **Cost.** A commit whose primary's bucket is lost waits for its rebuilding, within its timeout, before it ends as unknown.

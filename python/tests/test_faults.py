@@ -31,6 +31,8 @@ class Relay:
         self.keeps_oracle = False
         self.recovers_at_cut = False
         self.level = None
+        self.first_generation = None
+        self.asked_generations = set()
 
     async def serve(self, reader, writer):
         host, port = self.node.split(":")
@@ -49,6 +51,8 @@ class Relay:
             if frame.cluster == self.generation:
                 frame.cluster = 0
             for one in frame.requests:
+                if one.coordinate.HasField("outcome"):
+                    self.asked_generations.add(one.coordinate.outcome.generation)
                 if self.cut and one.coordinate.HasField("commit"):
                     lost.add(one.id)
                     if self.cut == "before":
@@ -57,6 +61,7 @@ class Relay:
 
         def answer(frame):
             frame.cluster_level = self.level or frame.cluster_level
+            self.first_generation = self.first_generation or frame.cluster
             if self.generation:
                 if self.descends:
                     frame.lineage.generations.add(id=self.generation, parent=frame.cluster)
@@ -137,14 +142,17 @@ def test_an_unknown_outcome_is_not_rerun_and_is_settled_for_good(through_relay, 
     through_relay(test)
 
 
-@pytest.mark.parametrize("keeps_oracle", [True, False])
+@pytest.mark.parametrize(("keeps_oracle", "level"), [(True, 5), (False, 5), (False, 6)])
 @pytest.mark.parametrize("cut", ["before", "after"])
-def test_a_commit_in_flight_outlasts_a_recovery_that_keeps_the_oracle(through_relay, row, cut, keeps_oracle):
+def test_a_commit_in_flight_outlasts_a_recovery(through_relay, row, cut, keeps_oracle, level):
     async def test(relay, store):
         relay.cut, relay.recovers_at_cut, relay.keeps_oracle = cut, True, keeps_oracle
-        with contextlib.nullcontext() if keeps_oracle else pytest.raises(lhstore.UnknownOutcomeError):
+        relay.level = store._cluster.level = level
+        with contextlib.nullcontext() if keeps_oracle or level == 6 else pytest.raises(lhstore.UnknownOutcomeError):
             await store.transact(adder(row, []))
             assert await store.transact(lambda tx: tx.get(row)) == b"1"
+        assert relay.asked_generations <= {relay.first_generation}
+        assert relay.asked_generations or not (keeps_oracle or level == 6)
 
     through_relay(test)
 

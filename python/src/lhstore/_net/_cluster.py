@@ -23,6 +23,8 @@ _SPREAD_SECONDS = 60.0
 #: A second connection must open on a link that is full.
 _ASIDE_SECONDS = 5.0
 _NEWEST_LEVEL = 5
+#: From this level on, every primary refuses a start that a rebuilt oracle may have repeated.
+_REPEATED_STARTS_LEVEL = 6
 #: How many names are looked up at once, in case the first is slow to be found.
 _NAMES_AHEAD = 4
 _LONGEST_MILLIS = 600_000
@@ -236,8 +238,8 @@ class Cluster:
             cause = UnavailableError("this process ran out of memory")
         if not self.closed:
             with contextlib.suppress(Error, MemoryError):
-                generation = self.generation if handle.generation in self._same_oracle else handle.generation
-                response = await self.outcome(handle, generation, deadline)
+                is_safe = self.level >= _REPEATED_STARTS_LEVEL or handle.generation in self._same_oracle
+                response = await self.outcome(handle, self.generation if is_safe else handle.generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
                     response.detail, response.reason = str(cause), cause.reason or ""
                     return response
@@ -245,7 +247,11 @@ class Cluster:
         raise _because(unknown, cause.reason) from cause
 
     async def outcome(self, handle: Handle, generation: int | None, deadline: float) -> Message:
-        question = {"primary": {"encoded": handle.encoded_primary}, "commit_above": handle.commit_above}
+        question = {
+            "primary": {"encoded": handle.encoded_primary},
+            "commit_above": handle.commit_above,
+            "generation": handle.generation,
+        }
         request = Request(timestamp=handle.start, coordinate={"outcome": question})
         return await self.call(request, generation, deadline)
 

@@ -10,7 +10,6 @@ import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -273,15 +272,6 @@ class GenerationFaultsTest extends Script {
     @ParameterizedTest(name = "the oracle is kept: {0}")
     @ValueSource(booleans = {true, false})
     void aCommitInFlightOnASoundBucketLearnsItsOutcome(boolean keepsOracle) {
-        assertThat(endsAsUnknown(keepsOracle)).isEqualTo(!keepsOracle);
-    }
-
-    @KnownIssue("whether the outcome is unknown")
-    void soItDoesThoughTheOracleIsRebuilt() {
-        assertThat(endsAsUnknown(false)).as("whether the outcome is unknown").isFalse();
-    }
-
-    private boolean endsAsUnknown(boolean keepsOracle) {
         start(3, 1);
         Recorded writer = begin(someone);
         writer.write("k/", "new");
@@ -295,7 +285,9 @@ class GenerationFaultsTest extends Script {
         decision.release();
         until("the commit ends", commit::isDone);
 
-        return catchThrowable(() -> await(commit)) instanceof CommitUnknownException;
+        assertThat(catchThrowable(() -> await(commit)) instanceof CommitUnknownException)
+                .as("whether the outcome is unknown")
+                .isFalse();
     }
 
     @Test

@@ -1,14 +1,16 @@
 package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.lhstore.checker.History;
 import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.admin.Casualty;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
@@ -17,9 +19,14 @@ import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients and the report say of the transactions that a lost bucket had a part in. */
 class RecoveredOutcomeFaultsTest extends Script {
@@ -111,7 +118,7 @@ class RecoveredOutcomeFaultsTest extends Script {
         assertThat(locks()).isZero();
     }
 
-    @KnownIssue("whether the lost transaction committed")
+    @Test
     void aHandleDoesNotNameALaterTransactionThatARebuiltOracleGaveTheSameStart() {
         start(3, 1);
         survivor = followers(0).getFirst();
@@ -142,9 +149,62 @@ class RecoveredOutcomeFaultsTest extends Script {
         assertThat(send(prewrite("k/", again, "k/", "another")).getCode()).isEqualTo(Code.OK);
         assertThat(send(commit("k/", again, timestamp())).getCode()).isEqualTo(Code.OK);
 
-        assertThat(await(on(someone, () -> someone.engine.outcome(handle))).committed())
-                .as("whether the lost transaction committed")
-                .isFalse();
+        assertThatThrownBy(() -> await(on(someone, () -> someone.engine.outcome(handle))))
+                .isInstanceOf(SnapshotTooOldException.class)
+                .hasMessageContaining("only lost nodes");
+    }
+
+    @ParameterizedTest(name = "its decision has arrived: {0}")
+    @ValueSource(booleans = {true, false})
+    void aCommitInFlightOnASoundBucketLearnsItsOutcomeThoughTheOracleIsRebuilt(boolean arrived) {
+        controlNodes = 3;
+        start(6, 1);
+        List<Host> lost = followers(Groups.ORACLE);
+        List<Integer> ids = lost.stream().map(this::id).toList();
+        Client owner = new Client(cluster, history, "owner", impatient(120_000));
+        Recorded writer = begin(owner);
+        writer.write("k/", "new");
+        Hold<Request> decision = hold(Request.class, Request::hasCommit);
+        CompletableFuture<Long> commit = on(owner, writer::commit);
+        until("the decision is on its way", decision::hasCaught);
+        Runnable reconnect = isolate(owner.port);
+        if (arrived) {
+            decision.release();
+        }
+        lost.forEach(Host::destroy);
+        ids.forEach(_ -> cluster.add(Member.Role.CONTROL));
+        new Rescuer(cluster).recover(ids);
+        decision.stopCatching();
+        assertThat(commit).isNotDone();
+        reconnect.run();
+
+        if (arrived) {
+            assertThat(await(commit)).isPositive();
+        } else {
+            assertThatThrownBy(() -> await(commit)).isInstanceOf(SnapshotTooOldException.class);
+        }
+        assertThat(get("k/")).isEqualTo(arrived ? "new" : null);
+    }
+
+    @Test
+    void aHandleThatIsMadeAfterARecoveryNamesTheGenerationOfItsStart() {
+        start(3, 1);
+        long generation = cluster.layout.parameters().getCluster();
+        List<Host> lost = followers(0);
+        List<Integer> ids = lost.stream().map(this::id).toList();
+        Client owner = new Client(cluster, new History(), "owner", impatient(120_000));
+        Hold<Request> decision = hold(Request.class, Request::hasCommit);
+        CompletableFuture<Long> commit = on(owner, begin(owner).write("k/", "new")::commit);
+        until("the decision is on its way", decision::hasCaught);
+        lost.forEach(Host::destroy);
+        ids.forEach(_ -> cluster.add(Member.Role.ANY));
+        new Rescuer(cluster).recover(ids);
+        decision.stopCatching();
+
+        String handle = catchThrowableOfType(CommitUnknownException.class, () -> await(commit))
+                .handle();
+        assertThat(ByteBuffer.wrap(Base64.getUrlDecoder().decode(handle)).getLong(1 + Integer.BYTES))
+                .isEqualTo(generation);
     }
 
     private void advanceOracle(long timestamp) {

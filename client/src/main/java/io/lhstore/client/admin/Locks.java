@@ -57,7 +57,7 @@ record Locks(Cluster cluster, Driver driver) {
                     survey.late().get(0).getAddress() + " does not answer, and may have its locks");
         }
         Optional<Outcome> outcome = primary.map(key -> Engine.outcomeOf(
-                Driver.join(driver.call(null, Commit.settling(key, start, 0).build(), driver.timeoutMillis()))));
+                Driver.join(driver.call(null, Commit.settling(key, start, 0, 0).build(), driver.timeoutMillis()))));
         for (int look = 0;
                 look < CLEARING_LOOKS && primaryOf(start, search(start)).isPresent();
                 look++) {

@@ -76,6 +76,9 @@ public final class Commit {
     /** A timestamp that was issued just before it began, or 0. */
     long commitAbove;
 
+    /** The one that issued its start. 0 in a coordinator, whose client believes no answer from a later one. */
+    long generation;
+
     /** No key that is locked so far was read at a higher snapshot. */
     private long highestRead;
 
@@ -117,11 +120,12 @@ public final class Commit {
     }
 
     /** Asks the primary for the outcome, and rolls the transaction back if there is none yet. */
-    public static Request.Builder settling(ByteString primary, long start, long commitAbove) {
+    public static Request.Builder settling(ByteString primary, long start, long commitAbove, long generation) {
         return Calls.request(primary, start)
                 .setCheck(Request.Check.newBuilder()
                         .setAbort(Request.Check.Abort.ALWAYS)
-                        .setCommitAbove(commitAbove));
+                        .setCommitAbove(commitAbove)
+                        .setGeneration(generation));
     }
 
     /** Unless one is named, a contended key, since the primary is unlocked first. Otherwise the shortest, since every lock names it. */
@@ -153,7 +157,7 @@ public final class Commit {
     }
 
     Handle handle() {
-        return new Handle(engine.calls.cluster(), start, commitAbove, key(0));
+        return new Handle(generation, start, commitAbove, key(0));
     }
 
     /** Call before it runs. */
@@ -414,7 +418,6 @@ public final class Commit {
     }
 
     private void decide(long timestamp, long grant) {
-        long generation = shared ? 0 : engine.calls.cluster();
         Request.Commit.Builder decision = Request.Commit.newBuilder().setCommit(timestamp);
         if (grant != 0) {
             decision.setSpare(timestamp + 1).setGrant(grant);
@@ -430,23 +433,23 @@ public final class Commit {
                                     writes.size(),
                                     new ConflictException(
                                             "rolled back: its locks had expired, or somebody has aborted it"));
-                        default -> askAfterRecovery(generation, Engine.failure(response));
+                        default -> askAfterRecovery(Engine.failure(response));
                     }
                 },
                 this::unknown);
     }
 
-    private void askAfterRecovery(long generation, StoreException failure) {
-        if (!engine.hasKeptOracleOf(generation)) {
+    private void askAfterRecovery(StoreException failure) {
+        if (!engine.canSettleEnded(generation)) {
             unknown(failure);
             return;
         }
         engine.calls.start(
-                settling(key(0), start, commitAbove),
+                settling(key(0), start, commitAbove, generation),
                 deadline,
                 verdict -> {
                     // Another recovery may have begun meanwhile.
-                    switch (engine.hasKeptOracleOf(generation) ? verdict.getCode() : Response.Code.TOO_OLD) {
+                    switch (engine.canSettleEnded(generation) ? verdict.getCode() : Response.Code.TOO_OLD) {
                         case OK -> succeed(verdict.getTimestamp());
                         case ROLLED_BACK -> fail(failure);
                         default -> unknown(failure);
@@ -485,7 +488,7 @@ public final class Commit {
             return;
         }
         engine.calls.start(
-                settling(key(0), start, commitAbove),
+                settling(key(0), start, commitAbove, generation),
                 Math.max(deadline, engine.timers.now() + VERDICT_MILLIS),
                 verdict -> {
                     switch (verdict.getCode()) {

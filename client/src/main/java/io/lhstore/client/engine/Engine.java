@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * {@link #flush}, all on one thread. Futures complete on that thread, inside those calls.
  */
 public final class Engine {
+    /** From this level on, every primary heeds {@code Request.Check.generation}. */
+    private static final int REPEATED_STARTS_LEVEL = 6;
+
     private static final int READS_AT_ONCE = 1024;
 
     final Options options;
@@ -207,7 +210,8 @@ public final class Engine {
     /** Settles the transaction: one that has not committed by now is rolled back. */
     public CompletableFuture<Outcome> outcome(String handle) {
         Handle parsed = Handle.parse(handle);
-        Request.Builder check = Commit.settling(parsed.primary(), parsed.start(), parsed.commitAbove());
+        Request.Builder check =
+                Commit.settling(parsed.primary(), parsed.start(), parsed.commitAbove(), parsed.cluster());
         long deadline = deadline();
         // Any answer says which cluster this is.
         return oracle.timestamp(deadline)
@@ -218,8 +222,11 @@ public final class Engine {
                 .thenApply(Engine::outcomeOf);
     }
 
-    boolean hasKeptOracleOf(long generation) {
-        return router.cluster.hasKeptOracleOf(generation);
+    /** Whether a recovery has ended that generation, and no primary would mistake a start of it for a later one. */
+    boolean canSettleEnded(long generation) {
+        return featureLevel() >= REPEATED_STARTS_LEVEL
+                ? router.cluster.isEarlier(generation)
+                : router.cluster.hasKeptOracleOf(generation);
     }
 
     /** From the answer to {@link Commit#settling}. */

@@ -390,6 +390,7 @@ public final class Txn {
                 ? Commit.of(engine, timestamp, writes, turns, deadline)
                 : Commit.shared(engine, timestamp, arranged, turns, deadline);
         made.commitAbove = commitAbove;
+        made.generation = start.generation();
         commit = made.checking(reads);
         long largeBytes = LargeCommits.bytesOf(made, writes);
         // Others wait for the holder of a turn, which so keeps them apart already.

@@ -69,7 +69,9 @@ final class Primaries {
 
     /** Serves a primary's commit, or a check. */
     void serve(Call call) {
-        serve(call, call.request().getCheck().getWait());
+        if (!RepeatedStarts.refuses(call, context)) {
+            serve(call, call.request().getCheck().getWait());
+        }
     }
 
     private void serve(Call call, boolean mayWait) {

@@ -352,7 +352,12 @@ public final class EngineCoordinator implements Coordinator {
 
     private CompletableFuture<Response.Builder> outcome(Coordinate.Outcome asked, long start, long deadline) {
         return engine.call(
-                        Commit.settling(Coordinator.keyOf(asked.getPrimary()), start, asked.getCommitAbove()), deadline)
+                        Commit.settling(
+                                Coordinator.keyOf(asked.getPrimary()),
+                                start,
+                                asked.getCommitAbove(),
+                                asked.getGeneration()),
+                        deadline)
                 .thenApply(verdict ->
                         refusal(verdict.getCode(), verdict.getDetail()).setTimestamp(verdict.getTimestamp()));
     }
