@@ -468,7 +468,7 @@ A model that had written none of them read each change from d2c88926 to 77be2769
 | `OverloadTest`: one forward, not two | Right at feature level 6, but it dropped the path that level 5 still takes. **Repaired:** it runs at both. |
 | `ArchitectureTest`: `Losses` may read a timestamp's milliseconds | Right. They enter only a minimum, so timestamps that are ahead can't make the period in doubt begin later. |
 | `RescueTest`, a cut manifest | It dropped the doubt that a folder of format 5 still gets. **Repaired.** |
-| `FailingDeviceTest` | Stricter with a parity. **Narrower without one:** reads meet such a table's bad sector, but no scrub or compaction does. |
+| `FailingDeviceTest` | Stricter with a parity. **Narrower without one:** reads meet such a table's bad sector, but no scrub or compaction does. **Repaired:** each must stop the node, and leave the table as it was. |
 | The other tests of [the larger parities](#with-the-larger-parities) | As strict. |
 | `S3FaultsTest`, a server that lists late | The old server never listed. That case stays, and must be refused. As strict. |
 | `AnswerFlowTest`, two cases; the plant `standby-cleans-up-beside-lost-bucket` | Gone with their code. |
@@ -498,3 +498,7 @@ the product was fixed for [a fast clock](bugs/fast-clock-shortens-retention.md),
 |---|---|---|---|
 | `OldCopiesTest.aNewDiskThatCrashesAsItJoinsIsNoOldCopy` | It is no longer expected to fail. | No. | The same. |
 | `CoordinatorFaultsTest.readsThatWaitForALockHoldUpNoOtherBehindLargeAnswers` | The node has no room for answers until all reads have come. | Yes: it waited for the simulator's dice to take the room, and did not reach its case on 8 of 20 seeds. | Yes: the same reads and limits. It reaches its case on all 20. |
+
+## With former disks that are caught in part
+
+`OldCopiesTest.formerDisksAreCaughtIfTheirReplacementsWereFilledInPart` is no longer expected to fail. It ends with a recovery, since the groups of two caught disks can't come to rest otherwise. Its assertion is the same.

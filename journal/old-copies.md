@@ -11,6 +11,7 @@ The [restart rule](restarts.md) survives one old disk without knowing which it i
   Its node then marks all replicas as emptied, keeps their data, takes a new id, and warns. An emptied replica completes no quorum, and can't be trusted.
 - `node trust --lost C` makes every node that gets the order remember a batch of C that no folder has.
 - A folder keeps the start in which it began, empty or caught, and the one in which it was first proven in all its groups. Whoever has heard the latter accuses all folders of that node that began earlier.
+- Until then it tells its peers in which groups it has been proven. They hear nothing from an earlier folder until that counts as emptied [in those groups](bugs/replaced-disks-return-uncaught.md).
 - A node tells each start on a used folder the highest start that it knows of every node, since an old copy has forgotten which processes were overtaken.
 - A start that finds no logged history counts as having found no batch, since none is told of before the history is synced.
 - A frame with a lower batch than its start has named before draws the same question. It is not dropped, since it is nearly always just late.
@@ -34,7 +35,7 @@ Such evidence accuses, and never acquits: a copy may be from after the last that
 - A copy that has served alone may have a table of its own, which is not undone. If it does not catch up, its folder must be emptied.
 - Nothing is remembered before feature level 6, not even a folder's id. A copy from before it is caught by what was heard since.
 - A start counts for the length of its folder only [once it is proven](bugs/slow-clock-hides-old-copies.md).
-- A former disk passes until its replacement has been [filled in all its groups](bugs/replaced-disks-return-uncaught.md), and a witness has heard that.
+- A former disk passes in a group until a witness has heard that its replacement [was proven there](bugs/replaced-disks-return-uncaught.md), which takes about half a second.
 
 ## What no rule can do
 

@@ -15,7 +15,24 @@ So were they with two copies from that time, which lacked their folders' ids. No
 
 **Tests.** In `OldCopiesTest`: `formerDisksAreCaughtOnceTheirReplacementsWereFilled`, `twoDisksAreReplacedDuringTheUpgrade` and `trueDisksReturnAfterEmptyOnesThatWereNotFilled`. Four of their cases failed with the first fix.
 
-**What stays.** Former disks pass while their replacements are filled only in part. To accuse them then would make a recovery necessary whenever two nodes start without their mounts, since the former disks alone have the buckets that they share.
-It would take an accusation for each group, which was not built. `formerDisksAreCaughtIfTheirReplacementsWereFilledInPart` is expected to fail.
-
 **Cost.** A former disk that returns counts as emptied, and no longer as restarted. Frames between nodes have 18 more bytes.
+
+## Replacements that were filled in part
+
+**How it showed.** In a simulation, the new disks got all buckets but one. The former disks returned, passed, and served an overwritten value of a bucket that had been filled.
+
+**Fix.** A folder that is being filled tells each peer, once, in which groups it has been proven, and the peer logs that. The peer then drops the frames of the node's earlier folders until they have conceded those groups, which they do by counting as emptied in them.
+Their other groups serve as before. A bucket that has yet to split off such a group counts as emptied too, since its child would inherit its standing.
+The folder keeps its id, and remembers what it has conceded, so a restart costs nothing more. Once it is proven everywhere it counts as filled anew, and the replacement is the old one.
+
+| option | why it lost |
+|---|---|
+| Accuse the whole folder at the first group | Two nodes that start without their mounts would need a recovery of the buckets that they share, which only the former disks have. |
+| Give the folder a new id, as for a whole accusation | A second witness that knows more could no longer accuse it. |
+| Read the proof from Raft's messages | A follower hears only its leader. |
+
+**Tests.** `FormerDisksTest`, and `OldCopiesTest.formerDisksAreCaughtIfTheirReplacementsWereFilledInPart`, which was expected to fail. Each case failed with a part of the fix taken out.
+
+**Cost.** While a node is filled, each peer gets and logs about two bytes for each of its groups, in at most two messages a second. If two former disks both lack a split, and their replacements served only the child, the parent waits for a recovery too.
+
+**What stays.** A proof that no running node has heard of: [no rule can tell that](../old-copies.md#what-no-rule-can-do).

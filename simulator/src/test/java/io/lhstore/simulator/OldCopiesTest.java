@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member.Role;
@@ -139,8 +138,7 @@ class OldCopiesTest extends Script {
         assertTheyWaitForTheTrueDisks(formerReturn ? former : copies);
     }
 
-    /** For all that a witness knows, the former disks hold the only copy of the other bucket. */
-    @KnownIssue("the former disks that are caught")
+    @Test
     void formerDisksAreCaughtIfTheirReplacementsWereFilledInPart() {
         start(3, 2);
         List<Disk> former = holders().stream().map(Host::disk).toList();
@@ -159,6 +157,7 @@ class OldCopiesTest extends Script {
         assertThat(counter("old_copies_caught"))
                 .as("the former disks that are caught")
                 .isEqualTo(2);
+        new Rescuer(cluster).recover();
     }
 
     @Test

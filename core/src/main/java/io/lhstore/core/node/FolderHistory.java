@@ -3,8 +3,11 @@ package io.lhstore.core.node;
 import io.lhstore.protocol.wire.FolderWord;
 import io.lhstore.protocol.wire.Folders;
 import io.lhstore.protocol.wire.Footprint;
+import io.lhstore.protocol.wire.Refill;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.NullMarked;
 
 /**
@@ -17,6 +20,9 @@ final class FolderHistory {
     private static final int STARTS_KEPT = 32;
 
     private final List<Footprint> starts = new ArrayList<>();
+
+    /** By group: the last start on another folder for which the replica here was emptied. */
+    private final Map<Integer, Long> conceded = new TreeMap<>();
 
     /** 0 for a folder that joined before folders had ids, and so for all copies of it. */
     private int id;
@@ -33,17 +39,39 @@ final class FolderHistory {
         return id;
     }
 
-    /** The start in which it was first proven in all its groups, or 0. */
+    /** The start in which it was first proven in all its groups, or again after it had conceded some, or 0. */
     long filled() {
         return filled;
     }
 
     boolean isFilling() {
+        return isNew() || hasConceded();
+    }
+
+    private boolean isNew() {
         return began != 0 && filled == 0;
+    }
+
+    /** Whether another folder has taken its place in some groups, and it has not been filled since. */
+    boolean hasConceded() {
+        return !conceded.isEmpty();
+    }
+
+    /** Returns the groups in which that is news. */
+    List<Integer> concede(Refill refill) {
+        if (refill.getFolder() == id || refill.getStart() <= Math.max(began, filled)) {
+            return List.of();
+        }
+        List<Integer> groups = refill.getGroupsList().stream()
+                .filter(group -> conceded.getOrDefault(group, 0L) < refill.getStart())
+                .toList();
+        groups.forEach(group -> conceded.put(group, refill.getStart()));
+        return groups;
     }
 
     void noteFilled() {
         filled = starts.getLast().getStart();
+        conceded.clear();
     }
 
     /** The node that showed this folder to be an old copy, or 0. */
@@ -58,6 +86,7 @@ final class FolderHistory {
         filled = 0;
         caughtBy = witness;
         starts.clear();
+        conceded.clear();
     }
 
     boolean endsWith(long start) {
@@ -66,7 +95,7 @@ final class FolderHistory {
 
     void add(long start, long foundBatches) {
         // A start that was refused for its low number must not make a new folder look older than the last.
-        if (isFilling() && starts.stream().allMatch(Footprint::getUnproven)) {
+        if (isNew() && starts.stream().allMatch(Footprint::getUnproven)) {
             began = start;
         }
         starts.add(Footprint.newBuilder()
@@ -128,6 +157,7 @@ final class FolderHistory {
                 .setBegan(began)
                 .setFilled(filled)
                 .setCaughtBy(caughtBy)
+                .putAllConceded(conceded)
                 .addAllStarts(starts);
     }
 
@@ -135,6 +165,7 @@ final class FolderHistory {
         if (saved.getStartsCount() > 0 || saved.getId() != 0) {
             beginAnew(saved.getId(), saved.getBegan(), saved.getCaughtBy());
             filled = saved.getFilled();
+            conceded.putAll(saved.getConcededMap());
             starts.addAll(saved.getStartsList());
         }
     }

@@ -11,6 +11,7 @@ import io.lhstore.protocol.wire.Folders;
 import io.lhstore.protocol.wire.Footprint;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.Refill;
 import io.lhstore.protocol.wire.Start;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -26,6 +27,7 @@ import org.slf4j.LoggerFactory;
  * Catches an old copy of a folder wherever another node has heard something later from it. Frames say how many batches
  * their sender has synced. A {@link Witness} hears nothing from a new start until that says that it holds what was last
  * heard. A node whose {@link FolderHistory} lacks it counts as emptied from then on, and keeps its data.
+ * One that lacks only some {@link Refills} counts as emptied in their groups.
  *
  * <p>Only synced batches are told of, so no crash makes a folder look old. To pass proves nothing: the copy may be from
  * after the witness last heard its node. The restart rule therefore applies all the same.
@@ -41,6 +43,10 @@ final class OldCopies {
     /** For so long after a start, its frames spare most peers the question. */
     private static final int VOLUNTEER_MILLIS = 10_000;
 
+    private static final String REPLACED_IN_PART =
+            "data folder is an old copy for the buckets that the node has served from another folder since. It keeps"
+                    + " their data, but counts as empty in them until it has caught up";
+
     private record Briefing(long start, long connection) {}
 
     private final Context context;
@@ -48,6 +54,8 @@ final class OldCopies {
     private final BiConsumer<Long, Frame.Builder> replies;
     private final FolderHistory history = new FolderHistory();
     private final Witness witness = new Witness();
+    private final Refills refills = new Refills();
+    private final Proofs proofs = new Proofs();
 
     /** By node: the start that was last told the numbers of all others. */
     private final Int2ObjectMap<Briefing> briefings = new Int2ObjectOpenHashMap<>();
@@ -64,6 +72,7 @@ final class OldCopies {
     private long start;
     private long volunteerUntil;
     private long noteAt;
+    private long listAt;
     private boolean logged;
     private boolean durable;
 
@@ -81,12 +90,13 @@ final class OldCopies {
         everLogged |= saved.getStartsCount() > 0;
         history.restore(saved);
         saved.getHeardList().forEach(witness::restore);
+        saved.getRefillsList().forEach(refills::add);
     }
 
     /** All folders with no history have one id, so that any of them is compared with the one that comes to have one. */
     Folders save() {
         Folders.Builder own = everLogged ? history.save() : Folders.newBuilder();
-        return own.addAllHeard(witness.all()).build();
+        return own.addAllHeard(witness.all()).addAllRefills(refills.all()).build();
     }
 
     void noteReplayed() {
@@ -121,6 +131,8 @@ final class OldCopies {
             noteAt = context.now() + NOTE_MILLIS;
             if (history.isFilling() && isProvenEverywhere()) {
                 history.noteFilled();
+                proofs.clear();
+                replicas.noteCaught(context.self(), isCaught());
                 logHistory();
             }
             if (history.isUnproven()
@@ -176,6 +188,10 @@ final class OldCopies {
             answer(connection, frame);
             return false;
         }
+        if (frame.getFolder().getMissedCount() > 0) {
+            concede(connection, frame);
+            return false;
+        }
         if (frame.hasFolder()) {
             replicas.noteCaught(frame.getFrom(), frame.getFolder().getCaught());
             brief(connection, frame);
@@ -187,7 +203,73 @@ final class OldCopies {
                     frame,
                     Frame.newBuilder().setFolder(FolderWord.newBuilder().setAsks(question)));
         }
-        return !witness.doubts(frame.getFrom()) && !frame.getFolder().getAnswers();
+        if (witness.doubts(frame.getFrom())) {
+            return false;
+        }
+        noteRefill(frame);
+        List<Refill> missed = refills.missedBy(frame);
+        if (frame.getFolder().getAnswers()) {
+            return false;
+        }
+        if (missed.isEmpty()) {
+            tellProofs(connection, frame);
+        } else {
+            reply(
+                    connection,
+                    frame,
+                    Frame.newBuilder().setFolder(FolderWord.newBuilder().addAllMissed(missed)));
+        }
+        return missed.isEmpty();
+    }
+
+    private void tellProofs(long connection, Frame frame) {
+        if (!durable || !history.isFilling() || frame.getStart() == 0 || shown.getId() != history.id()) {
+            return;
+        }
+        if (context.now() >= listAt) {
+            listAt = context.now() + NOTE_MILLIS;
+            if (!isProvenEverywhere()) {
+                proofs.note(replicas.all());
+            }
+        }
+        List<Integer> news = proofs.takeNewsFor(connection, frame);
+        if (!news.isEmpty()) {
+            tell(connection, frame, word().setHolds(history.previous()).addAllProven(news));
+        }
+    }
+
+    private void noteRefill(Frame frame) {
+        if (frame.getFolder().getProvenCount() > 0) {
+            Refill refill = Refill.newBuilder()
+                    .setNode(frame.getFrom())
+                    .setFolder(frame.getFolder().getId())
+                    .setStart(frame.getStart())
+                    .addAllGroups(frame.getFolder().getProvenList())
+                    .build();
+            refills.add(refill);
+            log(Folders.newBuilder().addRefills(refill));
+        }
+    }
+
+    /** The folder keeps its id, since other nodes may know more against it. */
+    private void concede(long connection, Frame frame) {
+        boolean hadConceded = history.hasConceded();
+        List<Integer> groups = frame.getFolder().getMissedList().stream()
+                .filter(refill -> refill.getNode() == context.self())
+                .flatMap(refill -> history.concede(refill).stream())
+                .toList();
+        if (!groups.isEmpty()) {
+            if (!hadConceded) {
+                context.count(Counter.OLD_COPIES_CAUGHT);
+            }
+            groups.forEach(replicas::countAsEmptied);
+            replicas.noteCaught(context.self(), true);
+            proofs.clear();
+            LOG.warn("This node's {}", REPLACED_IN_PART);
+            logHistory();
+            context.log.afterSync(context.outbox::dropRaft);
+        }
+        context.log.afterSync(() -> tell(connection, frame, word().setConcedes(true)));
     }
 
     /** A folder that an earlier start has used may be an old copy, which has forgotten that some process was overtaken. */
@@ -204,7 +286,7 @@ final class OldCopies {
     }
 
     boolean isCaught() {
-        return history.caughtBy() != 0;
+        return history.caughtBy() != 0 || history.hasConceded();
     }
 
     /** For a node that is being filled. */
@@ -213,6 +295,9 @@ final class OldCopies {
     }
 
     private String verdict() {
+        if (history.hasConceded()) {
+            return REPLACED_IN_PART;
+        }
         return "data folder is an old copy, or was declared lost, as node %d has shown. It keeps its data, but counts as empty until it has caught up"
                 .formatted(Loops.nodeOf(history.caughtBy(), context.layout));
     }
@@ -225,17 +310,20 @@ final class OldCopies {
         if (history.lacks(asked, context.log.durableSequence())) {
             countAsEmptied(frame.getFrom());
         } else {
-            reply(
-                    connection,
-                    frame,
-                    Frame.newBuilder()
-                            .setStart(start)
-                            .setFolder(word().setHolds(asked).setAnswers(true)));
+            proofs.repeatFor(frame.getFrom());
+            tell(connection, frame, word().setHolds(asked));
         }
     }
 
+    private void tell(long connection, Frame to, FolderWord.Builder word) {
+        reply(connection, to, Frame.newBuilder().setStart(start).setFolder(word.setAnswers(true)));
+    }
+
     private void countAsEmptied(int accuser) {
-        context.count(Counter.OLD_COPIES_CAUGHT);
+        if (!history.hasConceded()) {
+            context.count(Counter.OLD_COPIES_CAUGHT);
+        }
+        proofs.clear();
         replicas.countAsEmptied();
         replicas.noteCaught(context.self(), true);
         history.beginAnew(newId(), start, accuser);

@@ -186,6 +186,20 @@ public final class Replicas {
         List.copyOf(all).forEach(Replica::advance);
     }
 
+    /** The same in one group. A bucket that has yet to split it off would pass on its own standing, so that counts too. */
+    public void countAsEmptied(int group) {
+        List<Replica> old = new ArrayList<>(List.of(encounter(group)));
+        for (int child = group; child > 0; child = Lh.parent(child)) {
+            Replica parent = find(Lh.parent(child));
+            Machine machine = parent == null ? null : parent.machine();
+            if (machine != null && machine.level() <= Lh.level(child)) {
+                old.add(parent);
+            }
+        }
+        old.forEach(replica -> replica.forks.countAsEmptied());
+        old.forEach(Replica::advance);
+    }
+
     /** An operator says that this node is lost for good, so no pair waits for it. */
     public void giveUp(int node) {
         absentees.giveUp(node);
