@@ -502,3 +502,11 @@ the product was fixed for [a fast clock](bugs/fast-clock-shortens-retention.md),
 ## With former disks that are caught in part
 
 `OldCopiesTest.formerDisksAreCaughtIfTheirReplacementsWereFilledInPart` is no longer expected to fail. It ends with a recovery, since the groups of two caught disks can't come to rest otherwise. Its assertion is the same.
+
+## With the fixes of repeated starts and of leases
+
+| test | change | why |
+|---|---|---|
+| `RecoveredOutcomeFaultsTest.aHandleDoesNotNameALaterTransactionThatARebuiltOracleGaveTheSameStart` | It expects "too old", and not "not committed". | The lost nodes may have committed it. `aCommitThatARecoveryUndidIsNotCalledUncommitted` asks the same. |
+| `GenerationFaultsTest.aCommitInFlightOnASoundBucketLearnsItsOutcome` | It takes over the expected failure, and so expects an outcome in both cases. | Its second case asserted the bug. Python's test still expects "unknown" below level 6. |
+| `TimeOfDayTest.noLeaseGoesByTheTimeIfTwoStartWithDifferentClocks` | It expects a refusal, and the right time once a third node is heard. | It expected the right time from two clocks, which [no code can tell](bugs/leases-go-by-one-clock.md). |
