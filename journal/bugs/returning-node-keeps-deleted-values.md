@@ -25,5 +25,9 @@ So did one flag for the node, since among thousands of replicas one is nearly al
 Now a node whose replicas have caught up by over half the deadline since the log was last written anew does that at once, and vouches only afterwards. That costs one checkpoint.
 `MissedDeletionsTest.norWhileItsLogHasAValueThatIsPastTheDeadline` failed without it after a pause, though not after a crash or a cut. It has a plant.
 
-**Not covered.** By reading, entries that a paused node has spilled to disk for another replica also expire by ticks, so they stay longer by the pause.
-A node that stops in a cluster's first minute, before there is a safe point, still counts from its return.
+**Spilled entries.** What a node keeps on disk for a lagging replica also expired by ticks, and so stayed longer by a pause. After a start, it counted from that start, however old the log was.
+Now a node drops those files if an expiry is over a twelfth of the deadline late by its clock, or if it starts from a checkpoint older than a quarter of it. What it has in memory then is never put on disk. A checkpoint has its time for that.
+`MissedDeletionsTest.norWhileItKeepsSuchAValueOnDiskForAReplicaThatLags` failed without this after a pause and after a crash. Each has a plant.
+A lagging replica may then need a snapshot: also after a clock has jumped hours ahead, or after a start with no checkpoint or one of an older release.
+
+**Not covered.** A node that stops in a cluster's first minute, before there is a safe point, still counts from its return.

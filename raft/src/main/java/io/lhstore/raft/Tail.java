@@ -15,6 +15,9 @@ public final class Tail {
     private final RaftLog log;
     private long appliedAtLastExpiry;
 
+    /** Entries through this one are too old to be put on disk. */
+    private long overdueThrough;
+
     Tail(Raft raft, RaftLog log) {
         this.raft = raft;
         this.log = log;
@@ -29,9 +32,20 @@ public final class Tail {
                 + (long) log.spilledRuns() * (raft.tuning().appendBytes() / RUN_OVERHEAD_PARTS);
     }
 
-    /** Moves the oldest entries in memory, as many as one append takes, to where {@code store} puts them. */
+    /** Moves the oldest entries in memory, as many as one append takes, to where {@code store} puts them. Overdue ones go. */
     public void spill(Function<List<LogEntry>, SpilledEntries> store) {
-        log.spillThrough(log.endOfBatch(log.base(), end(), raft.tuning().appendBytes()), store);
+        long through = log.endOfBatch(log.base(), end(), raft.tuning().appendBytes());
+        if (log.base() < overdueThrough) {
+            log.dropThrough(Math.min(through, overdueThrough));
+        } else {
+            log.spillThrough(through, store);
+        }
+    }
+
+    /** All entries so far should have expired by now. They leave the disk, and never return there. */
+    public void markOverdue() {
+        dropSpilled();
+        overdueThrough = log.last();
     }
 
     public void dropSpilled() {

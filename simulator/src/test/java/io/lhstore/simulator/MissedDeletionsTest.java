@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Host;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -56,6 +59,44 @@ class MissedDeletionsTest extends Script {
 
         until("it has caught up again", () -> caughtUpMillis(away) > before + 250_000);
         assertThat(away.disk().log().holds("secret")).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"crash", "pause", "cut"})
+    void norWhileItKeepsSuchAValueOnDiskForAReplicaThatLags(String fault) {
+        settings = settings.with(Setting.ERASE_MILLIS, 240_000)
+                .with(Setting.TAIL_BYTES, 20_000)
+                .with(Setting.TRUST_DISK, 1);
+        retentionMillis = 5000;
+        start(3, 1);
+        Host lagging = followers(0).getFirst();
+        Host away = followers(0).getLast();
+        List<Host> pair = List.of(leader(0), away);
+        until("it has caught up", () -> caughtUpMillis(away) > 0);
+        Hold<RaftMessage> entries = hold(
+                        RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() > 0)
+                .to(lagging.port());
+        put("k/", "secret");
+        await(on(someone, begin(someone).write("k/", null)::commit));
+        if (!fault.equals("crash")) {
+            overflowMemory();
+            assertThat(away.hasSpilled("secret")).isTrue();
+        }
+        long before = caughtUpMillis(away);
+        List<Runnable> returns =
+                pair.stream().map(host -> takeAway(host, fault)).toList();
+        seconds(260);
+        returns.forEach(Runnable::run);
+        overflowMemory();
+
+        until("it has caught up again", () -> caughtUpMillis(away) > before + 250_000);
+        assertThat(pair).noneMatch(host -> host.hasSpilled("secret"));
+        entries.stopCatching();
+    }
+
+    private void overflowMemory() {
+        IntStream.range(0, 30).forEach(i -> put("other/", i + ".".repeat(1000)));
+        seconds(1);
     }
 
     private Runnable takeAway(Host host, String fault) {

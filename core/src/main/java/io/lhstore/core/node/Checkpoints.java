@@ -73,6 +73,10 @@ final class Checkpoints {
     private long heardMillis;
     private long heardAtRenewalMillis = Long.MAX_VALUE;
 
+    /** The Unix time of the checkpoint that it started from, or 0 if unknown. No replayed entry was applied before. */
+    private long restoredMillis;
+
+    private boolean hasDatedTails;
     private long replayedSequence;
     private long replayedBytes;
     private long replayedFileBytes;
@@ -114,6 +118,7 @@ final class Checkpoints {
         savedReplicas.forEach(this::restoreReplica);
         lockBytesAtLast = lockBytes();
         replayedSequence = checkpoint.getSequence();
+        restoredMillis = checkpoint.getMillis();
     }
 
     /** The state comes onto the heap in pieces, since there may be no gap for it whole. */
@@ -146,12 +151,21 @@ final class Checkpoints {
 
     /** After a long absence, the log may have values that were deleted long ago, so it can't wait for its turn. */
     void observeHeard(long millis) {
+        dateTails();
         heardMillis = millis;
         heardAtRenewalMillis = Math.min(heardAtRenewalMillis, context.clock.wall());
         if (!hasStaleLog && millis - heardAtRenewalMillis > 2 * eraseEveryMillis) {
             hasStaleLog = true;
             eraseAt = 0;
         }
+    }
+
+    /** Tails count their age from this start, but what they got from the log may be far older. */
+    private void dateTails() {
+        if (!hasDatedTails && replayedSequence != 0 && context.clock.wall() - restoredMillis > eraseEveryMillis) {
+            replicas.all().forEach(replica -> replica.raft().tail().markOverdue());
+        }
+        hasDatedTails = true;
     }
 
     /** Whether the log's files of an earlier run, or from before a long absence ended, are yet to be erased. */
@@ -183,6 +197,7 @@ final class Checkpoints {
         }
         Checkpoint.Builder checkpoint = Checkpoint.newBuilder()
                 .setTable(context.layout.whole())
+                .setMillis(context.clock.wall())
                 .setSafePoint(context.safePoint())
                 .setPinned(context.pinned())
                 .setDeletionsFrom(context.deletionsFrom())

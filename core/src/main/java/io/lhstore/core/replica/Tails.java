@@ -26,6 +26,9 @@ final class Tails {
     /** Entries hold values that may be deleted by now. One outlives at most three expiries. */
     private static final int EXPIRIES_PER_ERASURE = 4;
 
+    /** Expiries go by ticks, which a pause leaves out. Three of this length still meet the deadline. */
+    private static final int LATE_EXPIRIES_PER_ERASURE = 3;
+
     private final Context context;
     private final SnapshotSender sender;
     private final Collection<Replica> replicas;
@@ -33,6 +36,10 @@ final class Tails {
     private final long memoryLimit;
     private final long diskLimit;
     private final Period expiry;
+    private final long lateMillis;
+
+    /** A Unix time, or 0 before the first tick. */
+    private long expiredMillis;
 
     /** @param replicas those that are not resting. The others have at most a few entries, for a benched replica */
     Tails(Context context, Collection<Replica> replicas, Collection<Replica> all, SnapshotSender sender) {
@@ -43,14 +50,11 @@ final class Tails {
         memoryLimit = context.settings.get(Setting.TAIL_BYTES);
         diskLimit = context.settings.get(Setting.TAIL_DISK_BYTES);
         expiry = new Period(context.clock, context.settings.get(Setting.ERASE_MILLIS) / EXPIRIES_PER_ERASURE);
+        lateMillis = context.settings.get(Setting.ERASE_MILLIS) / LATE_EXPIRIES_PER_ERASURE;
     }
 
     void limit() {
-        if (expiry.isDue()) {
-            all.stream()
-                    .filter(replica -> !sender.needsTail(replica))
-                    .forEach(replica -> replica.raft().tail().expire());
-        }
+        expire();
         // In a replay nobody has said yet which entries are needed, and the newest are the likeliest.
         while (context.log.isReplaying() && total(Tail::memoryBytes) > memoryLimit) {
             replicas.forEach(replica -> replica.raft().tail().halve());
@@ -63,6 +67,23 @@ final class Tails {
             replicas.forEach(Tails::preferSmallerSnapshot);
             shrinkLongest(
                     Tail::diskBytes, diskLimit, replica -> replica.raft().tail().dropSpilled());
+        }
+    }
+
+    private void expire() {
+        long wall = context.clock.wall();
+        boolean isLate = expiredMillis != 0 && wall - expiredMillis > lateMillis;
+        if (isLate) {
+            all.forEach(replica -> replica.raft().tail().markOverdue());
+        }
+        boolean isDue = expiry.isDue();
+        if (isDue) {
+            all.stream()
+                    .filter(replica -> !sender.needsTail(replica))
+                    .forEach(replica -> replica.raft().tail().expire());
+        }
+        if (isLate || isDue || expiredMillis == 0) {
+            expiredMillis = wall;
         }
     }
 

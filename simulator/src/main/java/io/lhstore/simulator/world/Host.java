@@ -304,6 +304,11 @@ public final class Host implements Wires.Endpoint {
         return Objects.requireNonNull(boot, "the node is down").node.inspect(EVERYTHING);
     }
 
+    /** Whether the running node has this on disk for a replica that lags. */
+    public boolean hasSpilled(String text) {
+        return Objects.requireNonNull(boot, "the node is down").spill.holds(text);
+    }
+
     public void observeDamagedAge(long millis) {
         Objects.requireNonNull(boot, "the node is down").node.observeDamagedAge(millis);
     }
@@ -464,6 +469,7 @@ public final class Host implements Wires.Endpoint {
         final Loop loop = new Loop(world, dice, hardware.loop(), this::flush);
         final Lanes lanes = new Lanes(world, dice, () -> hardware, this);
         final Sockets sockets = new Sockets(loop, wires, port);
+        final MemorySpill spill = new MemorySpill();
         final Node node;
 
         Boot() {
@@ -482,7 +488,7 @@ public final class Host implements Wires.Endpoint {
                     self,
                     seeds.get(),
                     settings,
-                    new Environment(this, lanes, disk.log(), disk.rows(), new MemorySpill(), dice.split()));
+                    new Environment(this, lanes, disk.log(), disk.rows(), spill, dice.split()));
             node.surroundWith(surroundings);
             node.coordinateWith(EngineCoordinator::new);
             Runnable tick = () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis()));

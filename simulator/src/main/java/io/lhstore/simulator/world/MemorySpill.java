@@ -1,5 +1,7 @@
 package io.lhstore.simulator.world;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.lhstore.core.io.Spill;
 import io.lhstore.protocol.wire.LogEntry;
 import java.util.HashMap;
@@ -33,5 +35,11 @@ final class MemorySpill implements Spill {
     @Override
     public void remove(long number) {
         runs.remove(number);
+    }
+
+    boolean holds(String text) {
+        return runs.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(entry -> entry.getCommand().toString(ISO_8859_1).contains(text));
     }
 }
