@@ -31,8 +31,15 @@ These were judged by reading, and not built.
 | Only join a transaction's spans in the client. | Older clients, and many transactions together, would still stop a node. |
 | Long searches take turns, slice by slice. | Under load all would run out of time together. |
 
+## The resolver
+
+It passed all of a bucket's locks in one turn: ten times a second while one was wanted, and for each count of an observer's backlog, which also settled them all at once. Both now go in slices.
+`BoundedWorkTest.aCountOfTheBacklogSettlesLocksInShortTurns` failed before. So did `aSweepWhileALockIsWantedTakesShortTurns`, but only because the old pass was not counted.
+A bucket with over 1,024 keys in use now sorts them at its next sweep, and not only for a listing. That cost was not measured.
+
 ## What is not bounded yet
 
-- The resolver passes all of a bucket's locks ten times a second while one is wanted. That grows with the locks, but not with the requests.
-- A combiner's run under a limited certificate passes all of its queue's keys in memory in one turn.
-- Tombstones that no dead span covers are passed in one call on a reading thread. The page comes, but only after all of them.
+Both are known issues, with tests.
+
+- A combiner's run under a limited certificate passes all of its queue's keys in memory in one turn. It looks there again after its read of the rows, in the turn that takes the lock. Slices would leave a gap in that check of rights.
+- Tombstones that no dead span covers are passed in one call on a reading thread. The page comes, but only after all of them. [RocksDB does not say](bugs/released-hold-stops-queue.md) where a shorter call would have stopped.

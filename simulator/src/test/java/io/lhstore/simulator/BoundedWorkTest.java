@@ -7,7 +7,13 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.AskBacklog;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -17,6 +23,7 @@ import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -106,6 +113,55 @@ class BoundedWorkTest extends Script {
     }
 
     @Test
+    void aSweepWhileALockIsWantedTakesShortTurns() {
+        lockAll();
+        long before = passed();
+        var _ = ask(leader(0), getAt(COLUMNS.getFirst(), timestamp()));
+        long end = world.now() + 300 * MILLI;
+
+        assertThat(mostPassedInATurn(() -> world.now() >= end)).isLessThanOrEqualTo(20 * SLICE_KEYS);
+        assertThat(passed() - before).isGreaterThanOrEqualTo(COLUMNS.size());
+    }
+
+    @Test
+    void aCountOfTheBacklogSettlesLocksInShortTurns() {
+        observe("watcher");
+        commitOnlyThePrimary();
+        CompletableFuture<Response> answer = ask(
+                leader(0),
+                Request.newBuilder()
+                        .setKey(Keys.startOf(0))
+                        .setTimestamp(timestamp())
+                        .setAskBacklog(AskBacklog.newBuilder().setSettle(true)));
+
+        until("they are settled", () -> counter("locks_rolled_forward") > 0);
+        assertThat(counter("locks_rolled_forward")).isLessThanOrEqualTo(20 * SLICE_KEYS);
+        assertThat(await(answer).getCode()).isEqualTo(Code.OK);
+        assertThat(counter("locks_rolled_forward")).isEqualTo(COLUMNS.size() - 1);
+    }
+
+    @KnownIssue("the keys that one turn passes")
+    void aLimitedClientsRunOfACombinerTakesShortTurns() {
+        observe("sums");
+        String queue = "combiner:sums:0/";
+        long start = timestamp();
+        IntStream.range(1000, 1300).forEach(i -> send(prewrite(queue + i, start, queue + 1000, "v")));
+        ByteString notice = Notices.notice("sums", Recorded.encode(queue));
+        CompletableFuture<Response> answer = ask(
+                leader(0),
+                Request.newBuilder()
+                        .setKey(notice)
+                        .setTimestamp(timestamp())
+                        .setPrewrite(Request.Prewrite.newBuilder()
+                                .setPrimary(notice)
+                                .addRows(ByteString.copyFromUtf8("team"))));
+
+        assertThat(mostPassedInATurn(answer::isDone))
+                .as("the keys that one turn passes")
+                .isLessThanOrEqualTo(20 * SLICE_KEYS);
+    }
+
+    @Test
     void aScanWaitsForTheLocksOfAllSlices() {
         commitOnlyThePrimary();
         Request.Builder scan = Request.newBuilder()
@@ -187,6 +243,23 @@ class BoundedWorkTest extends Script {
         long start = timestamp();
         COLUMNS.forEach(column -> send(prewrite(column, start, COLUMNS.getFirst(), "v")));
         return start;
+    }
+
+    private long mostPassedInATurn(BooleanSupplier isOver) {
+        long most = 0;
+        while (!isOver.getAsBoolean()) {
+            long before = passed();
+            until("a turn", () -> passed() > before || isOver.getAsBoolean());
+            most = Math.max(most, passed() - before);
+        }
+        return most;
+    }
+
+    private void observe(String name) {
+        ObserverDefinition.Builder observer =
+                ObserverDefinition.newBuilder().setName(name).setColumnPrefix(ByteString.EMPTY);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setDefineObserver(observer)));
+        seconds(3);
     }
 
     private long passed() {

@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
@@ -125,12 +126,7 @@ class ReadsBesideErasureTest {
         writeRow(2000, 2500, null);
         Rows.Query forwards = new Rows.Query(0, 0, Long.MAX_VALUE, ROW, ROW, -1, 9, 1 << 20, false, _ -> true);
         assertThat(rows.changes(forwards).versions()).isEqualTo(ends);
-        // No compaction may take the tombstones.
-        Snapshot pin = database.rocks.getSnapshot();
-        for (int round = 1; round < 10; round++) {
-            rows.collect(Timestamps.ofMillis(round * DAY));
-            rows.flush();
-        }
+        Snapshot pin = collectIntoTombstones();
 
         database.rocks.setPerfLevel(PerfLevel.ENABLE_COUNT);
         try {
@@ -148,6 +144,35 @@ class ReadsBesideErasureTest {
             database.rocks.setPerfLevel(PerfLevel.DISABLE);
             database.rocks.releaseSnapshot(pin);
         }
+    }
+
+    /** A page looks at no more than 10,000 keys. */
+    @KnownIssue("the tombstones that one page passes")
+    void aFirstListingPassesTombstonesAPageAtATime() {
+        writeRow(30_000, 2500, null);
+        Snapshot pin = collectIntoTombstones();
+
+        database.rocks.setPerfLevel(PerfLevel.ENABLE_COUNT);
+        try {
+            database.rocks.getPerfContext().reset();
+            rows.scan(ROW, ROW, -1, Long.MAX_VALUE, 9, 1 << 20);
+            assertThat(database.rocks.getPerfContext().getInternalDeleteSkippedCount())
+                    .as("the tombstones that one page passes")
+                    .isLessThanOrEqualTo(20_000);
+        } finally {
+            database.rocks.setPerfLevel(PerfLevel.DISABLE);
+            database.rocks.releaseSnapshot(pin);
+        }
+    }
+
+    /** Returns what keeps compactions from taking them. */
+    private Snapshot collectIntoTombstones() {
+        Snapshot pin = database.rocks.getSnapshot();
+        for (int round = 1; round < 10; round++) {
+            rows.collect(Timestamps.ofMillis(round * DAY));
+            rows.flush();
+        }
+        return pin;
     }
 
     @Test

@@ -62,7 +62,9 @@ final class Resolver {
     /** Until then no lock is wanted or old enough to ask about, so a sweep need not look at any. */
     private long quietUntil;
 
-    /** As of the last sweep. */
+    private boolean sweeping;
+
+    /** The last that a sweep has found. */
     private @Nullable Cell longInTheWay;
 
     Resolver(Tenure tenure, Cells cells) {
@@ -100,58 +102,80 @@ final class Resolver {
      */
     void settleDecided(Predicate<Command> chosen, Call call, Runnable then) {
         Map<Owner, List<Cell>> left = new LinkedHashMap<>();
-        for (Cell cell : cells.all()) {
+        Consumer<Cell> note = cell -> {
             Command lock = cell.lock;
             if (lock != null && cell.isSecondary() && chosen.test(lock)) {
                 left.computeIfAbsent(new Owner(lock.getStart(), lock.getPrimary()), _ -> new ArrayList<>())
                         .add(cell);
             }
-        }
+        };
+        cells.pass(call::isAnswered, note, () -> settleDecided(left, call, then));
+    }
+
+    private void settleDecided(Map<Owner, List<Cell>> left, Call call, Runnable then) {
         Runnable proceed = () -> {
             if (left.isEmpty() && !call.isAnswered()) {
                 cells.proposals.afterAllApplied(call, then);
             }
         };
+        // The search may have taken many turns.
+        left.entrySet().removeIf(locked -> locked.getValue().stream().noneMatch(locked.getKey()::holds));
         proceed.run();
-        new LinkedHashMap<>(left)
-                .forEach((owner, locked) -> check(locked.getFirst(), false, answer -> {
-                    locked.stream().filter(owner::holds).forEach(cell -> settle(cell, owner.start, answer));
-                    if (VERDICTS.contains(answer.getCode())) {
+        new LinkedHashMap<>(left).forEach((owner, locked) -> {
+            Cell held = locked.stream().filter(owner::holds).findFirst().orElseThrow();
+            check(held, false, answer -> {
+                if (VERDICTS.contains(answer.getCode())) {
+                    inSlices(locked, cell -> settleIfHeld(owner, cell, answer), () -> {
                         left.remove(owner);
                         proceed.run();
-                    } else if (!call.isAnswered()) {
-                        call.reply(Code.RETRY, answer.getDetail());
-                    }
-                }));
+                    });
+                } else if (!call.isAnswered()) {
+                    call.reply(Code.RETRY, answer.getDetail());
+                }
+            });
+        });
+    }
+
+    private void settleIfHeld(Owner owner, Cell cell, Response.Builder answer) {
+        if (owner.holds(cell)) {
+            settle(cell, owner.start, answer);
+        }
     }
 
     /** A key whose lock has kept others waiting for long. */
     Optional<Cell> longInTheWay() {
-        return Optional.ofNullable(longInTheWay).filter(cell -> cell.wanted);
+        return Optional.ofNullable(longInTheWay).filter(this::isLongInTheWay);
     }
 
     void sweep() {
         cells.turns.dropAnswered();
-        if (context.now() < quietUntil) {
+        if (sweeping || context.now() < quietUntil) {
             return;
         }
+        sweeping = true;
+        longInTheWay = longInTheWay().orElse(null);
         quietUntil = context.now() + Math.min(expiryMillis(), LONGEST_QUIET_MILLIS);
-        longInTheWay = null;
-        for (Cell cell : cells.all()) {
-            if (cell.lock == null) {
-                continue;
-            }
-            quietUntil = cell.wanted ? 0 : Math.min(quietUntil, cell.lockedAt + expiryMillis());
-            if (cell.lockWaiters != null) {
-                cell.lockWaiters.dropAnswered();
-            }
-            if (cell.wanted && context.now() - cell.wantedAt >= LONG_WAIT_MILLIS) {
-                longInTheWay = cell;
-            }
-            if (isDue(cell, context.now() - cell.lockedAt)) {
-                ask(cell);
-            }
+        cells.pass(() -> false, this::review, () -> sweeping = false);
+    }
+
+    private void review(Cell cell) {
+        if (cell.lock == null) {
+            return;
         }
+        quietUntil = cell.wanted ? 0 : Math.min(quietUntil, cell.lockedAt + expiryMillis());
+        if (cell.lockWaiters != null) {
+            cell.lockWaiters.dropAnswered();
+        }
+        if (isLongInTheWay(cell)) {
+            longInTheWay = cell;
+        }
+        if (isDue(cell, context.now() - cell.lockedAt)) {
+            ask(cell);
+        }
+    }
+
+    private boolean isLongInTheWay(Cell cell) {
+        return cell.wanted && context.now() - cell.wantedAt >= LONG_WAIT_MILLIS;
     }
 
     /**
@@ -180,17 +204,26 @@ final class Resolver {
 
     private void answered(Owner owner, boolean waited, Response.Builder answer) {
         long start = owner.start;
-        Iterator<Cell> locked = Objects.requireNonNull(asking.remove(owner)).iterator();
-        context.searches.run(() -> {
-            for (int i = 0; i < context.searches.sliceKeys() && locked.hasNext() && !tenure.isOver(); i++) {
-                Cell cell = locked.next();
-                context.searches.passed(1);
-                settle(cell, start, answer);
-                if (waited && answer.getCode() == Code.UNDECIDED && cell.isLockedBy(start) && cell.wanted) {
-                    chase(cell);
-                }
+        Consumer<Cell> step = cell -> {
+            settle(cell, start, answer);
+            if (waited && answer.getCode() == Code.UNDECIDED && cell.isLockedBy(start) && cell.wanted) {
+                chase(cell);
             }
-            return locked.hasNext() && !tenure.isOver();
+        };
+        inSlices(Objects.requireNonNull(asking.remove(owner)), step, () -> {});
+    }
+
+    private void inSlices(Iterable<Cell> some, Consumer<Cell> step, Runnable done) {
+        Iterator<Cell> left = some.iterator();
+        context.searches.run(() -> {
+            for (int i = 0; i < context.searches.sliceKeys() && left.hasNext() && !tenure.isOver(); i++) {
+                context.searches.passed(1);
+                step.accept(left.next());
+            }
+            if (!left.hasNext() && !tenure.isOver()) {
+                done.run();
+            }
+            return left.hasNext() && !tenure.isOver();
         });
     }
 

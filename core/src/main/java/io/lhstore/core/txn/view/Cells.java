@@ -10,6 +10,7 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
@@ -126,12 +127,27 @@ public final class Cells {
      * That may take many turns. A cell that comes meanwhile may be missed, and the rows show all of one that goes.
      */
     public void search(Span span, boolean backwards, Call call, Predicate<Slice> visitor) {
+        search(span, backwards, call::isAnswered, visitor);
+    }
+
+    /** The same for all cells, until it is no longer wanted. {@code done} follows the last. */
+    public void pass(BooleanSupplier isUnwanted, Consumer<Cell> visitor, Runnable done) {
+        search(Span.of(Range.ALL), false, isUnwanted, slice -> {
+            slice.cells.forEach(visitor);
+            if (slice.rest == null) {
+                done.run();
+            }
+            return true;
+        });
+    }
+
+    private void search(Span span, boolean backwards, BooleanSupplier isUnwanted, Predicate<Slice> visitor) {
         context.searches.run(new BooleanSupplier() {
             private Span rest = span;
 
             @Override
             public boolean getAsBoolean() {
-                if (tenure.isOver() || call.isAnswered()) {
+                if (tenure.isOver() || isUnwanted.getAsBoolean()) {
                     return false;
                 }
                 Slice slice = byKey.slice(rest, backwards);
