@@ -52,7 +52,7 @@ A model that had not written these arguments tried to refute each. That too is r
 | A value that was read | It holds, even if the survivor's log has the commit: [a later leader may have overruled that](bugs/recovery-rolls-back-last-commit.md). |
 | A listed transaction | Too wide. If the primary's value is older than the lock, the second history is ruled out. [That is fixed](bugs/recovery-lists-old-rollback.md). It holds if the primary is absent, or was written since. |
 | Runs | It holds. A backfill after every recovery would replace lost runs with repeated ones, and would not bring back a lost trigger. |
-| Orders | It holds for a node that was down, as in the tester's script. It does not for an order in the unconfirmed end of a surviving control replica's log, which a recovery ignores. That could be named, though not known to be acknowledged. No fix was tried. |
+| Orders | It holds for a node that was down, as in the tester's script. It does not for an order in the unconfirmed end of a surviving control replica's log, which a recovery ignored. [That is now named](bugs/recovery-drops-observer.md), though not known to be acknowledged. |
 | Two sides | It holds. A lease from the control group would not help, since the given-up side may have that group's majority. |
 
 Two such arguments elsewhere were also too wide: those on [fast clocks](bugs/doubt-starts-late-if-all-clocks-are-ahead.md) and on [stopped deletions](bugs/stopped-deletion-keys-come-back.md).

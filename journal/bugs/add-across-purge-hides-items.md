@@ -22,3 +22,9 @@ A rewind may put an earlier number back, since the items that it brings back nee
 
 **What is left.** The number can still be gone: a node of 0.5.0 swept it, a transaction deleted it, or its bucket was opened empty. The first fix's guards stay for that, with their gaps, since nothing else records the number.
 Opening the queue or index once with its true number mends it for good.
+
+**What failed.** We had the opener of an index without a number scan the store for its groups. That passed `test_an_index_whose_number_is_gone_hides_no_named_group`, which is expected to fail.
+But a new index has no number either, so each creation reads every key of the cluster. On one node with four shared cores that took 3.5 to 4.3 s with 6 million small keys, and 4.5 to 5.8 s with 9 million.
+At that rate it outlasts the default timeout from about 50 million keys a node, and it needs every bucket. So it was undone.
+
+Sampling each group as it is used takes 1,024 listings a group, and an index may have one for each site. Neither sees items that have yet to commit: such a queue is stored just as one that never existed.

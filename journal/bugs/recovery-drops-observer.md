@@ -22,14 +22,17 @@ and a table had no time.
 
 In the tester's own case the orders stay lost, and no fix can keep or name them: they were only ever on the two lost disks, and the survivor's disk is
 the same as if they had never been given. Only waiting for every node before each acknowledgement would keep them, and then one dead node would stop all orders.
-An order that is only in the unconfirmed end of a surviving control replica's log is not salvaged either. It is within the time that is reported.
+
+A surviving replica of the control group was ignored, though it can be ahead of every node's table. Now a node takes the committed table from its own replica while that has no leader.
+An order in the unconfirmed end of that log may have been overruled, and could drop an observer, so it is not carried out. The report names its observer, hold, setting or revocation (`LastOrders`), but not a hold's renewal.
 
 ## Test
 
 `RecoveryFaultsTest.aRebuiltTableKeepsTheObserversThatOnlyBucketsHaveLogged` lost the observer without the fix. It replaces a test that demanded that loss.
 In `ForgottenOrdersFaultsTest`, the forgotten hold's snapshot could not be read, and the report had no time.
+Its `theOrdersThatOnlyASurvivingControlReplicaHasAreKept` and the next have the plants `recovery-ignores-control-replica` and `recovery-ignores-control-tail`.
 
 ## Cost
 
 Old versions stay for up to a day after such a recovery, which takes space and slows listings, as any hold does. Not measured. New fields: `Table.written_millis`
-from feature level 4, `NodeInfo.observers`, and the plan's `observers` and `hold`.
+from feature level 4, `NodeInfo.observers` and `last_orders`, and the plan's `observers`, `hold` and `forgotten`.

@@ -11,3 +11,6 @@
 **Test.** `RecoverCommandTest.theReportNamesWhatIsLeftOfATransactionAndTheObserversThatMayRunAgain` for the report. The tester's script still shows the runs.
 
 **Cost.** None.
+
+**Looked at again,** by a model, on paper. Reports could tell the control group that the bucket's backlog was once empty after the backup, and a refill could then leave the notifications out.
+But what those runs wrote in the lost bucket is gone, and only their repetition brings it back. So that trades repeated runs for lost ones.

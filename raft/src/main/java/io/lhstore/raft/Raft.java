@@ -160,6 +160,10 @@ public final class Raft {
         log.dropThrough(Math.min(applied, leading != null ? leading.settled() : follower.settled()));
     }
 
+    public List<LogEntry> unapplied() {
+        return log.entries(applied, log.last());
+    }
+
     public long unappliedBytes() {
         return log.bytes(applied, log.last());
     }

@@ -14,9 +14,13 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.NamedHold;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepTask;
@@ -24,6 +28,8 @@ import io.lhstore.protocol.wire.SweepTask.Action;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +38,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a recovery does to orders, sweeps and rewinds. These tests read and write behind the history's back. */
 class ForgottenOrdersFaultsTest extends Script {
+    private static final long DAY_MILLIS = 86_400_000;
     private static final String ABSENT = "absent";
     private static final List<String> KEYS =
             IntStream.range(0, 60).mapToObj(i -> "site" + i + "/").toList();
@@ -92,6 +99,66 @@ class ForgottenOrdersFaultsTest extends Script {
                 .findAny()
                 .orElseThrow();
         assertThat(control.sinceMillis()).isBetween(ordered - 3000, ordered);
+    }
+
+    @Test
+    void theOrdersThatOnlyASurvivingControlReplicaHasAreKept() {
+        controlNodes = 3;
+        start(3, 1);
+        List<Host> doomed =
+                List.of(leader(Groups.CONTROL), followers(Groups.CONTROL).getLast());
+
+        assertThat(loseAfterOrders(doomed, () -> {}).forgottenOrders()).isEmpty();
+        assertThat(admin(AdminRequest.newBuilder().setHold(HoldOrder.getDefaultInstance()))
+                        .getHoldsList())
+                .extracting(NamedHold::getName)
+                .containsExactlyInAnyOrder("kept", "audit", "recovery");
+        assertThat(cluster.layout.observers().getObserversList())
+                .extracting(ObserverDefinition::getName)
+                .containsExactly("index");
+        assertThat(cluster.layout.parameters().getRetentionMillis()).isEqualTo(DAY_MILLIS);
+    }
+
+    @Test
+    void thoseThatItDoesNotKnowToBeCommittedAreNamed() {
+        controlNodes = 5;
+        replicas = 5;
+        start(5, 1);
+        List<Host> doomed = new ArrayList<>(followers(Groups.CONTROL).subList(1, 4));
+        doomed.add(leader(Groups.CONTROL));
+        Host survivor = followers(Groups.CONTROL).getFirst();
+        Runnable hideCommits = () -> cluster.wires.tap((_, to, frame) -> {
+            Frame.Builder told = frame.toBuilder();
+            told.getRaftBuilderList().stream()
+                    .filter(message -> to.equals(survivor.port()) && message.getGroup() == Groups.CONTROL)
+                    .forEach(RaftMessage.Builder::clearCommit);
+            return told.build();
+        });
+
+        assertThat(loseAfterOrders(doomed, hideCommits).forgottenOrders())
+                .containsExactly("the hold audit", "the observer index", "the retention time");
+    }
+
+    /** No node's table hears of the last three orders. */
+    private Recovery.Plan loseAfterOrders(List<Host> doomed, Runnable beforeThose) {
+        HoldOrder.Builder day = HoldOrder.newBuilder().setTimestamp(timestamp()).setMillis(DAY_MILLIS);
+        orderHold(day.setName("kept"));
+        seconds(2);
+        List<Integer> lost = doomed.stream().map(this::id).toList();
+        beforeThose.run();
+        Hold<PeerMessage> news =
+                hold(PeerMessage.class, message -> message.getDirective().hasTable());
+        orderHold(day.setName("audit"));
+        admin(AdminRequest.newBuilder()
+                .setDefineObserver(ObserverDefinition.newBuilder().setName("index")));
+        admin(AdminRequest.newBuilder()
+                .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(DAY_MILLIS)));
+        world.run(100 * World.MILLI);
+        doomed.forEach(Host::destroy);
+        news.stopCatching();
+        Rescuer rescuer = new Rescuer(cluster);
+        rescuer.recover(lost);
+        return rescuer.recovery.last().orElseThrow();
     }
 
     @Test

@@ -67,6 +67,7 @@ public final class RecoveryReports {
         done.undoneSweeps().forEach(sweep -> System.out.println(undone(sweep)));
         done.stoppedSweeps()
                 .forEach(sweep -> System.out.println("stopped, so run it again if it is wanted: lhstore " + sweep));
+        done.forgottenOrders().forEach(subject -> System.out.println("an order may be undone, so check " + subject));
         done.hold()
                 .ifPresent(hold -> System.out.println("the control group's orders in doubt may be undone: check"
                         + " `lhstore observers`, `hold list`, `configure` and `status`, and give them again. Old versions"

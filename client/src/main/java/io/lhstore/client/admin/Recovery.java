@@ -20,7 +20,6 @@ import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
-import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -28,7 +27,6 @@ import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -122,6 +120,11 @@ public final class Recovery {
         /** The sweeps and expiry rules that it has stopped, in the words of their commands, once it has begun. */
         public List<String> stoppedSweeps() {
             return commands(recorded.getStoppedList());
+        }
+
+        /** The observers, holds and settings that a surviving control replica had logged otherwise than the rebuilt table has them. */
+        public List<String> forgottenOrders() {
+            return recorded.getForgottenList();
         }
 
         /** The hold that keeps old versions until an operator has checked a rebuilt control group's table. */
@@ -300,14 +303,9 @@ public final class Recovery {
     /** Adds what the nodes know of a lost control group's last orders. */
     private static RecoveryPlan withLastOrders(RecoveryPlan planned, ClusterView view) {
         RecoveryPlan.Builder plan = planned.toBuilder();
-        for (LostGroup.Builder lost : plan.getGroupsBuilderList()) {
-            if (lost.getGroup() == Groups.CONTROL && lost.getHost() != 0) {
-                view.nodes().stream()
-                        .map(NodeInfo::getObservers)
-                        .max(Comparator.comparingLong(ObserverSet::getVersion))
-                        .ifPresent(plan::setObservers);
-            }
-        }
+        RecoveryPlans.find(planned, Groups.CONTROL)
+                .filter(lost -> lost.getHost() != 0)
+                .ifPresent(lost -> LastOrders.addTo(plan, view));
         return plan.build();
     }
 

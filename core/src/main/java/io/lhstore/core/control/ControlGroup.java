@@ -10,7 +10,10 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Archive;
+import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.Table;
+import java.util.List;
+import java.util.Optional;
 
 /** The control group's replicated state: the table and its {@link Archives}. Each log entry is a delta. */
 public final class ControlGroup implements Machine {
@@ -46,6 +49,25 @@ public final class ControlGroup implements Machine {
         archives.add(table.getArchive());
         return layout.apply(
                 table.hasArchive() ? table.toBuilder().clearArchive().build() : table);
+    }
+
+    public Optional<Table> changesSince(long version) {
+        return layout.version() > version ? Optional.of(layout.since(version)) : Optional.empty();
+    }
+
+    /** The version, observers, holds and parameters if these entries were applied too. Each delta has all of those. */
+    public Table ordersAfter(List<LogEntry> unapplied) {
+        Table last = unapplied.reversed().stream()
+                .filter(LogEntry::hasCommand)
+                .findFirst()
+                .map(entry -> Messages.parse(Table.parser(), entry.getCommand()))
+                .orElseGet(() -> layout.since(layout.version()));
+        return Table.newBuilder()
+                .setVersion(last.getVersion())
+                .setObservers(last.getObservers())
+                .addAllHolds(last.getHoldsList())
+                .setParameters(last.getParameters())
+                .build();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.lhstore.core.activity.Activities;
 import io.lhstore.core.activity.RecentActivity;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.io.KeyText;
 import io.lhstore.core.mend.Mender;
 import io.lhstore.core.observe.Dispatcher;
@@ -146,6 +147,9 @@ final class Inspection {
                 info.addLeads(replica.group());
                 info.setBenchedCount(
                         info.getBenchedCount() + (replica.raft().configuration().hasBench() ? 1 : 0));
+            }
+            if (machine instanceof ControlGroup control && what.getAllReplicas() && !leads) {
+                info.setLastOrders(control.ordersAfter(replica.raft().unapplied()));
             }
             if (machine instanceof Bucket bucket) {
                 info.setReplicaCount(info.getReplicaCount() + 1).setBytes(info.getBytes() + replica.bytes());

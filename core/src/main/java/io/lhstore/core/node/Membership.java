@@ -1,7 +1,9 @@
 package io.lhstore.core.node;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.control.ControlGroup;
 import io.lhstore.core.control.Genesis;
+import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
@@ -123,6 +125,7 @@ final class Membership {
         if (isMember() ? !welcomed : mayJoin(seeds.cluster())) {
             seeds.askOne(self(), tables.wantedPage());
         }
+        followOwnControlReplica();
         if (isMember() && context.siblings.index() > 0) {
             inviteFirstLoop();
         }
@@ -132,6 +135,17 @@ final class Membership {
             context.layout.members().stream()
                     .filter(member -> member.getId() != context.self() && context.peers.heardAt(member.getId()) == 0)
                     .forEach(member -> announce(member.getAddress()));
+        }
+    }
+
+    /** With no leader to announce them, its last committed orders would be missing from a table that a recovery rebuilds. */
+    private void followOwnControlReplica() {
+        Replica replica = replicas.find(Groups.CONTROL);
+        if (isMember()
+                && replica != null
+                && replica.raft().leaderId() == 0
+                && replica.machine() instanceof ControlGroup control) {
+            control.changesSince(context.layout.version()).ifPresent(this::follow);
         }
     }
 
