@@ -45,6 +45,7 @@ public final class Bookmark {
     private final CRC32C checksum = new CRC32C();
     private final ByteBuffer lengths = ByteBuffer.allocate(2 * Integer.BYTES);
     private @Nullable Path file;
+    private boolean unwritable;
     private Cursor began = Cursor.EMPTY;
     private Place earlier = Place.START;
     private Place read = Place.START;
@@ -111,7 +112,7 @@ public final class Bookmark {
     /** An import is worth more than its bookmark, so it goes on without one. */
     void save() {
         savedAt = System.nanoTime();
-        if (file == null || committed.cells == 0) {
+        if (file == null || unwritable || committed.cells == 0) {
             return;
         }
         try {
@@ -124,7 +125,7 @@ public final class Bookmark {
             }
         } catch (IOException e) {
             say.accept("--resume won't know how far this import came, since " + file + " can't be written");
-            file = null;
+            unwritable = true;
         }
     }
 
