@@ -9,3 +9,7 @@
 **Test.** The end of `test_nobody_reads_keys_that_an_acknowledgement_has_passed_over` failed without the fix.
 
 **Cost.** None.
+
+**Still open.** A later model tester acknowledged such a cursor through a new `store.feed(name)`, and the feed's real reader missed a key. `test_a_bare_cursor_of_a_reader_of_fewer_keys_skips_nothing` is expected to fail.
+No fix was built. A cursor is a point in time, with no prefixes, so the nodes get the same request as from a reader of all keys that saved its cursor. To refuse every bare cursor on a tied feed would break that reader.
+The prefixes would have to be in the cursor's text, which users store and older programs parse.

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 
 import pytest
 
@@ -102,3 +103,15 @@ def test_asyncio_acknowledges_a_saved_cursor(cluster, store, row):
     assert asyncio.run(read()) == store.feed(row).position()
     with pytest.raises(lhstore.RefusedError, match="no feed"):
         store.feed("absent").read()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cursor does not say for which prefixes it was read")
+def test_a_bare_cursor_of_a_reader_of_fewer_keys_skips_nothing(cluster, store, row):
+    cluster.run("feed", "create", row, "--cluster", cluster.addresses)
+    take(store.feed(row), row, acknowledge=True)
+    store.transact(lambda tx: (tx.put(row + "a", "", b"1"), tx.put(row + "b", "", b"1")))
+    with store.feed(row).read() as batch:
+        list(batch.changes(row_prefix=row + "a"))
+        with contextlib.suppress(lhstore.RefusedError):
+            store.feed(row).acknowledge(batch.cursor())
+    assert len(take(store.feed(row), row, acknowledge=False)) == 2
