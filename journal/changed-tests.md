@@ -510,3 +510,11 @@ the product was fixed for [a fast clock](bugs/fast-clock-shortens-retention.md),
 | `RecoveredOutcomeFaultsTest.aHandleDoesNotNameALaterTransactionThatARebuiltOracleGaveTheSameStart` | It expects "too old", and not "not committed". | The lost nodes may have committed it. `aCommitThatARecoveryUndidIsNotCalledUncommitted` asks the same. |
 | `GenerationFaultsTest.aCommitInFlightOnASoundBucketLearnsItsOutcome` | It takes over the expected failure, and so expects an outcome in both cases. | Its second case asserted the bug. Python's test still expects "unknown" below level 6. |
 | `TimeOfDayTest.noLeaseGoesByTheTimeIfTwoStartWithDifferentClocks` | It expects a refusal, and the right time once a third node is heard. | It expected the right time from two clocks, which [no code can tell](bugs/leases-go-by-one-clock.md). |
+
+## With the promotion that waits for a recovery
+
+| test | change | was the old one wrong? | as strict? |
+|---|---|---|---|
+| `EarlyPromotionTest.soHasOneBeforeIt` | It gives the order and waits 150 s, with a retention time of 10 s. It had waited for the buckets to open. | Yes: that they opened was the bug. | Yes. It now demands the old value of both keys. |
+| `StandbyFaultsTest.soItHasThoughTheSurvivorIsSlowToSettle` | The survivor's reads hang for 120 s. They had hung until a new replica led. | Yes, in the same way. | Yes. It also demands the repair, and its plant is caught. |
+| `StandbyTimeTest` | It lists its snapshots with `addWhole`, and their timestamps are ahead of the time. | Yes: its record had the answer nowhere but in a timestamp. | Yes. |

@@ -20,4 +20,5 @@ But the listing then leaves the row within 40 ms, and the first copy is whole at
 
 **Open.** A row that grows by more than a page in each round trip outruns a standby, [as it does a listing](listing-chases-appends.md). Real pages pass up to 10,000 keys, and this was not tried on real processes.
 `BusyRowStandbyTest.andOneThatGrowsByMore` is expected to fail. It fails on d785ebff too, so the bug is not newer than that.
+Pages of keys could read on as `Listing` does. That was not built: each round would end, but take longer than the last, since a bucket copies one page in a round trip and the row gains more. It takes several pages in flight.
 Seed 1000000000043 passes on d785ebff, and again on a9e78c69 with pages of seven keys. Those two runs part after 7.6 s, so whether the seed meets the bug depends on its course.

@@ -26,6 +26,18 @@
 **What is left.** If the survivor was behind by more than the retention time, or is behind the kept snapshot of a promotion that others have served, no snapshot is whole. That is [half a transaction](../beyond-any-fix.md#half-a-transaction), and `promote` or `recover` says so.
 The observers are those of the later snapshot, and a backfill that ended between the two is not resumed.
 
+**What failed.** For the first, clean-up was made to wait for the replica that is furthest behind: each node reported its oldest whole snapshot, and the fence stayed below all of them. Two forms were built, simulated with a retention time of 2 s, and dropped.
+
+| clean-up waits for | a survivor that lagged for 20 s | one that was down for 20 s | ten minutes with one node of three dead |
+|---|---|---|---|
+| every node with replicas | whole | whole | Nothing was cleaned up in all that time. |
+| those that are up | whole | half a transaction | Clean-up went on. |
+
+With the first form, one dead node fills the others' disks, which stops the copying, and no deleted value is erased. The second misses the usual way to be so far behind, and a follower with a full disk would hold up the clean-up that it needs.
+Any limit on the wait is only a longer retention time, which can be set already.
+
+The second has no fix. A promotion must work with one replica of three down. It then serves a snapshot that only two disks have. If both are lost, the values are nowhere, and going back would undo what readers have seen and writers have built on.
+
 **Test.** In `StandbyFaultsTest`, `itTakesBackItsPartOfALaterSnapshotThoughCleanUpHasPassedThat` and the two after it, with three plants.
 `itHasWholeTransactionsThoughItsSurvivorLaggedBeyondTheRetentionTime` and the one after it show the two ways to parts of transactions that are left, and are expected to fail.
 `soItHasThoughTheSurvivorIsSlowToSettle` has the plant `unsettled-survivor-is-repaired`.

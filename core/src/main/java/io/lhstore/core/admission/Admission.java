@@ -9,6 +9,7 @@ import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
+import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
@@ -38,6 +39,7 @@ public final class Admission {
     private final long backlogLimit;
     private final long tickMillis;
     private long tickedAt;
+    private boolean isStandby;
 
     public Admission(Context context, Replicas replicas, Environment environment) {
         this.context = context;
@@ -108,11 +110,15 @@ public final class Admission {
         shares.tick(Math.max(0, millis), Math.max(millis - tickMillis, elsewhere));
         bulk.tick();
         values.tick();
+        isStandby = StandbyPlans.running(context.layout.jobs()) != null;
     }
 
     /** Tells peers and clients what this node has room for. */
     public Frame.Builder sign(Frame.Builder frame) {
         LockRule rule = locks.ruleOf(context.self());
+        if (isStandby) {
+            frame.setSpareBytes(reserve.spareBytes());
+        }
         return frame.setDiskFull(context.disk.isFull())
                 .setDeletionsWait(reserve.holdsDeletionsBack(context.self()))
                 .setDiskAtFloor(reserve.isAtFloor())

@@ -63,9 +63,23 @@ public final class BucketAdmission {
         return context.disk.isFull() || !tenure.hasRoom();
     }
 
-    /** Whether this node can keep so much more room for a job. */
-    public boolean canPromise(long bytes) {
-        return node.reserve.canPromise(bytes);
+    /**
+     * Whether this node and a majority can keep so much more room for a job. All nodes may be promising the same room
+     * just now, so each takes only its share.
+     *
+     * @param isIndivisible it may then exceed that share if it comes alone, or it might never fit
+     */
+    public boolean canPromise(long bytes, boolean isIndivisible) {
+        long unobserved = node.reserve.unobservedPromises();
+        long sharers = isIndivisible && unobserved == 0
+                ? 1
+                : context.layout.members().stream()
+                        .filter(member -> context.layout.bucketsOn(member.getId()) > 0)
+                        .count();
+        long needed = (bytes + unobserved) * Math.max(1, sharers);
+        return needed <= node.reserve.spareBytes()
+                && tenure.areMajority(
+                        voter -> voter == context.self() || needed <= context.peers.spareBytes(voter, context.now()));
     }
 
     public void promise(long bytes) {

@@ -93,10 +93,14 @@ public final class Reserve implements SnapshotRoom {
         review();
     }
 
-    /** Unlike other work, this may not borrow from the reserve: the job could then never end. */
-    boolean canPromise(long bytes) {
-        long promised = promisedBytes + newlyPromisedBytes + latelyPromisedBytes;
-        return bytes <= freeBytes - promised - aheadBytes() - reserveBytes;
+    /** What may yet be promised. Unlike other work, a job may not borrow from the reserve: it could then never end. */
+    long spareBytes() {
+        return freeBytes - promisedBytes - aheadBytes() - reserveBytes;
+    }
+
+    /** What this node's leaders have promised, and no node's {@link #spareBytes} need show yet. */
+    long unobservedPromises() {
+        return newlyPromisedBytes + latelyPromisedBytes;
     }
 
     void promise(long bytes) {
@@ -150,7 +154,7 @@ public final class Reserve implements SnapshotRoom {
 
     @Override
     public boolean canSpare(long bytes) {
-        return freeBytes - promisedBytes - aheadBytes() - reserveBytes >= 2 * bytes;
+        return spareBytes() >= 2 * bytes;
     }
 
     /** Whether deletions have taken their share on that node, and more must wait until that is won back. */

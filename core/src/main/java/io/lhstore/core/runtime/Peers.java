@@ -40,6 +40,7 @@ public final class Peers {
 
         boolean deletionsWait;
         boolean diskAtFloor;
+        long spareBytes;
 
         void enter(State next, long now) {
             state = next;
@@ -78,6 +79,7 @@ public final class Peers {
 
         peer.deletionsWait = frame.getDeletionsWait();
         peer.diskAtFloor = frame.getDiskAtFloor();
+        peer.spareBytes = frame.hasSpareBytes() ? frame.getSpareBytes() : Long.MAX_VALUE;
         for (int i = 0; i < frame.getSilentCount(); i++) {
             if (!fromSibling) {
                 peer(frame.getSilent(i)).missedAt = now;
@@ -189,6 +191,11 @@ public final class Peers {
     /** Whether its disk has no room for a replica to catch up. */
     public boolean isAtFloor(int node, long now) {
         return isFull(node, now) && peer(node).diskAtFloor;
+    }
+
+    /** The room that a standby's node has left to keep for a promotion. A silent one has none. */
+    public long spareBytes(int node, long now) {
+        return now - heardAt(node) < MEMORY_MILLIS ? peer(node).spareBytes : 0;
     }
 
     private Peer peer(int node) {

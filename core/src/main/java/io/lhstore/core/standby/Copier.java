@@ -22,6 +22,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.StandbyPlan;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -156,7 +157,7 @@ public final class Copier {
             if (admission.lacksRoomForLoad()) {
                 slots.noteTrouble(FULL, context.now());
             }
-        } else if (context.now() < refusedUntil && !admission.canPromise(refusedBytes)) {
+        } else if (context.now() < refusedUntil && !admission.canPromise(refusedBytes, true)) {
             slots.noteTrouble(FULL, context.now());
         } else if (next > at.getNext()) {
             fetch(
@@ -183,11 +184,11 @@ public final class Copier {
                         tenure,
                         plan,
                         pass,
-                        page -> reckon(page.build(), plan.getWhole().getTimestamp()),
+                        page -> reckon(pass, page.build(), plan.getWhole().getTimestamp()),
                         this::rest)::fetch);
     }
 
-    private void reckon(CopyPage page, long whole) {
+    private void reckon(Pass pass, CopyPage page, long whole) {
         if (whole == 0 || page.getWritesCount() == 0 || !logsDetails(context)) {
             log(tenure, page, this::noteWritten);
             return;
@@ -195,23 +196,33 @@ public final class Copier {
         context.rows.read(
                 null,
                 (Rows rows) -> TakeBack.added(page, rows, whole),
-                _ -> Long.BYTES,
-                tenure.whileLasting((Long bytes) -> {
-                    // A small page of deletions may stand for gigabytes. The page itself goes to the log and the rows.
-                    long needed = bytes + 2L * page.getSerializedSize();
-                    if (!admission.canPromise(needed)) {
-                        refusedBytes = needed;
-                        refusedUntil = context.now() + REFUSAL_MILLIS;
-                        rest(FULL);
-                        return;
-                    }
-                    refusedUntil = Long.MIN_VALUE;
-                    admission.promise(needed);
-                    CopyPage.Builder owing = page.toBuilder();
-                    owing.getProgressBuilder().setOwed(page.getProgress().getOwed() + bytes);
-                    log(tenure, owing.build(), this::noteWritten);
-                }),
+                owed -> (long) Long.BYTES * owed.length,
+                tenure.whileLasting((long[] owed) -> logWhatFits(pass, page, owed)),
                 tenure.whileLasting(_ -> rest(DAMAGED)));
+    }
+
+    /** A small page of deletions may stand for gigabytes, so it is halved until it fits. */
+    private void logWhatFits(Pass pass, CopyPage page, long[] owed) {
+        int writes = page.getWritesCount();
+        long bytes = Arrays.stream(owed, 0, writes).sum();
+        // The page itself goes to the log and the rows.
+        long needed = bytes + 2L * page.getSerializedSize();
+        boolean isIndivisible = writes == 1 || pass.at().getStage() != Stage.KEYS;
+        if (admission.canPromise(needed, isIndivisible)) {
+            refusedUntil = Long.MIN_VALUE;
+            admission.promise(needed);
+            CopyPage.Builder owing = page.toBuilder();
+            owing.getProgressBuilder().setOwed(page.getProgress().getOwed() + bytes);
+            log(tenure, owing.build(), this::noteWritten);
+        } else if (isIndivisible) {
+            refusedBytes = needed;
+            refusedUntil = context.now() + REFUSAL_MILLIS;
+            rest(FULL);
+        } else {
+            CopyPage.Builder half = pass.page(page.getWrites(writes / 2).getKey(), Stage.KEYS)
+                    .addAllWrites(page.getWritesList().subList(0, writes / 2));
+            logWhatFits(pass, Reminders.charge(half).build(), owed);
+        }
     }
 
     /** Whether a page may say what is owed, expired or lost. */

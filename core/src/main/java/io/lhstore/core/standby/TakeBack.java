@@ -53,11 +53,11 @@ public final class TakeBack {
         return bucket.getNext() > whole ? bucket.getOwed() : 0;
     }
 
-    /** By a page that the rows don't have yet. A key that came with a snapshot which was given up is owed already. */
-    static long added(CopyPage page, Rows rows, long whole) {
+    /** By each write of a page that the rows don't have yet. A key that came with a snapshot which was given up is owed already. */
+    static long[] added(CopyPage page, Rows rows, long whole) {
         return page.getWritesList().stream()
                 .mapToLong(write -> bytes(write.getKey().size(), rows.newestBytes(write.getKey(), whole)))
-                .sum();
+                .toArray();
     }
 
     static long bytes(int keyBytes, int valueBytes) {
