@@ -33,7 +33,7 @@ would have written is that format's. If its two salts differ, `LOG_END` has the 
 
 ## Options that lost
 
-Only the first was built.
+Only the first was built, and [two more were tried](#serving-beside-an-unreadable-table).
 
 | option | against it |
 |---|---|
@@ -43,6 +43,19 @@ Only the first was built.
 | Treat `EIO` as a failed checksum, and write nothing | RocksDB could never compact that table, and blanking a block writes parts of pages. |
 | Copy the file without the page | It needs room, and a restart for RocksDB to open the copy. It would help only a disk that has no spare sectors. |
 | A second copy of `FORMAT` | A crash between a newer release's two writes would look like damage to one. |
+
+## Serving beside an unreadable table
+
+Two ways to go on with nothing erased were tried on the real rows, with one unreadable page in a table of 600 keys that had no parity. Neither was kept.
+
+| way | what happened |
+|---|---|
+| Leave the table alone, and make its keys a hole that is not saved, as for values | Reads were refused, rightly. But the mend failed, since it must first list the keys that it replaces. So did a replayed write and clean-up. No compaction can pass the page either, so writes would stall in the end. |
+| Keep the file under another name, and give RocksDB a copy with zeros | The node went on, with a hole. But nothing could come back from the kept file once it was readable. The hole had 17 live keys and 29 deleted ones, and clean-up had left no trace of those deletions, so the file would have revived them. |
+
+So with the second, a fault that passes on all replicas, or on the last one, would cost keys, where it now costs a stop. It is safe only once other replicas have read those keys.
+A start can't ask them, and a running node can't serve while it asks, as the first shows. That takes a new phase in a node's life, and was not built.
+Meanwhile the others serve, and repair replaces the stopped node's replicas if there is a spare node.
 
 ## Checked
 

@@ -44,7 +44,7 @@ Each case has two runs in which all nodes that are up have the same disks and ge
 | case | one run | the other | so |
 |---|---|---|---|
 | Two old disks, copied after the last that any running node heard | A and B commit x after C has stopped, and return from copies without it. | Power fails at the moment of the copies. | A cluster must restart after a power loss, so x is lost. Only a witness that syncs before each commit would help, and that is a replica. |
-| An old disk that is a quorum alone, out of the others' reach | The cluster has grown since the copy. | It never grew, and only restarts. | It serves until its first contact. Growing can't change a copy that was made before. The same holds for both copies of a benched pair. |
+| An old disk that is a quorum alone, out of the others' reach | The cluster has grown since the copy. | It never grew, and only restarts. | It serves until its first contact. Growing can't change a copy that was made before. The same holds for both copies of the control group's benched pair. |
 | Trust in an old disk that no running node can tell | B is old. | B is current. | The order exists for the second run, and is all that tells them apart. Likewise a disk that was declared lost, if it meets only nodes that have forgotten the order. |
 | One replica is down, and another restarts before the bench | A and B commit x, A stops, B returns old. | B only restarts. | To serve is to lose x with one old disk. The bucket waits. |
 | A power loss empties one disk | A and B commit x, A returns empty and B old. | B is current. | [That loss was real](bugs/one-old-and-one-empty-disk-lose-commits.md). It waits for `node trust --all`. |
@@ -55,7 +55,7 @@ Each case has two runs in which all nodes that are up have the same disks and ge
 ### A second opinion
 
 Another model tried to refute these, by reasoning alone. The first, third, fifth and last two stand. So does the second for a cluster that had one node.
-Three hold only if a group may use nothing but its own replicas' folders and messages. They are choices, and none of the ways out was built:
+Three hold only if a group may use nothing but its own replicas' folders and messages. They are choices, and only [the first way out](bugs/old-pair-serves-before-any-witness.md) was built:
 
 | case | what could tell the runs apart | its price |
 |---|---|---|

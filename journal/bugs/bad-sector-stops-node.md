@@ -14,4 +14,4 @@ A model tester then found that a bad sector in `rows/IDENTITY`, or in both pages
 
 **Cost.** The first read of a bad sector takes a second more. Each salvage reads its table once more, and each start the end of every table. The tests need gcc.
 
-**Not covered.** A node still stops at sectors of a table, a checkpoint or the log that no parity rebuilds: going on [lost data](passing-fault-erases-all-copies.md). `FailingDeviceTest.aNodeGoesOnBesideATableThatItCannotRead` is expected to fail.
+**Not covered.** A node still stops at sectors of a table, a checkpoint or the log that no parity rebuilds: going on [lost data](passing-fault-erases-all-copies.md), and [two ways that erase nothing failed](../bad-sectors.md#serving-beside-an-unreadable-table). `FailingDeviceTest.aNodeGoesOnBesideATableThatItCannotRead` is expected to fail.

@@ -15,11 +15,8 @@ The fix made an older test read a key that it had destroyed on all replicas: a r
 
 **Cost.** Each replica is asked twice about a key that is lost.
 
-**Still open.**
+[Older versions](lost-value-hides-older-versions.md) and [sweeps](sweep-waits-at-lost-keys.md) have been fixed since.
 
-- Versions before the oldest damaged one stay unreadable, and `status` shows the key as lost until the safe point has passed them. A hole does not record whether only values are missing, so nothing proves that list of versions whole.
-  Recording that would cure it, and changes the stored form of holes. It was not tried.
-- Tables' holes over the same keys and commits, and a table's hole whose only sound replica is behind. [No mend can decide those](../mends-of-any-size.md#what-no-mend-can-do).
-- A sweep waits at a lost stretch, and a rewind at a lost value. That was not tried either.
-
-`LostRowsTest` has a test for each, which is expected to fail.
+**Still open.** Tables' holes over the same keys and commits, and a table's hole whose only sound replica is behind. `LostRowsTest` has a test for each, which is expected to fail.
+[No mend can decide those](../mends-of-any-size.md#what-no-mend-can-do): two histories leave the same disks, and the replicas' union is right in one and revives a deleted key in the other.
+[A table's filter and its count of entries](../mending.md#tables-repair-themselves) can't tell them apart. A digest of a bucket's newest versions could vouch for a union, but every write would have to read the version that it replaces, and no stored bucket has one.

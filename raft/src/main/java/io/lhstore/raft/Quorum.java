@@ -17,6 +17,7 @@ import java.util.function.IntFunction;
  *
  * <p>That is the <em>ordinary</em> quorum. Every phase of a {@linkplain Benching bench} needs the whole pair as well, and once
  * benched, the pair needs nobody else if one of it is sure to have every commit: a proven one, or one of several intact ones.
+ * If all of it have restarted, no voter is left to catch old copies, so others must have {@linkplain RaftHost#isVetted had the chance}.
  * Nobody waits for one that was given up, but the rest of its pair is no quorum.
  */
 final class Quorum {
@@ -31,6 +32,7 @@ final class Quorum {
         Bench bench = configuration.getBench();
         boolean pairIsEnough = bench.getPhase() == Bench.Phase.BENCHED;
         boolean allIntact = true;
+        boolean anyProven = false;
         for (int i = 0; i < bench.getPairCount(); i++) {
             Standing standing = agreement.apply(bench.getPair(i));
             if (standing == Standing.VOID && !host.isGivenUp(bench.getPair(i))) {
@@ -39,8 +41,9 @@ final class Quorum {
             // An empty disk has also forgotten which process is its partner, should two run as that node.
             pairIsEnough &= standing.isIntact() || (standing == Standing.EMPTIED && host.isCaught(bench.getPair(i)));
             allIntact &= standing.isIntact();
+            anyProven |= standing == Standing.PROVEN;
         }
-        return (pairIsEnough && (allIntact || hasProvenVote(configuration, agreement)))
+        return (pairIsEnough && (allIntact ? anyProven || host.isVetted() : hasProvenVote(configuration, agreement)))
                 || isOrdinary(configuration, agreement);
     }
 

@@ -68,6 +68,11 @@ public interface RaftHost {
         return false;
     }
 
+    /** Whether nodes outside the group have had their chance, since this start, to catch its disk as an old copy. */
+    default boolean isVetted() {
+        return true;
+    }
+
     /** This leader has appended a step of a bench. */
     default void benchChanged(Configuration configuration) {}
 
