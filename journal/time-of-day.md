@@ -29,10 +29,10 @@ as do a lease's early end, a restore and one fast clock, and they return at an e
 
 ## What is left
 
-- While the oracle hears only one other clock, a fast one still moves the timestamps. Keys that are written then expire late, and a feed that is being read shows too small a lag.
-- If two nodes start at once with different clocks and hear no third, each believes its own. Snapshots by the times of that period are refused, but leases and lags go by the leader's clock.
-- A clock counts as right within a quarter of a second plus the doubt about the age of the others' readings. So the oracle's own can move the time by more than the quarter that the manual allows: by 272 ms in the simulator.
-  A smaller slack would not bound that doubt, and was not tried. `TimeOfDayTest` has this and the two above as expected failures.
+- While the oracle hears only one other clock, a fast one still moves the timestamps. Keys that are written then expire late, and a feed that is being read shows too small a lag. `TimeOfDayTest` has this as an expected failure.
+  No choice of timestamps avoids it: a clock that jumps an hour ahead looks just like the first of two slow ones that is set right, and then keys would expire an hour early, which is a loss.
+  Only hindsight tells the two apart. A rule would have to date each key by the timeline, and that would have to be kept for the longest rule's time, through recoveries too. That was not built.
+- If two nodes start at once with different clocks and hear no third, each believes its own. Snapshots by the times of that period are refused, and [so are leases](bugs/leases-go-by-one-clock.md), but lags go by the leader's clock.
 - While most clocks are wrong, as the only one of a single machine can be, an age counts back from their time.
 - With more than 512 marks in the history that is kept, the older ones are thinned out. Each line knows by how much it may be off, and a time that is in doubt by over a second is refused.
 - Times from before the last leader of an earlier release are still read from timestamps. A rebuilt oracle knows only the jumps that its survivor had heard of.

@@ -11,11 +11,14 @@
 - The oracle's, through the survivor's newest timestamp. Those lists compare the time with timestamps, so no fast clock shortens them now.
 - That of the machine which runs `recover`. The survivor's lead over it is subtracted. If the time is still in the future, the clocks have been set back since, and the report says "any write".
 
-We had [held this to be beyond any fix](doubt-with-all-clocks-ahead.md). That argument covers only what is left below.
+A node also remembers how far its time of day was set back while it ran (`Setbacks`), and that is subtracted from any time that it may have shown before.
 
-**What is left.** The oracle's clock was ahead too, the survivor's has been set right, and the recovery comes later than their error. A run with right clocks and later writes leaves the same disks and clocks.
-Or the operator's clock is as far ahead as all others. `TimeOfDayTest.soItDoesThoughBothAreTrue` is expected to fail.
+We had [held this to be beyond any fix](doubt-with-all-clocks-ahead.md). That argument covers only part of what is left below.
 
-**Test.** The three tests before that one, and `LossesTest.theDoubtBeginsNoLaterThanTheSurvivorsNewestTimestamp`. The plants are `doubt-believes-fast-survivor` and `doubt-begins-in-the-future`.
+**What is left.** The oracle's clock was ahead too, the survivor's has been set right, it has restarted since, and the recovery comes later than their error. `TimeOfDayTest.soItDoesThoughAllThreeAreTrue` is expected to fail.
+If the clock was set while the node was down, a run with right clocks and later writes leaves the same disks and clocks, so no code can tell. The same holds if the operator's clock is as far ahead as all others.
+If it was set while the node ran, a record in the log and the checkpoint would tell. That was not built.
 
-**Cost.** The period begins earlier by as long as the command takes to ask the survivor, and by as much as the operator's clock is behind.
+**Test.** The five tests before that one, and `LossesTest.theDoubtBeginsNoLaterThanTheSurvivorsNewestTimestamp`. The plants are `doubt-believes-fast-survivor`, `doubt-begins-in-the-future` and `doubt-ignores-setback`.
+
+**Cost.** The period begins earlier by as long as the command takes to ask the survivor, and by as much as the operator's clock is behind. A setback also counts against later writes, until the clocks have passed the time from which they were set back.

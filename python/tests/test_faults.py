@@ -13,6 +13,7 @@ from conftest import LocalCluster
 
 import lhstore
 from lhstore._schema import OK, TOO_OLD, Frame, Request
+from lhstore.aio.recipes import DueQueue
 
 
 class Relay:
@@ -31,6 +32,7 @@ class Relay:
         self.keeps_oracle = False
         self.recovers_at_cut = False
         self.level = None
+        self.disputed = False
         self.first_generation = None
         self.asked_generations = set()
 
@@ -69,6 +71,7 @@ class Relay:
                 frame.cluster = self.generation
             for one in frame.responses:
                 del one.coordinated.nodes[:]
+                one.disputed = self.disputed
                 if one.id in lost:
                     self.lost_code = one.code
                     fail()
@@ -153,6 +156,21 @@ def test_a_commit_in_flight_outlasts_a_recovery(through_relay, row, cut, keeps_o
             assert await store.transact(lambda tx: tx.get(row)) == b"1"
         assert relay.asked_generations <= {relay.first_generation}
         assert relay.asked_generations or not (keeps_oracle or level == 6)
+
+    through_relay(test)
+
+
+def test_no_lease_goes_by_a_disputed_time(through_relay, row):
+    async def test(relay, store):
+        relay.disputed = True
+        queue = await DueQueue(store, row)
+        async with store.begin() as tx:
+            queue.add(tx, b"item")
+            await tx.commit()
+        with pytest.raises(lhstore.UnavailableError, match="clocks differ"):
+            await queue.claim(1, 60)
+        relay.disputed = False
+        assert len(await queue.claim(1, 60)) == 1
 
     through_relay(test)
 

@@ -3,11 +3,12 @@
 import time
 
 from lhstore._encoding import millis_of
+from lhstore._errors import UnavailableError
 from lhstore._net._cluster import Cluster
 from lhstore._schema import OK, Request
 
 #: The cluster reads its clocks once in a tick, so this machine's is more exact if it is only a little ahead.
-_SLACK_MILLIS = 250
+_LEAD_MILLIS = 200
 
 
 class Times:
@@ -17,12 +18,16 @@ class Times:
         self._cluster = cluster
         self._origin = _wall() - _steady()
 
-    async def now(self) -> int:
+    async def now(self, *, may_guess: bool = False) -> int:
         """It is not before what `reached` or this machine's clock gave earlier, unless that was wrong."""
         own = _wall(), self._origin + _steady()
         answer = await self._cluster.ask(Request(timestamps={"count": 1}))
+        if answer.disputed and not may_guess:
+            raise UnavailableError(
+                "the cluster can't tell the time, since its clocks differ: set them, or start the nodes that are down"
+            )
         told: int = answer.millis or millis_of(answer.timestamp)
-        now = max(millis for millis in (told, *own) if millis <= told + _SLACK_MILLIS)
+        now = max(millis for millis in (told, *own) if millis <= told + _LEAD_MILLIS)
         self._origin = now - _steady()
         return now
 

@@ -67,7 +67,7 @@ class DueQueue(SpreadOverRows):
         self._times = Times(store._cluster)
 
     def __await__(self) -> Generator[Any, None, Self]:
-        yield from self._times.now().__await__()
+        yield from self._times.now(may_guess=True).__await__()
         return (yield from super().__await__())
 
     def add(self, tx: Writer, item: bytes, due: float | datetime | None = None) -> None:

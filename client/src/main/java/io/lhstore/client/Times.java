@@ -17,8 +17,10 @@ import java.util.function.Function;
  * can turn one into the other, for as far back as it keeps changes. Until all nodes can do so, that is a guess.
  */
 public final class Times {
-    /** The cluster reads its clocks once in a tick, so this machine's is more exact if it is only a little ahead. */
     private static final long SLACK_MILLIS = 250;
+
+    /** The cluster reads its clocks once in a tick, so this machine's is more exact if it is only so little ahead. */
+    private static final long LEAD_MILLIS = 200;
 
     /** Each is twice as long as the last, and together they outlast the longest tick. */
     private static final int MOST_WAITS = 8;
@@ -30,7 +32,11 @@ public final class Times {
         this.cluster = cluster;
     }
 
-    /** It is not before a time that this machine's clock showed earlier, unless that clock is wrong. */
+    /**
+     * It is not before a time that this machine's clock showed earlier, unless that clock is wrong.
+     *
+     * @throws UnavailableException while nothing says which of the cluster's clocks are right
+     */
     public Instant now() {
         long own = System.currentTimeMillis();
         Response present = present();
@@ -38,8 +44,12 @@ public final class Times {
             // The answer may be from before a pause.
             present = present();
         }
+        if (present.getDisputed()) {
+            throw new UnavailableException(
+                    "the cluster can't tell the time, since its clocks differ: set them, or start the nodes that are down");
+        }
         long cluster = Timestamps.timeOf(present.getTimestamp(), present.getMillis());
-        return Instant.ofEpochMilli(own > cluster && own <= cluster + SLACK_MILLIS ? own : cluster);
+        return Instant.ofEpochMilli(own > cluster && own <= cluster + LEAD_MILLIS ? own : cluster);
     }
 
     /**

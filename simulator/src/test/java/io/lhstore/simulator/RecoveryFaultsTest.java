@@ -553,9 +553,13 @@ class RecoveryFaultsTest extends Script {
         assertThat(peek("k/")).isEmpty();
     }
 
-    @Test
-    void soItDoesThoughTheLeadersClockRunsAheadAndTheSurvivorLags() {
+    @ParameterizedTest(name = "timestamps are ahead too: {0}")
+    @ValueSource(booleans = {false, true})
+    void soItDoesThoughTheLeadersClockRunsAheadAndTheSurvivorLags(boolean timestampsAhead) {
         startWith(5, 1);
+        if (timestampsAhead) {
+            advanceAnHour();
+        }
         long before = survivor.clock().wallMillis();
         leader(0).clock().shiftWall(3_600_000);
         seconds(1);

@@ -7,6 +7,8 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.JobOrder;
@@ -145,6 +147,23 @@ class SweepFaultsTest extends SweepScript {
         reach(
                 rule,
                 now -> now.getSweep().getTimestamp() > jumped && now.getSweep().getStage() == Stage.RESTING);
+        assertThat(values(keys)).containsOnly("young");
+        seconds(25);
+        assertThat(values(keys)).containsOnly(ABSENT);
+    }
+
+    @Test
+    void timestampsThatJumpAheadExpireNothing() {
+        start(3, 3);
+        List<String> keys = keys("site", 30);
+        store("young", keys);
+        ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(20_000));
+        long ahead = timestamp() + Timestamps.ofMillis(3_600_000);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(ahead)));
+
+        reach(
+                rule,
+                now -> now.getSweep().getTimestamp() > ahead && now.getSweep().getStage() == Stage.RESTING);
         assertThat(values(keys)).containsOnly("young");
         seconds(25);
         assertThat(values(keys)).containsOnly(ABSENT);

@@ -2,9 +2,11 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.within;
 
 import io.lhstore.client.Times;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
@@ -179,21 +181,26 @@ class TimeOfDayTest extends Script {
                 .isLessThan(trueMillis() + 10_000);
     }
 
-    @KnownIssue("the time that leases go by")
-    void theTimeIsRightThoughTwoStartWithDifferentClocks() {
+    @Test
+    void noLeaseGoesByTheTimeIfTwoStartWithDifferentClocks() {
         Host down = followers(Groups.ORACLE).getFirst();
         Host wrong = leader(Groups.ORACLE);
         down.terminate();
         restartUntilItLeads(wrong, HOUR, List.of(wrong, followers(Groups.ORACLE).getLast()));
         seconds(4);
-        long error = toldMillis() - trueMillis();
-        wrong.clock().correctWall();
+        Throwable refusal = catchThrowable(times::now);
         down.start();
+        seconds(2);
+        long error = toldMillis() - trueMillis();
+        Throwable later = catchThrowable(times::now);
+        wrong.clock().correctWall();
 
+        assertThat(refusal).isInstanceOf(UnavailableException.class).hasMessageContaining("clocks differ");
+        assertThat(later).isNull();
         assertThat(Math.abs(error)).as("the time that leases go by").isLessThanOrEqualTo(250);
     }
 
-    @KnownIssue("the largest error of the time")
+    @Test
     void theOraclesOwnClockMovesTheTimeByAQuarterOfASecondAtMost() {
         Host oracle = leader(Groups.ORACLE);
         long largest = 0;
@@ -204,7 +211,8 @@ class TimeOfDayTest extends Script {
             oracle.clock().correctWall();
         }
 
-        assertThat(largest).as("the largest error of the time").isLessThanOrEqualTo(250);
+        // A worker's own clock may add 200 ms.
+        assertThat(largest).as("the largest error of the time").isLessThanOrEqualTo(50);
     }
 
     @Test
@@ -271,12 +279,32 @@ class TimeOfDayTest extends Script {
         assertDoubtCoversALossWithFastClocks(HOUR, this::correctClocks);
     }
 
-    @KnownIssue("the start of the period in doubt")
+    @Test
     void soItDoesThoughBothAreTrue() {
         assertDoubtCoversALossWithFastClocks(30_000, () -> {
             correctClocks();
             seconds(60);
         });
+    }
+
+    @Test
+    void soItDoesThoughTheSurvivorHasRestartedSince() {
+        assertDoubtCoversALossWithFastClocks(HOUR, this::correctClocksAndRestart);
+    }
+
+    @KnownIssue("the start of the period in doubt")
+    void soItDoesThoughAllThreeAreTrue() {
+        assertDoubtCoversALossWithFastClocks(30_000, () -> {
+            correctClocksAndRestart();
+            seconds(60);
+        });
+    }
+
+    private void correctClocksAndRestart() {
+        correctClocks();
+        Host survivor = cluster.running().getFirst();
+        survivor.crash();
+        survivor.start();
     }
 
     private void correctClocks() {

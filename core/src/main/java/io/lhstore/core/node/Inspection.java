@@ -109,6 +109,7 @@ final class Inspection {
                 .ifPresent(row -> info.getConditionBuilder()
                         .addWarnings("most of its requests are for the hot row " + KeyText.quoted(row)));
         info.setMillis(context.clock.timeOfDay());
+        info.setSetBackMillis(context.clock.setBackSince(context.layout.writtenMillis()));
         ClusterJob standby = StandbyPlans.running(context.layout.jobs());
         if (standby != null) {
             info.getConditionBuilder().setStandbyLagMillis(StandbyPlans.lagMillis(standby, context.clock.timeOfDay()));
@@ -202,7 +203,8 @@ final class Inspection {
                         replica -> replica.service() instanceof BucketService bucket ? Stream.of(bucket) : Stream.of());
     }
 
-    private static NodeInfo.Replica describe(Replica replica, Machine machine) {
+    private NodeInfo.Replica describe(Replica replica, Machine machine) {
+        long written = machine instanceof Bucket bucket ? bucket.writtenMillis() : 0;
         Raft raft = replica.raft();
         NodeInfo.Replica.Builder described = NodeInfo.Replica.newBuilder()
                 .setGroup(replica.group())
@@ -213,7 +215,7 @@ final class Inspection {
                 .setLastIndex(raft.lastIndex())
                 .setLastTerm(raft.lastTerm())
                 .setNewest(machine.newestTimestamp())
-                .setWrittenMillis(machine instanceof Bucket bucket ? bucket.writtenMillis() : 0)
+                .setWrittenMillis(Math.max(0, written - context.clock.setBackSince(written)))
                 .setAppliedTerm(raft.appliedPoint().getTerm())
                 .setTerm(raft.term())
                 .setApplied(raft.applied())

@@ -241,7 +241,8 @@ public final class OracleService implements Service {
         }
         Response.Builder answer = Response.newBuilder()
                 .setTimestamp(first)
-                .setMillis(context.clock.timeOfDay())
+                .setMillis(context.clock.strictTimeOfDay())
+                .setDisputed(context.clock.dispute() > 0)
                 .setShown(oracle.shown());
         tenure.confirm(() -> call.reply(answer.setFence(context.layout.fence())));
     }

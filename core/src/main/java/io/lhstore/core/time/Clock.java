@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * The node's own time, and the time of day by the clocks that it hears. The former counts ticks, so a node that was paused
@@ -31,11 +33,17 @@ public final class Clock {
         private boolean fits(long time) {
             return time >= millis + leastAge - SLACK_MILLIS && time <= millis + mostAge + SLACK_MILLIS;
         }
+
+        /** Of the times that its clock may show now. */
+        private long nearestTo(long time) {
+            return Math.max(millis + leastAge, Math.min(time, millis + mostAge));
+        }
     }
 
     /** What {@link #now} has lately left out, by when it went on. */
     private final NavigableMap<Long, Long> pauses = new TreeMap<>();
 
+    private final Setbacks setbacks = new Setbacks();
     private final long longestStep;
     private long lastTick = Long.MIN_VALUE;
     private long now;
@@ -44,6 +52,7 @@ public final class Clock {
     private long lowerMiddle;
     private long upperMiddle;
     private long timeOfDay;
+    private long strict;
     private long accompaniedUntil;
     private boolean agreed;
     private boolean knowsOtherMachines;
@@ -66,14 +75,16 @@ public final class Clock {
             }
             timeOfDay += monotonicMillis - lastTick;
             upperMiddle += monotonicMillis - lastTick;
+            strict += monotonicMillis - lastTick;
         }
         lastTick = monotonicMillis;
         wall = wallMillis;
         if (now >= accompaniedUntil) {
             agreed &= timeOfDay() == wall;
-            timeOfDay = upperMiddle = wall;
+            timeOfDay = upperMiddle = strict = wall;
             spread = 0;
         }
+        setbacks.note(timeOfDay(), monotonicMillis);
     }
 
     /** Milliseconds since the node started. */
@@ -116,7 +127,17 @@ public final class Clock {
         return ownIfNear(timeOfDay);
     }
 
-    /** The same, but of two clocks the later, so that no single one holds it back. 0 if all are beyond belief. */
+    /** The same, but less smooth, since this node's clock gets no slack. Leases go by it. */
+    public long strictTimeOfDay() {
+        return strict;
+    }
+
+    /** By how much {@link #timeOfDay} may have been set back since it showed that. A restart forgets it. */
+    public long setBackSince(long millis) {
+        return setbacks.since(millis);
+    }
+
+    /** As {@link #timeOfDay}, but of two clocks the later, so that no single one holds it back. 0 if all are beyond belief. */
     public long latest() {
         return believed(ownIfNear(upperMiddle));
     }
@@ -153,14 +174,12 @@ public final class Clock {
         witnessed = others.isEmpty()
                 ? 0
                 : others.stream().mapToLong(Reading::millis).reduce(wall, Math::min);
-        Map<String, Map<String, Long>> machines = new HashMap<>();
         if (!knowsOtherMachines && others.stream().anyMatch(other -> !other.machine.equals(ownMachine))) {
             // Processes that read one clock have only agreed with themselves.
             knowsOtherMachines = true;
             agreed = false;
         }
-        vote(machines, new Reading(ownMachine, "", wall, 0, 0, 0));
-        others.forEach(other -> vote(machines, other));
+        Map<String, Map<String, Long>> machines = votes(ownMachine, others, this::presentOf);
         if (others.isEmpty() || machines.isEmpty()) {
             lowerMiddle = wall;
             return;
@@ -175,26 +194,38 @@ public final class Clock {
             }
         }
         spread = upperMiddle - lowerMiddle;
-        timeOfDay = timeOfDay - lowerMiddle < spread / 2 ? lowerMiddle : upperMiddle;
+        timeOfDay = nearerMiddle(machines, timeOfDay);
+        strict = nearerMiddle(
+                votes(ownMachine, others, reading -> reading.nearestTo(presentOf(reading))),
+                Math.abs(strict - timeOfDay) <= 2 * SLACK_MILLIS && spread == 0 ? strict : timeOfDay);
         agreed |= spread <= SLACK_MILLIS;
         accompaniedUntil = now + MEMORY_MILLIS;
+        setbacks.note(timeOfDay(), lastTick);
     }
 
-    private void vote(Map<String, Map<String, Long>> machines, Reading reading) {
-        if (believed(reading.millis) > 0) {
-            machines.computeIfAbsent(reading.machine, _ -> new HashMap<>())
-                    .merge(reading.process, presentOf(reading), Math::max);
-        }
+    private Map<String, Map<String, Long>> votes(
+            String ownMachine, List<Reading> others, ToLongFunction<Reading> present) {
+        Map<String, Map<String, Long>> machines = new HashMap<>();
+        Stream.concat(Stream.of(new Reading(ownMachine, "", wall, 0, 0, 0)), others.stream())
+                .filter(reading -> believed(reading.millis) > 0)
+                .forEach(reading -> machines.computeIfAbsent(reading.machine, _ -> new HashMap<>())
+                        .merge(reading.process, present.applyAsLong(reading), Math::max));
+        return machines;
+    }
+
+    private static long nearerMiddle(Map<String, Map<String, Long>> machines, long before) {
+        long lower = middleOfMachines(machines, 1);
+        long upper = middleOfMachines(machines, 0);
+        return before - lower < (upper - lower) / 2 ? lower : upper;
     }
 
     /** What that clock shows now. Its age leaves a range, which is wide after a pause. */
     private long presentOf(Reading reading) {
-        long least = reading.millis + reading.leastAge;
         boolean paused = pausedSince(now - reading.mostAge) > 0;
         if (paused && agreed && timeOfDay() != wall && reading.fits(timeOfDay)) {
-            return Math.max(least, Math.min(timeOfDay, reading.millis + reading.mostAge));
+            return reading.nearestTo(timeOfDay);
         }
-        return reading.fits(wall) ? wall : least;
+        return reading.fits(wall) ? wall : reading.millis + reading.leastAge;
     }
 
     private static long middleOfMachines(Map<String, Map<String, Long>> machines, int down) {

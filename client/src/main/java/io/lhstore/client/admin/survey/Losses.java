@@ -367,7 +367,11 @@ public final class Losses {
         Copy survivor = survivors.get(loss.getGroup());
         long since = 0;
         if (loss.getGroup() == Groups.CONTROL) {
-            since = layout.writtenMillis() - lead(loss.getHost(), askedMillis);
+            long setBack = nodes.values().stream()
+                    .mapToLong(NodeInfo::getSetBackMillis)
+                    .max()
+                    .orElse(0);
+            since = layout.writtenMillis() - setBack - lead(loss.getHost(), askedMillis);
         } else if (survivor != null) {
             since = Math.min(
                     survivor.replica.getWrittenMillis() - lead(survivor.node, askedMillis),
