@@ -85,6 +85,12 @@ def test_the_position_of_a_new_feed_is_a_cursor(cluster, store, row):
         assert list(now.changes(store.feed(row).position(), row_prefix=row)) == [(row, "", b"1")]
 
 
+def test_the_empty_cursor_of_java_fits_any_cluster(store, row):
+    store.transact(lambda tx: tx.put(row, "", b"1"))
+    with store.snapshot() as now:
+        assert list(now.changes("0@0000000000000000", row_prefix=row)) == [(row, "", b"1")]
+
+
 def test_asyncio_acknowledges_a_saved_cursor(cluster, store, row):
     cluster.run("feed", "create", row, "--cluster", cluster.addresses)
     store.transact(lambda tx: tx.put(row, "c", b"1"))

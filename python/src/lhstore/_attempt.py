@@ -80,7 +80,7 @@ class Attempt:
             return since
         timestamp, generation = read_cursor(since)
         await self.start(deadline)
-        if generation != self._generation:
+        if timestamp and generation != self._generation:
             raise TooOldError(f"the cursor {since} is from another cluster, or from before a recovery")
         return timestamp
 
