@@ -27,3 +27,6 @@ It was stopped before `standby-retains-by-own-timestamps` had a verdict.
 - `light-names-rationed` named a test that had been deleted. Another test catches it, and `bin/lint` now refuses a plant whose test is gone.
 - `drop-leaves-locks` no longer changed an answer, since a bucket's history of drops keeps an old commit from the successor. What is left of the rule spares a backup the wait for a lease, and `ShelfFaultsTest.aSurveySettlesTheDecidedLocksFromBeforeADrop` shows that.
 - `full-node-stays-unproven`: its test dropped the entries for both followers. The leader then needed the full one, and caught it up for that reason. A second case drops only the full one's.
+- `expiry-trusts-one-clock`: the oracle now follows most clocks, so the old test no longer moved timestamps. `SweepFaultsTest.timestampsThatJumpAheadExpireNothing` does.
+- `recovery-doubt-by-leaders-clock`: the survivor's newest timestamp was a second guard. Its test now puts timestamps ahead too.
+- `standby-retains-by-own-timestamps`: its test had not caught it after 200 s. A new one, with a failover of the oracle, does.
