@@ -242,6 +242,60 @@ class BenchFaultsTest extends BenchScript {
     }
 
     @Test
+    void statusSaysFromTheStartWhatAnEmptiedOneOfThePairWaitsFor() {
+        Host benched = emptyOneOfThePair();
+        assertThat(status().problems().getFirst()).contains("Start node 3", "A start alone will not end the wait");
+
+        benched.start();
+        trustBesideEmptied(benched::equals);
+
+        assertThat(get("k/")).isEqualTo("kept");
+    }
+
+    @KnownIssue("it serves without an operator")
+    void aBenchedNodeThatRestartsEndsTheWaitOfAnEmptiedOneOfThePair() {
+        emptyOneOfThePair().start();
+
+        assertServesWithoutAnOperator();
+    }
+
+    /** Returns the benched node, which is down. */
+    private Host emptyOneOfThePair() {
+        start(3, 1);
+        Host benched = bench(cluster.host(3));
+        put("k/", "kept");
+        restartEmpty(cluster.host(2));
+        seconds(5);
+        return benched;
+    }
+
+    /** A leader of 0.5.0 neither counts an answer with this condition nor benches its sender, so here it gets none. */
+    @KnownIssue("it serves without an operator")
+    void anotherMayRestartWhileALeaderOfTheLastReleaseFillsAnEmptiedDisk() {
+        start(3, 1);
+        put("k/", "kept");
+        Hold<RaftMessage> answers = hold(RaftMessage.class, sent -> sent.getOldestConfiguration() == Long.MAX_VALUE);
+        restartEmpty(cluster.host(3));
+        seconds(6);
+        put("k/", "kept");
+
+        cluster.host(2).crash();
+        seconds(1);
+        answers.stopCatching();
+        cluster.host(2).start();
+
+        assertServesWithoutAnOperator();
+    }
+
+    private void assertServesWithoutAnOperator() {
+        CompletableFuture<String> read = read(client(), "k/");
+        boolean served = world.runUntil(read::isDone, 15 * SECOND);
+        trustBesideEmptied(_ -> true);
+        assertThat(await(read)).isEqualTo("kept");
+        assertThat(served).as("it serves without an operator").isTrue();
+    }
+
+    @Test
     void theOthersMayRestartWhileAnEmptiedDiskIsFilled() {
         start(3, 1);
         put("k/", "kept");

@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Start;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
@@ -104,6 +105,50 @@ class TwinFaultsTest extends Script {
             assertThat(partner.inspect().getLeadsList()).isEmpty();
             assertThat(older.inspect().getLeadsList()).isEmpty();
         }
+    }
+
+    @Test
+    void norWithAnEmptiedPartnerAndABenchedNodeThatRestarted() {
+        assertThat(leadsBesideAnEmptiedPartner(true)).isFalse();
+    }
+
+    @KnownIssue("the older leads without a commit")
+    void norWithAnEmptiedPartnerAndABenchedNodeThatWasCutOff() {
+        assertThat(leadsBesideAnEmptiedPartner(false))
+                .as("the older leads without a commit")
+                .isFalse();
+    }
+
+    /** Only the partner has heard the newer, and has committed with it. Then it loses its disk. */
+    private boolean leadsBesideAnEmptiedPartner(boolean benchedRestarts) {
+        start(3, 1);
+        put("k/", "old");
+        Host older = leader(0);
+        Host partner = followers(0).getFirst();
+        Host benched = followers(0).getLast();
+        Runnable reconnectBenched = isolate(benched.port());
+        seconds(17);
+        Host newer = twinOf(older);
+        cut(newer, benched);
+        newer.crash();
+        newer.replaceDisk(older.disk().copy());
+        isolate(older.port());
+        newer.start();
+        seconds(5);
+        put("k/", "acknowledged");
+
+        isolate(newer.port());
+        restartEmpty(partner);
+        if (benchedRestarts) {
+            benched.crash();
+            benched.start();
+        }
+        reconnectBenched.run();
+        link(partner, older, newer);
+        link(benched, older, newer);
+
+        return world.runUntil(
+                () -> older.isUp() && older.inspect().getLeadsList().contains(0), 10 * SECOND);
     }
 
     @Test

@@ -20,6 +20,8 @@ import java.util.stream.Collectors;
 /** Says why groups have no leader, and gathers the nodes about which they wait for an operator's word. */
 public final class Outages {
     private static final String IF_GONE = " If that can never be, see `lhstore recover`.";
+    private static final String THEN_VOUCH = " A start alone will not end the wait: you must also vouch for"
+            + " the restarted disk, with the command that `lhstore status` gives after the start.";
 
     private final Survey survey;
     private final Layout layout;
@@ -103,7 +105,7 @@ public final class Outages {
                     + " recovery gave up were replaced, so the group may since have grown to nodes that an old"
                     + " disk would not know. Start any other nodes; or, only" + trust(doubted);
         }
-        boolean mayElect = mayElect(group, configuration);
+        boolean mayElect = mayElect(group, configuration, List.of());
         List<Integer> pair = configuration.getBench().getPairList();
         boolean trustHelps = down.isEmpty()
                 ? !doubted.isEmpty()
@@ -130,10 +132,11 @@ public final class Outages {
         }
         if (upWithout.applyAsInt(blank) < majority || doubted.isEmpty()) {
             refillWaits |= !emptied.isEmpty();
+            boolean startSuffices = emptied.isEmpty() || mayElect(group, configuration, down);
             return "waiting under the restart rule: " + replicas.nodes(blank)
                     + " came back empty or needs a snapshot, so "
                     + replicas.nodes(down) + " may have the only copy of some commits. Start " + replicas.nodes(down)
-                    + ", and keep that disk." + IF_GONE;
+                    + ", and keep that disk." + IF_GONE + (startSuffices ? "" : THEN_VOUCH);
         }
         boolean givenUp = down.stream().allMatch(id -> layout.member(id) == null || isRemoved(id));
         return "waiting under the restart rule: " + replicas.nodes(doubted) + " restarted without "
@@ -150,20 +153,27 @@ public final class Outages {
 
     private boolean controlMayElect() {
         return mayElect(
-                Groups.CONTROL, replicas.configurationOf(Objects.requireNonNull(layout.placement(Groups.CONTROL))));
+                Groups.CONTROL,
+                replicas.configurationOf(Objects.requireNonNull(layout.placement(Groups.CONTROL))),
+                List.of());
     }
 
-    /** Whether it has a quorum without an operator, so that no disk need be trusted for its sake. */
-    private boolean mayElect(int group, Configuration configuration) {
+    /**
+     * Whether it has a quorum without an operator, so that no disk need be trusted for its sake.
+     *
+     * @param started voters that are down, and are taken to have restarted
+     */
+    private boolean mayElect(int group, Configuration configuration, List<Integer> started) {
         List<Integer> voters = configuration.getVotersList();
         List<Integer> up = voters.stream()
-                .filter(id -> survey.info(id) != null || late.contains(id))
+                .filter(id -> survey.info(id) != null || late.contains(id) || started.contains(id))
                 .toList();
         List<Integer> intact = up.stream()
                 .filter(id -> !replicas.isEmptied(group, id) && !replicas.isBlank(group, id))
                 .toList();
-        List<Integer> proven =
-                intact.stream().filter(id -> !replicas.isUnproven(group, id)).toList();
+        List<Integer> proven = intact.stream()
+                .filter(id -> !replicas.isUnproven(group, id) && !started.contains(id))
+                .toList();
         List<Integer> pair = configuration.getBench().getPairList();
         boolean pairSuffices = configuration.getBench().getPhase() == Bench.Phase.BENCHED
                 && pair.stream().allMatch(id -> intact.contains(id) || isCaught(id))
