@@ -153,7 +153,7 @@ class RecoveryFaultsTest extends Script {
         assertThat(get(key)).isEqualTo("kept");
     }
 
-    private static boolean isSplit(LogEntry entry) {
+    static boolean isSplit(LogEntry entry) {
         return Messages.parse(Commands.parser(), entry.getCommand()).getCommandsList().stream()
                 .anyMatch(command -> command.getKind() == Command.Kind.SPLIT);
     }

@@ -21,10 +21,12 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.Table;
 import io.lhstore.simulator.world.Host;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +34,43 @@ import org.junit.jupiter.api.Test;
 class RegressionTest extends Script {
     private static final Request.Builder TRUST =
             Request.newBuilder().setAdmin(AdminRequest.newBuilder().setTrust(true));
+
+    /** Seed 6390 */
+    @Test
+    void trustThatCommitsASplitEndsNoNode() {
+        controlNodes = 3;
+        start(3, 1);
+        String key = keyIn(1, 2, "child");
+        put(key, "kept");
+        List<Host> holders = new ArrayList<>(followers(0));
+        holders.add(leader(0));
+        Hold<RaftMessage> split = hold(
+                RaftMessage.class,
+                sent -> sent.getGroup() == 0 && sent.getEntriesList().stream().anyMatch(RecoveryFaultsTest::isSplit));
+        for (int i = 0; !split.hasCaught(); i++) {
+            put("filler" + i + "/", ".".repeat(10_000));
+            world.runUntil(split::hasCaught, 2000 * MILLI);
+        }
+        Hold<RaftMessage> answers =
+                hold(RaftMessage.class, sent -> sent.getGroup() == 0 && sent.getKind() == RaftMessage.Kind.APPENDED);
+        split.release();
+        world.run(50 * MILLI);
+        BenchScript.restart(holders);
+        IntSupplier elected = () -> replica(holders.getFirst(), 0).orElseThrow().getLeader();
+        until("a leader is elected", () -> elected.getAsInt() != 0);
+        Host leader = cluster.host(elected.getAsInt());
+        holders.remove(leader);
+        await(ask(holders.getFirst(), TRUST));
+        answers.from(holders.getLast().port());
+        world.run(500 * MILLI);
+        assertThat(replica(leader, 1)).isEmpty();
+
+        assertThat(await(ask(leader, TRUST)).getCode()).isEqualTo(Response.Code.OK);
+
+        assertThat(replica(leader, 1)).isPresent();
+        answers.stopCatching();
+        assertThat(get(key)).isEqualTo("kept");
+    }
 
     @Test
     void restingGroupsKeepTheirLeadersOnNodesWhoseBeatsAreLate() {

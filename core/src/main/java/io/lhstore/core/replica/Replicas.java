@@ -26,7 +26,6 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -70,7 +69,9 @@ public final class Replicas {
     private final Period heartbeat;
     private final Congestion congestion;
 
-    private final List<Replica> all = new ArrayList<>();
+    /** Whatever advances a replica may apply a split, which adds one. */
+    private final GrowingList<Replica> all = new GrowingList<>();
+
     private final Int2ObjectMap<Replica> byGroup = new Int2ObjectOpenHashMap<>();
     private final Claims claims = new Claims();
     private final Queue<Replica> awake = new ArrayDeque<>();
@@ -110,7 +111,7 @@ public final class Replicas {
 
     /** Tombstones included, oldest first. */
     public List<Replica> all() {
-        return Collections.unmodifiableList(all);
+        return all;
     }
 
     /** Those that are not resting, which includes all that hold locks or more than a few log entries. */
@@ -313,8 +314,7 @@ public final class Replicas {
     }
 
     private void replaceLeadersOn(int node) {
-        for (int i = 0; i < all.size(); i++) {
-            Replica replica = all.get(i);
+        for (Replica replica : all) {
             if (replica.raft().leaderId() == node) {
                 replica.raft().lose(node);
                 replica.advance();
@@ -441,7 +441,7 @@ public final class Replicas {
 
     private Replica create(int group, RaftState state) {
         Replica replica = new Replica(group, state, this, context);
-        all.add(replica);
+        all.append(replica);
         rota.rouse(replica);
         byGroup.put(group, replica);
         return replica;
