@@ -167,6 +167,25 @@ class GenerationFaultsTest extends Script {
     }
 
     @Test
+    void itStopsThoughTheOldSideHasStoppedBeforeIt() {
+        controlNodes = 3;
+        start(6, 1);
+        List<Host> givenUp = selfSufficient();
+        List<Host> survivors = rest(givenUp);
+        part(givenUp);
+        begin(survivors.getFirst(), 77, givenUp);
+        Host late = cluster.add(Member.Role.ANY);
+        Runnable heal = cut(List.of(late), survivors);
+        eventually("it joins the old side", () -> late.inspect().getMember().getId() > 0);
+        // Its table still has the survivors up, so it does not greet them.
+        givenUp.forEach(Host::crash);
+
+        heal.run();
+        seconds(5);
+        assertThat(late.isUp()).isFalse();
+    }
+
+    @Test
     void anEmptyFolderTakesNoIdThatOnlyTheOldSideGaveOut() {
         Host late = admitOnTheOldSide();
         restartEmpty(late);

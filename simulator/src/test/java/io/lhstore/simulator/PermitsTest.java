@@ -290,6 +290,25 @@ class PermitsTest extends Script {
         assertThat(rationed).as("a thin client waits for the leaders").isPositive();
     }
 
+    /** One node's queue of 8 ms starts no ration, but keeps one, though fewer permits don't shorten it. */
+    @KnownIssue("the rate after the overload")
+    void aRationEndsWithTheOverloadThoughAShortQueueStays() {
+        start(1, MILLI);
+        cluster.hasSocketQueue = cluster.host(1)::equals;
+        cluster.socketQueueMillis = 8;
+        Crowd crowd = new Crowd(10, 16);
+        seconds(2);
+        int usual = crowd.rate();
+        cluster.socketQueueMillis = 50;
+        seconds(2);
+        cluster.socketQueueMillis = 8;
+        seconds(10);
+        int later = crowd.rate();
+        crowd.stop();
+
+        assertThat(later).as("the rate after the overload").isGreaterThan(usual * 8 / 10);
+    }
+
     @Test
     void longRoundTripsAreNotCapped() {
         start(2.0, 25 * MILLI);

@@ -86,6 +86,8 @@ public final class Cluster {
     /** How long the nodes hear that frames wait in their sockets. */
     public long socketQueueMillis;
 
+    public Predicate<Host> hasSocketQueue = _ -> true;
+
     /** How many loops each storage node has that is added from now on. */
     public int loops = 1;
 
@@ -159,7 +161,7 @@ public final class Cluster {
 
             @Override
             public long socketQueueMillis() {
-                return socketQueueMillis;
+                return hasSocketQueue.test(host) ? socketQueueMillis : 0;
             }
 
             @Override
