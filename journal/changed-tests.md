@@ -498,6 +498,7 @@ the product was fixed for [a fast clock](bugs/fast-clock-shortens-retention.md),
 |---|---|---|---|
 | `OldCopiesTest.aNewDiskThatCrashesAsItJoinsIsNoOldCopy` | It is no longer expected to fail. | No. | The same. |
 | `CoordinatorFaultsTest.readsThatWaitForALockHoldUpNoOtherBehindLargeAnswers` | The node has no room for answers until all reads have come. | Yes: it waited for the simulator's dice to take the room, and did not reach its case on 8 of 20 seeds. | Yes: the same reads and limits. It reaches its case on all 20. |
+| The simulator's scans, and its mirror's reads of changes | From 512 buckets on they read up to 16 stretches side by side. | Yes: a real client does so, and one bucket after another took 70 s of the 60 that a client may wait. | Yes: the same keys are checked, and the wait is unchanged. `ManySmallBucketsTest` has the case, and failed before. |
 
 ## With former disks that are caught in part
 

@@ -70,6 +70,8 @@ With `trust-disk=1`, which turns the restart rule off, one old disk gave 140 los
 
 - **Restore points fall behind under constant faults.** With `--every 5s`, a fault about every 25 s and overloaded cores, one run got 7 points in eight minutes, and none for five. `status` showed their age. The cause was not traced.
   It did not come back in two runs of six minutes on a crowded machine, with four nodes, a light load, and a kill, pause or cut every 25 s. The longest gaps were 11 s on 0.5.0, and 20 s on later code.
+  A run of eight minutes with those faults, a crawl, and other clusters on the same four cores got 20 points, and none in its last two minutes, when the cores were most crowded. It was not traced either.
+  By reading, a point of changes is begun anew by each node that takes the job over. `restarts-starve-points.sh` shows no point beside restarts that come sooner than one takes, and is a known issue. That this caused those gaps is a guess.
 - A Python `DueQueue` refuses another store's transaction with "the store is closed, was never awaited, or belongs to another event loop". Java's takes it.
 - Our wrong guess: twelve timestamps seemed to go back. The recorder had taken a read of the transaction's own write for the moment of its snapshot, which comes later.
 

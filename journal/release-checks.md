@@ -9,7 +9,7 @@ Model testers left a script on real processes for each bug that they had found. 
 | script | now | on 0.4.0 | why | in its place |
 |---|---|---|---|---|
 | `full-follower-overrun`, `recovery-drops-observer` | wrong | known to be wrong | They are [known issues](../README.md#known-issues). | `bin/test-known-issues` |
-| `hot-row-sets-nodes-aside` | wrong, twice | not run | **Not settled.** Each time node 1 was set aside, once. The row did not go on to do that to others, as in the bug. Each node has one core, which other programs also used. It needs a run on idle cores. The simulator set none aside, with a row of 200 readers on nodes that were paused half of the time, for up to 5, 15 or 40 ms. | `LoadOrSicknessTest.aHotRowStaysWhereItIsAndIsNamedAndTheOtherLeadersLeave` |
+| `hot-row-sets-nodes-aside` | wrong, twice | not run | It was the crowded cores, and not the row. Later, with a core for each node and one for the readers, two runs set no node aside. With another busy cluster on those four cores, nodes were set aside 5 times, and 8 times when the readers read different rows. Their logs said that they stood still for most of the time, or ran for a quarter of it, which is what the rule is for. The simulator set none aside, with a row of 200 readers on nodes that were paused half of the time, for up to 5, 15 or 40 ms. | `LoadOrSicknessTest.aHotRowStaysWhereItIsAndIsNamedAndTheOtherLeadersLeave` |
 | `example-stuck-on-many-copies` | too slow, then right on 6615769e's code | not run | It had parsed 43,000 of 50,100 pages at its limit. | |
 | `flipped-bit-loses-commit` | not reached | right | It takes format 5's parity flag for the sign of a length. A copy that masks the flag was right. | `SegmentedLogTest.aFlippedBitInEveryBatchCostsNothing` |
 | `damaged-blocks-refill` | not reached | the same | A flipped value no longer moves the folder to `damaged/`. A copy that deletes the log was right five times of six. In the other it saw no report of the damage in 30 s, and kept no logs. | `RefillRoomTest` |

@@ -8,6 +8,6 @@
 
 **Fix.** They also answer at the address in a stranger's own report. The answer carries the lineage, so the node stops.
 
-**Test.** That one, unchanged, which passes on all 20 seeds.
+**Test.** That one, unchanged, which passes on all 20 seeds. `itStopsThoughTheOldSideHasStoppedBeforeIt` scripts the case, failed without the fix on 7 of 10 seeds, and has a plant.
 
 **Cost.** A small frame for each such report.

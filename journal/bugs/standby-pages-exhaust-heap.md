@@ -15,3 +15,4 @@ A source that could answer "too long" to a short request would avoid it.
 
 **Not covered.** One of the three dead nodes ran out of heap again as it started on its old folder, with the fix. The likely cause is the log that it had taken without the bound, but that was not traced.
 With the bound, all three nodes were later killed in the middle of the same burst. They started again and caught up, in one run. Another run killed all three twice, with the same result. No release wrote such a log.
+A later run on 870b9601's code had three nodes of 512 MiB, 96 buckets and 84 values of 8 MB. All three were killed three times, with 150 to 370 MB in their folders. None ran out of heap, and all values arrived.

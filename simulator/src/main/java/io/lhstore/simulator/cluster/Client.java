@@ -188,6 +188,11 @@ public final class Client implements Wires.Endpoint, Transport {
         }
     }
 
+    /** The file's size as the operator knows it. The client's own image may be far behind. */
+    public int buckets() {
+        return cluster.layout.buckets();
+    }
+
     @Override
     public String name() {
         return name;

@@ -8,7 +8,6 @@ import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.client.engine.calls.Options;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.NamedHold;
@@ -87,7 +86,7 @@ public final class Mirror {
         Recorded snapshot = Recorded.begin(client, false);
         Map<String, String> next = new TreeMap<>(copy);
         return snapshot.start()
-                .thenCompose(timestamp -> apply(next, timestamp, Keys.startOf(0))
+                .thenCompose(timestamp -> Stretches.read(client, (from, last) -> apply(next, timestamp, from, last))
                         .thenCompose(_ -> check(snapshot, next))
                         .thenRun(() -> advance(next, timestamp)))
                 .whenComplete((_, failure) -> {
@@ -103,7 +102,7 @@ public final class Mirror {
                 .thenCompose(_ -> dice.chance(holdShare) ? moveHold() : CompletableFuture.completedFuture(null));
     }
 
-    private CompletableFuture<Void> apply(Map<String, String> next, long timestamp, ByteString from) {
+    private CompletableFuture<Void> apply(Map<String, String> next, long timestamp, ByteString from, long last) {
         if (upheaval == Upheaval.RECOVERY && since > timestamp) {
             beginAgain();
             throw new SnapshotTooOldException("an oracle that was given up was ahead of the new one");
@@ -114,10 +113,12 @@ public final class Mirror {
                     if (page.getCode() != Response.Code.OK) {
                         throw refused(page, timestamp);
                     }
-                    page.getEntriesList().forEach(entry -> apply(next, timestamp, entry));
-                    return page.getResume().isEmpty()
+                    page.getEntriesList().stream()
+                            .filter(entry -> Stretches.isThrough(entry.getKey(), last))
+                            .forEach(entry -> apply(next, timestamp, entry));
+                    return page.getResume().isEmpty() || !Stretches.isThrough(page.getResume(), last)
                             ? CompletableFuture.completedFuture(null)
-                            : apply(next, timestamp, page.getResume());
+                            : apply(next, timestamp, page.getResume(), last);
                 });
     }
 

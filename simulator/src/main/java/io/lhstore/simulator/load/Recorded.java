@@ -28,17 +28,11 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One snapshot or attempt, told to the history checker as it goes. Keys are written row/column; reads come first. */
 public final class Recorded {
-    /** A real client scans so many stretches side by side. */
-    private static final int MOST_STRETCHES = 16;
-
-    private static final int BUCKETS_PER_STRETCH = 512;
-
     private final Client client;
     private final Txn txn;
     private final Attempt attempt;
@@ -177,20 +171,10 @@ public final class Recorded {
     }
 
     public CompletableFuture<List<Map.Entry<String, String>>> scan(int pageSize) {
-        int count = Math.min(MOST_STRETCHES, 1 + client.engine.image() / BUCKETS_PER_STRETCH);
-        long width = Long.divideUnsigned(-1, count);
-        List<CompletableFuture<List<Map.Entry<String, String>>>> stretches = IntStream.range(0, count)
-                .mapToObj(i -> pages(
-                        ByteString.EMPTY,
-                        Keys.startOf(i * width),
-                        i == count - 1 ? -1 : (i + 1) * width - 1,
-                        pageSize,
-                        new ArrayList<>()))
-                .toList();
-        return CompletableFuture.allOf(stretches.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> {
+        return Stretches.read(client, (from, last) -> pages(ByteString.EMPTY, from, last, pageSize, new ArrayList<>()))
+                .thenApply(stretches -> {
                     List<Map.Entry<String, String>> entries = new ArrayList<>();
-                    stretches.forEach(stretch -> entries.addAll(stretch.join()));
+                    stretches.forEach(entries::addAll);
                     attempt.scanned(entries);
                     return entries;
                 });
@@ -203,7 +187,7 @@ public final class Recorded {
 
     private CompletableFuture<List<Map.Entry<String, String>>> pages(
             ByteString prefix, ByteString from, long last, int pageSize, List<Map.Entry<String, String>> entries) {
-        Predicate<ByteString> isWithin = key -> Long.compareUnsigned(Keys.position(key), last) <= 0;
+        Predicate<ByteString> isWithin = key -> Stretches.isThrough(key, last);
         return afterStart(txn.scan(prefix, from, pageSize)).thenCompose(page -> {
             for (Response.Entry entry : page.entries()) {
                 if (isWithin.test(entry.getKey()) && !Sweeping.owns(entry.getKey())) {
