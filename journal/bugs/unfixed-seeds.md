@@ -17,6 +17,7 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 8058, 123189 | 2264f4c9 | A bucket waited under the restart rule, but [`status` overlooked its shared vote](trust-all-misses-shared-votes.md) and advised no trust. In 8058 a recovery waited for it. | The two cases after `DiagnosisTest.fourRestartedVotersWithTwoVotesWaitForTrust` |
 | 15903; 90547 | bebfdbd7; 2264f4c9 | [A jump of the clocks ended a feed.](clock-jump-ends-feed.md) | `FeedFaultsTest.clocksThatJumpEndNone` |
 | 19486 | d785ebff | The fences of 1,778 buckets kept a `backlog-bytes` of 1,232 full. Hand-overs were ordered and given up for 1,738 s. Without that limit, all ended within 20 s. **Open.** | `StallFaultsTest.leadersComeToRestBesideCongestedDisks` |
+| 5990 | a12c4880 | An old disk took 150 s to catch up on 262 buckets. With one snapshot at a time, a leader began one in each heartbeat, though each took milliseconds. On later code the seed takes another course. **Open.** | `ManySmallBucketsTest.anEmptiedNodeGetsOneSnapshotAfterAnother` |
 | 25746; 8008031 | bebfdbd7; c30eb61f | [Scans paged through notifications](scan-pages-through-notifications.md) for 100 and 175 s. Given that time, 8008031 then needs 500 s to copy its history in parts of 159 bytes. **Open.** | `ShelfFaultsTest.notificationsCostAScanNoPages` |
 | 1000000005015; 1000000000043 | a9fcb447; a5ace358 | A standby [could not follow a busy row](first-copy-stays-in-one-row.md). **Open.** | `BusyRowStandbyTest` |
 
@@ -35,13 +36,7 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 6227 | a12c4880 | An emptied node logged a table from another of its loops before its first tick, and stopped. Its folder so got no id, and was taken for an old copy. A simulated node now ticks before it reads a frame, as a real one does. `OldCopiesTest.aNewDiskThatCrashesAsItJoinsIsNoOldCopy` has the case. |
 | 15916 | d785ebff | The audit of 1,909 buckets outlasted the run's limit on snapshots, 25 times. |
 | 11026 | bebfdbd7 | Probably the same, with 3,662 buckets and a limit of 24 s. Its replay was given up after half an hour. |
-
-These still fail:
-
-| seeds | commit | cause |
-|---|---|---|
-| 11026 | a12c4880 | A scan of 4,047 buckets, one after another, was 96% done when the wait of 60 s ended. It needs 70 s. |
-| 5990 | a12c4880 | With a `backlog-bytes` of 1,553 and one snapshot at a time, an old disk took about 150 s to catch up on 262 buckets. The moves that followed were still advancing when the wait of 222 s ended. Given 242 s, the seed passes. Why the refill was so slow was not traced. |
+| 11026 | a12c4880 | The simulator's own scan took 4,047 buckets one after another, and needed 70 s of the 60 that a client may wait. A real client reads 16 stretches side by side. Now the simulator's scans and its mirror do so too, which `ManySmallBucketsTest` shows for scans. The seed's replay with both was given up after six minutes on crowded cores, so it has not been seen to pass. |
 
 ## `SlowClusterFaultsTest` on other seeds
 
