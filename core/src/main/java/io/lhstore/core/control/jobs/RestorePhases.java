@@ -339,8 +339,11 @@ final class RestorePhases implements JobKind {
         }
     }
 
+    /** None while a node of 0.5.0 may be there: with an old table, it gives the standby's snapshot for the present. */
     private List<Long> heldSnapshots(ClusterJob.Builder job) {
-        return StandbySnapshots.held(job.getRestore().getStandby(), layout.holds());
+        return layout.featureLevel() < StandbySnapshots.FEATURE_LEVEL
+                ? List.of()
+                : StandbySnapshots.held(job.getRestore().getStandby(), layout.holds());
     }
 
     private void beginLoading(ClusterJob.Builder job, Consumer<Question> ask) {
