@@ -170,6 +170,9 @@ class Cluster:
                 request.coordinate.timeout_millis = min(int(allowed * 1000) + 1, _LONGEST_MILLIS)
             connection = self._way_for(request)
             response = await connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)
+            if doubt and not doubt.raised and response is not None and response.coordinated.copy_too_old:
+                # No other copy can have arrived.
+                response.code = TOO_OLD
             if response is not None and response.code in _FINAL:
                 return response
             if doubt and (connection.may_have_sent if response is None else response.code == UNDECIDED):

@@ -5,6 +5,7 @@ import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.Calls;
@@ -84,6 +85,8 @@ public final class Commit {
 
     /** The lowest that a prewrite's answer has given. */
     private long excusal = Long.MAX_VALUE;
+
+    private boolean stoppedAsTooOld;
 
     /** The keys whose leaders are in no hurry for their commits. */
     private final BitSet mayLinger = new BitSet();
@@ -186,6 +189,11 @@ public final class Commit {
     /** The index of that key, or -1. */
     public int refused() {
         return refused;
+    }
+
+    /** Whether this copy has given up as too old, before it sent a decision. That says nothing about other copies. */
+    public boolean stoppedAsTooOld() {
+        return stoppedAsTooOld;
     }
 
     boolean isShared() {
@@ -487,6 +495,7 @@ public final class Commit {
             rollBack(sent, failure);
             return;
         }
+        stoppedAsTooOld = failure instanceof SnapshotTooOldException;
         engine.calls.start(
                 settling(key(0), start, commitAbove, generation),
                 Math.max(deadline, engine.timers.now() + VERDICT_MILLIS),

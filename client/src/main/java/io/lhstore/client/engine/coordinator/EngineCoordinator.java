@@ -390,6 +390,8 @@ public final class EngineCoordinator implements Coordinator {
             response.getCoordinatedBuilder().setCause(Coordinated.Cause.REFUSED);
         } else if (Engine.cause(failure) instanceof NotPendingException) {
             response.getCoordinatedBuilder().setCause(Coordinated.Cause.HANDLED);
+        } else if (response.getCode() == Code.UNDECIDED && commit.stoppedAsTooOld()) {
+            response.getCoordinatedBuilder().setCopyTooOld(true);
         }
         // INVALID would say only that this copy did nothing.
         response.setCode(response.getCode() == Code.INVALID ? Code.ROLLED_BACK : response.getCode());
