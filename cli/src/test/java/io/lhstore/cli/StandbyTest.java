@@ -12,6 +12,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.standby.SourceClient;
+import io.lhstore.client.standby.Standby;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StandbyPlan;
@@ -131,6 +132,30 @@ class StandbyTest {
             cli.run("standby", "abandon").ok();
             follow.run();
             cli.run("recover").ok();
+        }
+    }
+
+    @Test
+    void aPlannedSwitchDoesNotBeginBesideABucketWithoutALeader() {
+        LocalCluster.Options options =
+                LocalCluster.Options.forTests().replicas(1).buckets(3);
+        try (LocalCluster east = LocalCluster.at(folder.resolve("east")).up(options.nodes(1));
+                LocalCluster west = LocalCluster.at(folder.resolve("west")).up(options.nodes(3));
+                Store standby = west.builder().connect()) {
+            Standby orders = standby.admin().standby();
+            orders.start(east.addresses(), null);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> orders.status().orElseThrow().state().equals("following"));
+            String cursor = orders.status().orElseThrow().cursor();
+            Cli cli = new Cli(folder, west.addresses());
+            west.kill(3);
+
+            Cli.Result early = cli.run("standby", "promote", "--after=" + cursor, "--timeout=10s");
+
+            assertThat(early.code()).as(early.err()).isEqualTo(3);
+            assertThat(orders.status().orElseThrow().state()).isEqualTo("following");
+            west.start(3);
+            assertThat(orders.promote(Cursor.parse(cursor)).state()).isEqualTo("promoted");
         }
     }
 

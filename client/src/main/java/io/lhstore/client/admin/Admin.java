@@ -183,7 +183,7 @@ public final class Admin {
     }
 
     public Standby standby() {
-        return new Standby(cluster, restores()::submit);
+        return new Standby(cluster, restores()::submit, () -> status().leaderless());
     }
 
     public Backups backups() {

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +30,13 @@ public final class Standby {
     private final Cluster cluster;
     private final Jobs jobs;
     private final UnaryOperator<ClusterJob> submit;
+    private final IntSupplier leaderless;
 
     /** Applications call {@code Admin.standby}. */
-    public Standby(Cluster cluster, UnaryOperator<ClusterJob> submit) {
+    public Standby(Cluster cluster, UnaryOperator<ClusterJob> submit, IntSupplier leaderless) {
         this.cluster = cluster;
         this.submit = submit;
+        this.leaderless = leaderless;
         jobs = new Jobs(cluster);
     }
 
@@ -131,8 +134,10 @@ public final class Standby {
     /**
      * A planned switch: waits until it has all that the source had committed before that cursor, and promotes it then.
      *
-     * @throws UnavailableException if it has not got that far within the timeout. It goes on following
-     * @throws RefusedException if it never will, or the cursor is not the source's
+     * @throws UnavailableException if it has not got that far within the timeout, or a bucket has no leader. It goes on
+     *     following
+     * @throws RefusedException if it never will, or the cursor is not the source's. Also if a recovery during the
+     *     promotion has set it back: it is then promoted, but may lack those commits
      */
     public StandbyStatus promote(Cursor after) {
         cluster.patiently(() -> {
@@ -146,13 +151,26 @@ public final class Standby {
                 throw new RefusedException(
                         "this standby was recovered, and may lack commits from before that cursor, so nothing was changed");
             } else if (status.timestamp() >= after.timestamp()) {
+                // A recovery of that bucket could take the promotion back to before the cursor.
+                if (!job.getRestore().getStandby().getPromoting() && leaderless.getAsInt() > 0) {
+                    throw new UnavailableException("a bucket of this standby has no leader, so nothing was changed");
+                }
                 return status;
             }
             throw status.state().matches("copying|following")
                     ? new UnavailableException(lack)
                     : new RefusedException(lack);
         });
-        return promote();
+        StandbyStatus promoted = promote();
+        job().ifPresent(job -> requireNoSetback(job.getRestore().getStandby()));
+        return promoted;
+    }
+
+    static void requireNoSetback(StandbyPlan promoted) {
+        if (promoted.getStopped().startsWith(StandbyPlans.RECOVERED)) {
+            throw new RefusedException("this standby is promoted, but " + promoted.getStopped()
+                    + ". It may lack commits from before that cursor, so keep the workers at the source");
+        }
     }
 
     /** Drops all that it has copied, and leaves an ordinary, empty cluster. */

@@ -19,6 +19,9 @@ public final class StandbyPlans {
     /** The distance that a promotion's timestamps keep from a snapshot's. */
     public static final long SPAN = Limits.TIMESTAMP_BATCH;
 
+    /** How `stopped` begins if the standby's own recovery may have cost it a part of its last snapshot. */
+    public static final String RECOVERED = "it was recovered";
+
     /** Asks the source for its confirmed table, without members and placements. */
     public static final Request HEADER = Request.newBuilder()
             .setFetchTable(Request.FetchTable.newBuilder()

@@ -64,7 +64,8 @@ final class StandbyLoading {
                 return "the standby was recovered during its first copy";
             }
             if (!plan.getPromoting()) {
-                plan.setStopped("it was recovered, so the buckets that were rebuilt may lack a part of its snapshot");
+                plan.setStopped(
+                        StandbyPlans.RECOVERED + ", so the buckets that were rebuilt may lack a part of its snapshot");
             }
         }
         if (plan.getPromoting() || !plan.getStopped().isEmpty()) {
@@ -110,9 +111,9 @@ final class StandbyLoading {
         long common = StandbySnapshots.lastUpTo(plan.build(), earliest);
         if (common != 0 && StandbyPlans.pin(common) >= fence) {
             StandbySnapshots.goBack(plan, common);
-            plan.setStopped("it was recovered, and has gone back to the last snapshot that all buckets had");
+            plan.setStopped(StandbyPlans.RECOVERED + ", and has gone back to the last snapshot that all buckets had");
         } else {
-            plan.setStopped("it was recovered, and some buckets were left with the snapshot at " + earliest
+            plan.setStopped(StandbyPlans.RECOVERED + ", and some buckets were left with the snapshot at " + earliest
                     + ", which the others no longer had. Transactions since then may be there in part");
         }
         return true;
