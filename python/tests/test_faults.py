@@ -145,7 +145,7 @@ def test_an_unknown_outcome_is_not_rerun_and_is_settled_for_good(through_relay, 
     through_relay(test)
 
 
-@pytest.mark.parametrize(("keeps_oracle", "level"), [(True, 5), (False, 5), (False, 6)])
+@pytest.mark.parametrize(("keeps_oracle", "level"), [(True, 5), (False, 5), (True, 6), (False, 6)])
 @pytest.mark.parametrize("cut", ["before", "after"])
 def test_a_commit_in_flight_outlasts_a_recovery(through_relay, row, cut, keeps_oracle, level):
     async def test(relay, store):

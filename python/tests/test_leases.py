@@ -1,8 +1,12 @@
-"""A claim or an extension that has waited still returns a running lease."""
+"""The time that leases go by. A claim or an extension that has waited still returns a running one."""
 
 import asyncio
 import time
+from types import SimpleNamespace
 
+import pytest
+
+from lhstore import _times
 from lhstore._times import Times
 from lhstore.recipes import DueQueue
 
@@ -27,3 +31,15 @@ def test_a_lease_counts_from_after_a_wait(store, row, monkeypatch):
     assert longer.claims == 1
     store.transact(lambda tx: queue.finish(tx, longer))
     assert store.transact(queue.is_empty)
+
+
+@pytest.mark.parametrize(("lead", "believed"), [(200, True), (201, False)])
+def test_a_workers_clock_may_lead_by_200_milliseconds(monkeypatch, lead, believed):
+    told = 1_800_000_000_000
+
+    async def ask(_):
+        return SimpleNamespace(millis=told, disputed=False)
+
+    monkeypatch.setattr(_times, "_wall", lambda: told + lead)
+    monkeypatch.setattr(_times, "_steady", lambda: 0)
+    assert asyncio.run(Times(SimpleNamespace(ask=ask)).now()) == (told + lead if believed else told)

@@ -14,6 +14,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.cluster.Client;
@@ -24,6 +25,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -118,8 +120,9 @@ class RecoveredOutcomeFaultsTest extends Script {
         assertThat(locks()).isZero();
     }
 
-    @Test
-    void aHandleDoesNotNameALaterTransactionThatARebuiltOracleGaveTheSameStart() {
+    @ParameterizedTest(name = "the recovery takes over from another: {0}")
+    @ValueSource(booleans = {false, true})
+    void aHandleDoesNotNameALaterTransactionThatARebuiltOracleGaveTheSameStart(boolean takesOver) {
         start(3, 1);
         survivor = followers(0).getFirst();
         doomed = List.of(leader(0), followers(0).getLast());
@@ -138,7 +141,11 @@ class RecoveredOutcomeFaultsTest extends Script {
         decision.stopCatching();
         survivor.start();
         ids.forEach(_ -> cluster.add(Member.Role.ANY));
-        new Rescuer(cluster).recover(ids);
+        if (takesOver) {
+            recoverAndLoseAnotherWhileThatGauges(ids);
+        } else {
+            new Rescuer(cluster).recover(ids);
+        }
         someone = client();
         advanceOracle(start - 4);
         long again = timestamp();
@@ -205,6 +212,25 @@ class RecoveredOutcomeFaultsTest extends Script {
                 .handle();
         assertThat(ByteBuffer.wrap(Base64.getUrlDecoder().decode(handle)).getLong(1 + Integer.BYTES))
                 .isEqualTo(generation);
+    }
+
+    private void recoverAndLoseAnotherWhileThatGauges(List<Integer> lost) {
+        Host another = cluster.add(Member.Role.ANY);
+        Hold<Request> reports =
+                hold(Request.class, request -> request.getAdmin().hasRecoveryReport());
+        Rescuer rescuer = new Rescuer(cluster);
+        rescuer.begin(rescuer.recovery.plan(lost).orElseThrow());
+        eventually("it has joined", () -> another.inspect().getMember().getId() > 0);
+        seconds(1);
+        List<Integer> all = Stream.concat(lost.stream(), Stream.of(id(another))).toList();
+        another.destroy();
+        Recovery.Plan second = rescuer.recovery.plan(all).orElseThrow();
+        rescuer.begin(second);
+        reports.stopCatching();
+        rescuer.await(second);
+        assertThat(cluster.layout.recovery().getEarlierList())
+                .extracting(RecoveryPlan::getStage)
+                .containsExactly(RecoveryPlan.Stage.GAUGING);
     }
 
     private void advanceOracle(long timestamp) {

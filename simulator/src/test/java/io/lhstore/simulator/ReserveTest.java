@@ -311,12 +311,7 @@ class ReserveTest extends Script {
         long safePoint = cluster.layout.safePoint();
         long installed = full.inspect().getCountersOrThrow("snapshots_installed");
 
-        full.disk().log().setFull(false);
-        put("k/", "again");
-        assertThat(get("row0/")).isNull();
-        assertThat(get("row" + (ROWS - 1) + "/")).hasSize(1000);
-        eventually("it is waited for again", () -> !cluster.layout.excused().isInForce());
-        dead.start();
+        assertItServesAgainWithRoom(full, dead);
         assertThat(installed).isZero();
         assertThat(safePoint).isGreaterThan(discardedAt);
     }
@@ -341,14 +336,18 @@ class ReserveTest extends Script {
         long safePoint = cluster.layout.safePoint();
         long discarded = counter("replicas_discarded");
 
+        assertItServesAgainWithRoom(full, dead);
+        assertThat(discarded).isZero();
+        assertThat(safePoint).isGreaterThan(diedAt);
+    }
+
+    private void assertItServesAgainWithRoom(Host full, Host dead) {
         full.disk().log().setFull(false);
         put("k/", "again");
         assertThat(get("row0/")).isNull();
         assertThat(get("row" + (ROWS - 1) + "/")).hasSize(1000);
         eventually("it is waited for again", () -> !cluster.layout.excused().isInForce());
         dead.start();
-        assertThat(discarded).isZero();
-        assertThat(safePoint).isGreaterThan(diedAt);
     }
 
     @Test

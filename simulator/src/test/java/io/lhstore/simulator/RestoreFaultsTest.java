@@ -364,22 +364,7 @@ class RestoreFaultsTest extends Script {
     @ParameterizedTest(name = "the survivor had closed: {0}")
     @ValueSource(booleans = {false, true})
     void aBucketThatARecoverySetsBackStartsTheRestoreOver(boolean closed) {
-        controlNodes = 3;
-        start(3, 1);
-        Host survivor = followers(0).getLast();
-        if (closed) {
-            loading();
-        }
-        Hold<RaftMessage> entries =
-                hold(RaftMessage.class, message -> message.getGroup() == 0).to(survivor.port());
-        ClusterJob first = loading();
-        send(load(first, a));
-        List<Host> doomed = holders(0);
-        doomed.remove(survivor);
-        doomed.forEach(Script::restartEmpty);
-        entries.stopCatching();
-        seconds(5);
-        new Rescuer(cluster).recover();
+        ClusterJob first = loadAndSetBack(closed);
 
         ClusterJob second = reach(
                 now -> now.getRound() > first.getRound() && now.getRestore().getPhase() == Phase.LOADING);
@@ -391,6 +376,15 @@ class RestoreFaultsTest extends Script {
     @ParameterizedTest(name = "the survivor had closed: {0}")
     @ValueSource(booleans = {false, true})
     void aRestoreThatIsAbandonedAfterARecoveryLeavesAnEmptyClusterThatServes(boolean closed) {
+        ClusterJob second = loadingAfter(loadAndSetBack(closed));
+        send(load(second, a));
+        abandon(second);
+
+        assertServesNothingButNewKeys();
+    }
+
+    /** A recovery rebuilds the bucket from a survivor that lacks the load. */
+    private ClusterJob loadAndSetBack(boolean closed) {
         controlNodes = 3;
         start(3, 1);
         Host survivor = followers(0).getLast();
@@ -405,11 +399,7 @@ class RestoreFaultsTest extends Script {
         entries.stopCatching();
         seconds(5);
         new Rescuer(cluster).recover();
-        ClusterJob second = loadingAfter(first);
-        send(load(second, a));
-        abandon(second);
-
-        assertServesNothingButNewKeys();
+        return first;
     }
 
     @Test

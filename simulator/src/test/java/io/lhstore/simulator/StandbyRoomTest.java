@@ -126,10 +126,11 @@ class StandbyRoomTest extends Script {
         sites.promote();
     }
 
+    /** The keys are of one row, or splits would give each page only a few. */
     @Test
     void aPageThatExceedsItsLeadersShareComesInParts() {
         found(1, 3);
-        String[] keys = IntStream.range(0, 6).mapToObj(i -> i + "/").toArray(String[]::new);
+        String[] keys = IntStream.range(0, 6).mapToObj(i -> "k/" + i).toArray(String[]::new);
         await(write(someone, largeValue(), keys));
         followWithRoom(AMPLE);
         standby.hosts().forEach(host -> leave(host, 600_000));

@@ -288,6 +288,21 @@ class TimeOfDayTest extends Script {
     }
 
     @Test
+    void andForATableThatWasWrittenByThoseClocks() {
+        cluster.hosts().forEach(host -> host.clock().shiftWall(30_000));
+        seconds(1);
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder()
+                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(2 * HOUR))));
+
+        assertDoubtCoversALoss(() -> {
+            assertThat(cluster.layout.writtenMillis()).isGreaterThan(trueMillis());
+            correctClocks();
+            seconds(60);
+        });
+    }
+
+    @Test
     void soItDoesThoughTheSurvivorHasRestartedSince() {
         assertDoubtCoversALossWithFastClocks(HOUR, this::correctClocksAndRestart);
     }
@@ -315,6 +330,10 @@ class TimeOfDayTest extends Script {
     private void assertDoubtCoversALossWithFastClocks(long error, Runnable afterTheLoss) {
         cluster.hosts().forEach(host -> host.clock().shiftWall(error));
         seconds(1);
+        assertDoubtCoversALoss(afterTheLoss);
+    }
+
+    private void assertDoubtCoversALoss(Runnable afterTheLoss) {
         put("early/", "kept");
         seconds(1);
         List<Host> lost = followers(0);

@@ -3,6 +3,7 @@ package io.lhstore.client.recipes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.Key;
+import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.server.LocalCluster;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,8 +31,7 @@ class SlowFoldTest {
                 over.join();
             }
         };
-        try (LocalCluster cluster = LocalCluster.at(folder)
-                        .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
+        try (LocalCluster cluster = oneNode(folder);
                 Store store = cluster.builder().connect()) {
             Combiner counts = new Combiner(store, "counts", 1);
             counts.define();
@@ -47,5 +48,33 @@ class SlowFoldTest {
         } finally {
             over.complete(null);
         }
+    }
+
+    /** Only the worker's memory shows the notes that it keeps for that. */
+    @Test
+    void aFoldWhoseAdditionsCancelLeavesNoNoteOfItsSize(@TempDir Path folder) {
+        try (LocalCluster cluster = oneNode(folder);
+                Store store = cluster.builder().connect()) {
+            Combiner counts = new Combiner(store, "counts", 1);
+            counts.define();
+            store.transact(tx -> {
+                counts.add(tx, Key.of("n"), 1);
+                counts.add(tx, Key.of("n"), -1);
+                return tx;
+            });
+            Observers.Worker worker = counts.run(1);
+            try (worker) {
+                store.observers().awaitIdle(Duration.ofMinutes(2));
+            }
+
+            assertThat(worker)
+                    .extracting("function.taken", InstanceOfAssertFactories.MAP)
+                    .isEmpty();
+        }
+    }
+
+    private static LocalCluster oneNode(Path folder) {
+        return LocalCluster.at(folder)
+                .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
     }
 }
