@@ -6,6 +6,6 @@
 
 **Fix.** It keeps the size that it noted.
 
-**Test.** Only the tester's script, which counts objects in the heap. No test in CI fails without the fix.
+**Test.** `SlowFoldTest.aFoldWhoseAdditionsCancelLeavesNoNoteOfItsSize`, which fails without the fix.
 
 **Cost.** None.

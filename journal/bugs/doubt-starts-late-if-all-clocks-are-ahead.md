@@ -19,6 +19,6 @@ We had [held this to be beyond any fix](doubt-with-all-clocks-ahead.md). That ar
 If the clock was set while the node was down, a run with right clocks and later writes leaves the same disks and clocks, so no code can tell. The same holds if the operator's clock is as far ahead as all others.
 If it was set while the node ran, a record in the log and the checkpoint would tell. That was not built.
 
-**Test.** The five tests before that one, and `LossesTest.theDoubtBeginsNoLaterThanTheSurvivorsNewestTimestamp`. The plants are `doubt-believes-fast-survivor`, `doubt-begins-in-the-future` and `doubt-ignores-setback`.
+**Test.** The six tests before that one, and `LossesTest.theDoubtBeginsNoLaterThanTheSurvivorsNewestTimestamp`. The plants are `doubt-believes-fast-survivor`, `doubt-begins-in-the-future`, `doubt-ignores-setback` and `tables-doubt-ignores-setback`.
 
 **Cost.** The period begins earlier by as long as the command takes to ask the survivor, and by as much as the operator's clock is behind. A setback also counts against later writes, until the clocks have passed the time from which they were set back.

@@ -14,6 +14,6 @@ Java also wrote into a handle the generation in which the commit failed, and not
 A node whose table lacks the present recovery answers as ever. The oracle is rebuilt only after that node's report, and the node logs the table before any entry with a new timestamp.
 
 **Test.** `RecoveredOutcomeFaultsTest.aHandleDoesNotNameALaterTransactionThatARebuiltOracleGaveTheSameStart` and `aHandleThatIsMadeAfterARecoveryNamesTheGenerationOfItsStart`.
-The plants are `outcome-of-repeated-start` and `handle-names-present-generation`.
+`RepeatedStartsTest` has recoveries that were taken over. The plants are `outcome-of-repeated-start`, `takeover-hides-repeated-start` and `handle-names-present-generation`.
 
 **Cost.** One field in a check. While a recovery gauges the timestamps for a lost oracle, `outcome` waits. Clients and nodes of 0.5.0 don't know the field.

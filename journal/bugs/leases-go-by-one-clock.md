@@ -15,6 +15,6 @@ So the oracle says that its time is disputed, and both clients refuse `claim` an
 To end leases by the earlier clock and grant them by the later would refuse nothing, but would keep a dead worker's items for as long as the clocks differ, and that may be years.
 
 **Test.** `TimeOfDayTest.theOraclesOwnClockMovesTheTimeByAQuarterOfASecondAtMost` and `noLeaseGoesByTheTimeIfTwoStartWithDifferentClocks`, and Python's `test_no_lease_goes_by_a_disputed_time`.
-The plants are `leases-go-by-oracles-clock` and `leases-go-by-disputed-time`.
+`TimesTest` and Python's `test_leases.py` have the worker's lead. The plants are `leases-go-by-oracles-clock` and `leases-go-by-disputed-time`.
 
 **Cost.** Queues give out nothing while the clocks that the oracle hears are split evenly, by over a quarter of a second, and have not agreed since those nodes started. Clients of 0.5.0 go by timestamps, as before.

@@ -10,6 +10,6 @@
 A page that exceeds the share is halved until it fits. One key, or a page of notifications, may exceed it if it comes alone, since it would else never fit in a large cluster. So each node can overdraw by that much, which comes out of the reserve.
 To ask all replicas would let one full disk stop the copying.
 
-**Test.** `StandbyRoomTest`, from `aLeaderWithRoomWaitsForAMajorityWithRoom` on, with the plants `standby-asks-only-leaders-disk` and `standby-leaders-share-no-room`.
+**Test.** `StandbyRoomTest`, from `aLeaderWithRoomWaitsForAMajorityWithRoom` on, with the plants `standby-asks-only-leaders-disk`, `standby-leaders-share-no-room` and `standby-page-is-not-halved`.
 
 **Cost.** One field in a standby's frames. A node copies at most its share of the spare room in 0.4 s, and fetches the rest of a halved page again, so a standby with little room catches up more slowly.

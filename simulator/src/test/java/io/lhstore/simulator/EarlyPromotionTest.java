@@ -18,8 +18,9 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby's bucket has lost its majority, and its survivor lacks the last transaction. The control group works. */
 class EarlyPromotionTest extends Script {
@@ -31,9 +32,7 @@ class EarlyPromotionTest extends Script {
     private List<String> keys;
     private long commit;
 
-    @BeforeEach
-    void loseABucket() {
-        retentionMillis = 10_000;
+    private void loseABucket() {
         start(3, 2);
         standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
         IntStream.range(0, 8).forEach(_ -> standby.add(Member.Role.ANY));
@@ -64,8 +63,11 @@ class EarlyPromotionTest extends Script {
         seconds(10);
     }
 
-    @Test
-    void aPromotionAfterTheRecoveryHasWholeTransactions() {
+    @ParameterizedTest(name = "a retention time of {0} ms")
+    @ValueSource(longs = {10_000, 600_000})
+    void aPromotionAfterTheRecoveryHasWholeTransactions(long retention) {
+        retentionMillis = retention;
+        loseABucket();
         new Rescuer(standby).recover(lost);
         sites.beginPromotion();
 
@@ -75,16 +77,34 @@ class EarlyPromotionTest extends Script {
     /** The recovery comes long after the retention time. */
     @Test
     void soHasOneBeforeIt() {
-        sites.order(JobOrder.newBuilder().setRound(sites.job().getRound()).setPromote(true));
+        retentionMillis = 10_000;
+        loseABucketAndPromote();
         seconds(150);
         String trouble = sites.job().getTrouble();
+
+        assertARecoveryLeavesWholeTransactions();
+        assertThat(trouble).contains("lhstore recover");
+    }
+
+    @Test
+    void andOneJustBeforeIt() {
+        loseABucketAndPromote();
+
+        assertARecoveryLeavesWholeTransactions();
+    }
+
+    private void loseABucketAndPromote() {
+        loseABucket();
+        sites.order(JobOrder.newBuilder().setRound(sites.job().getRound()).setPromote(true));
+    }
+
+    private void assertARecoveryLeavesWholeTransactions() {
         Rescuer rescuer = new Rescuer(standby);
         rescuer.recover(lost);
         assertThat(rescuer.rebuilt)
                 .anyMatch(loss -> loss.group() == 0 && loss.sinceMillis() <= Timestamps.millis(commit));
 
         assertThat(values()).as("the keys of one transaction").containsOnly("old");
-        assertThat(trouble).contains("lhstore recover");
     }
 
     private List<String> values() {

@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.Vitals;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Limps;
 import io.lhstore.simulator.world.Host;
@@ -17,6 +18,7 @@ import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -120,17 +122,8 @@ class SlowNodesTest extends Script {
     void aMachineThatResendsManySegmentsIsSlowThoughItsPeersNoticeNothing() {
         startLoad(5);
         Host lossy = leader(0);
-        Wires.Tap tap = (from, to, frame) -> {
-            Frame.Builder told = frame.toBuilder();
-            told.getPeerBuilderList().stream()
-                    .filter(PeerMessage.Builder::hasReport)
-                    .forEach(message -> message.getReportBuilder()
-                            .getVitalsBuilder()
-                            .setSegments(2000)
-                            .setResentSegments(from.equals(lossy.port()) ? 100 : 3));
-            return told.build();
-        };
-        cluster.wires.tap(tap);
+        Wires.Tap tap = reportVitals(
+                (from, vitals) -> vitals.setSegments(2000).setResentSegments(from.equals(lossy.port()) ? 100 : 3));
         seconds(3);
 
         assertThat(impaired()).containsExactly(id(lossy));
@@ -143,23 +136,27 @@ class SlowNodesTest extends Script {
     void aStarvedNodeIsNotTakenForOneWithTooMuchToDo() {
         startLoad(5);
         Host starved = leader(0);
-        Wires.Tap tap = (from, to, frame) -> {
-            Frame.Builder told = frame.toBuilder();
-            told.getPeerBuilderList().stream()
-                    .filter(PeerMessage.Builder::hasReport)
-                    .forEach(message -> message.getReportBuilder()
-                            .getVitalsBuilder()
-                            .setBusy(from.equals(starved.port()) ? 1 : 0.6f)
-                            .setKeptWaiting(from.equals(starved.port()) ? 0.8f : 0.1f));
-            return told.build();
-        };
-        cluster.wires.tap(tap);
+        Wires.Tap tap = reportVitals((from, vitals) -> vitals.setBusy(from.equals(starved.port()) ? 1 : 0.6f)
+                .setKeptWaiting(from.equals(starved.port()) ? 0.8f : 0.1f));
         Runnable cure = limps.starve(starved, 100 * MILLI);
         seconds(2);
 
         assertThat(impaired()).containsExactly(id(starved));
         cure.run();
         cluster.wires.untap(tap);
+    }
+
+    private Wires.Tap reportVitals(BiConsumer<Wires.Port, Vitals.Builder> change) {
+        Wires.Tap tap = (from, to, frame) -> {
+            Frame.Builder told = frame.toBuilder();
+            told.getPeerBuilderList().stream()
+                    .filter(PeerMessage.Builder::hasReport)
+                    .forEach(message ->
+                            change.accept(from, message.getReportBuilder().getVitalsBuilder()));
+            return told.build();
+        };
+        cluster.wires.tap(tap);
+        return tap;
     }
 
     @Test
