@@ -490,11 +490,7 @@ class StandbyFaultsTest extends Script {
         follow();
         long later = copyOnlyTheLowerHalfOf("new");
         Host survivor = standby.host(standby.layout.replicas(0).get(2));
-        Hold<RaftMessage> news = leaveBehind(survivor);
-        sites.cut = _ -> true;
-        sites.beginPromotion();
-        eventually("clean-up passes both", () -> survivor.inspect().getSafePoint() > later);
-        seconds(3);
+        Hold<RaftMessage> news = promoteAndCleanUpWithout(survivor, later);
         survivor.kill();
         survivor.start();
         seconds(3);
@@ -553,11 +549,7 @@ class StandbyFaultsTest extends Script {
         follow();
         long later = copyOnlyTheLowerHalfOf("new");
         Host survivor = standby.host(standby.layout.replicas(0).get(2));
-        Hold<RaftMessage> news = leaveBehind(survivor);
-        sites.cut = _ -> true;
-        sites.beginPromotion();
-        eventually("clean-up passes both", () -> survivor.inspect().getSafePoint() > later);
-        seconds(3);
+        Hold<RaftMessage> news = promoteAndCleanUpWithout(survivor, later);
         news.stopCatching();
         survivor.hang(List.of(Lane.READ));
         loseTwoReplicasOf(standby, 0);
@@ -567,6 +559,15 @@ class StandbyFaultsTest extends Script {
 
         assertThat(valuesAtStandby()).containsOnly("old");
         eventually("it is repaired", () -> standby.layout.replicas(0).size() == 3);
+    }
+
+    private Hold<RaftMessage> promoteAndCleanUpWithout(Host survivor, long later) {
+        Hold<RaftMessage> news = leaveBehind(survivor);
+        sites.cut = _ -> true;
+        sites.beginPromotion();
+        eventually("clean-up passes both", () -> survivor.inspect().getSafePoint() > later);
+        seconds(3);
+        return news;
     }
 
     private void assertBothKeysAgree() {
