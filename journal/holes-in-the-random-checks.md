@@ -30,3 +30,8 @@ It was stopped before `standby-retains-by-own-timestamps` had a verdict.
 - `expiry-trusts-one-clock`: the oracle now follows most clocks, so the old test no longer moved timestamps. `SweepFaultsTest.timestampsThatJumpAheadExpireNothing` does.
 - `recovery-doubt-by-leaders-clock`: the survivor's newest timestamp was a second guard. Its test now puts timestamps ahead too.
 - `standby-retains-by-own-timestamps`: its test had not caught it after 200 s. A new one, with a failover of the oracle, does.
+
+A later run, at 33073b6a, caught 363 of 365. The tests of the other two passed with their plants, and the search by seeds was stopped:
+
+- `standby-keeps-later-deletions` had relied on 16 seeds, whose course has changed. `StandbyFaultsTest.soItDoesHalfOfADeletion` scripts the case.
+- `restarted-node-keeps-its-tail`: its test spilled the entries before the node had dated them, and that step drops what is on disk. A further case spills them afterwards.

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node tells erasure about the deletions that it may lack. */
@@ -62,8 +63,8 @@ class MissedDeletionsTest extends Script {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"crash", "pause", "cut"})
-    void norWhileItKeepsSuchAValueOnDiskForAReplicaThatLags(String fault) {
+    @CsvSource({"crash, 0", "crash, 8", "pause, 0", "cut, 0"})
+    void norWhileItKeepsSuchAValueOnDiskForAReplicaThatLags(String fault, int quietSeconds) {
         settings = settings.with(Setting.ERASE_MILLIS, 240_000)
                 .with(Setting.TAIL_BYTES, 20_000)
                 .with(Setting.TRUST_DISK, 1);
@@ -87,6 +88,7 @@ class MissedDeletionsTest extends Script {
                 pair.stream().map(host -> takeAway(host, fault)).toList();
         seconds(260);
         returns.forEach(Runnable::run);
+        seconds(quietSeconds);
         overflowMemory();
 
         until("it has caught up again", () -> caughtUpMillis(away) > before + 250_000);

@@ -121,6 +121,17 @@ class StandbyFaultsTest extends Script {
     }
 
     @Test
+    void soItDoesHalfOfADeletion() {
+        follow();
+        copyOnlyTheLowerHalfOf(null);
+
+        sites.cut = _ -> true;
+        sites.promote();
+
+        assertThat(await(read(reader, LOW))).isEqualTo("old");
+    }
+
+    @Test
     void itsSnapshotHasTheTrueTimeThoughTimestampsAreAheadAndAClockIsSlow() {
         send(anHourAhead());
         follow();
