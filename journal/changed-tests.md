@@ -522,7 +522,7 @@ the product was fixed for [a fast clock](bugs/fast-clock-shortens-retention.md),
 
 ## The reading since 77be2769
 
-A model that had written none of them read each change from 77be2769 to d01888d8 to an existing test, a check of the simulator, a plant or a script of a known issue. No strict form that it put back failed. Its own repairs had no second reader.
+A model that had written none of them read each change from 77be2769 to b788b32d to an existing test, a check of the simulator, a plant or a script of a known issue. No strict form that it put back failed. Its own repairs had no second reader.
 
 | test | verdict |
 |---|---|
@@ -535,7 +535,7 @@ A model that had written none of them read each change from 77be2769 to d01888d8
 | `soItHasThoughTheSurvivorIsSlowToSettle`, `StandbyTimeTest`, `OldCopiesTest`, the first tick | As strict, or stricter. |
 | `readsThatWaitForALockHoldUpNoOtherBehindLargeAnswers` | As strict. Its new form fails with its fix taken back. |
 | `promotion-outgrows-followers.sh`, deleted | It was right in one run on 33073b6a. Its successors are only simulated. |
-| Nine changed plants | All are caught. `read-marked-at-answer` named a test that misses it, and now names one that does not. |
+| Ten changed plants | Nine were run, and caught. `standby-keeps-later-deletions` was only read. `read-marked-at-answer` named a test that misses it, and now names one that does not. |
 
 The rest add cases or follow an interface. `chaos` and `bin/upgrade-test` did not change.
 
