@@ -36,4 +36,15 @@ The same, with larger parities and announced forwards:
 
 An import takes 2.3 times as long. The crawl's p99.9 has doubled: each new run had one slow second, its 16th or 17th. That was not traced, and p99.9 was not noted in the earlier series.
 
-**Not timed:** moves, slow serializable transactions, queues and indexes, backward listings, `backup --since`, `import --finish`, a standby's lag, and recoveries that repeat many deletions.
+The same, after the last fixes:
+
+| | 0.5.0 | 631a9c6c |
+|---|---|---|
+| `import`, seconds | 11.9, 5.5, 5.7 | 13.1, 13.9, 14.5 |
+| `crawl`, p50 in ms | 5.9, 5.2, 4.9 | 5.0, 5.6, 5.4 |
+| `crawl`, p99 in ms | 18.3, 23.7, 14.9 | 14.5, 33.0, 14.5 |
+| `crawl`, p99.9 in ms | 30.3, 34.8, 23.4 | 44.5, 55.6, 44.3 |
+
+An import takes 2.4 times as long, and the crawl's p99.9 is 1.5 times as high. The slow second, now the 17th or 18th, has a p99 of 51 to 62 ms. Two runs of 0.5.0 have one there too, of about 25 ms. It was not traced.
+
+**Not timed:** promotions, moves, slow serializable transactions, queues and indexes, backward listings, `backup --since`, `import --finish`, a standby's lag, and recoveries that repeat many deletions.

@@ -575,6 +575,8 @@ The file gives only a likely cause.
 - [A backward listing leaves live columns out](backward-listing-omits-columns.md)
 - [One unreadable sector stops its node](bad-sector-stops-node.md)
 - [A batch could be newer than the feed that replaced its own](batch-newer-than-next-feed.md)
+- [A bench outlasted its node's return by a heartbeat](bench-outlasts-return.md)
+- [A benched node's return did not end the wait for it](benched-node-does-not-end-wait.md)
 - [A burst of large reads collapsed](burst-of-large-reads-collapses.md)
 - [A Java combiner leaked an entry for each fold in which additions cancelled](cancelled-sums-leak.md)
 - [A standby that caught up dropped the snapshot that it had just shown](catch-up-ends-fresh-snapshots.md)
@@ -587,12 +589,14 @@ The file gives only a likely cause.
 - [A clean restart of a move's target stopped its bucket](clean-restart-of-a-moves-target-stops-bucket.md)
 - [A clock before the certificates' start left buckets without leaders](clock-before-certificate.md)
 - [A jump of the clocks ended a feed](clock-jump-ends-feed.md)
+- [A Python commit that spanned a promotion, a restore or a refill ended as unknown, for good](commit-across-restore-is-unknown.md)
 - [A failed run showed a limited certificate another team's row](conflict-of-a-run-names-hidden-row.md)
 - [Busy groups kept a bucket off a congested disk](congested-disk-starves-bucket.md)
 - [A key with many markers is never mended](contended-key-is-never-mended.md)
 - [A crowd of listings all timed out](crowd-of-listings-all-time-out.md)
 - [A program dropped the prefixes of a printed cursor](cursor-prefixes-are-dropped.md)
 - [A manifest that loses its end forgets a mend](cut-manifest-forgets-mend.md)
+- [A link was cut while the third replica restarted](cut-pair-beside-restart.md)
 - [A lagging standby answered `--at AGE` from its last snapshot](cut-standby-answers-for-an-age.md)
 - [A table that is cut short stops its node](cut-table-stops-node.md)
 - [One bit in the newest catalog ended a continuous backup](damaged-catalog-ends-backup.md)
@@ -602,9 +606,11 @@ The file gives only a likely cause.
 - [A machine that died during a clean stop was never replaced](dead-leaver-holds-moves.md)
 - [A dead reader's mark never ran out in a full place](dead-reader-keeps-place-full.md)
 - [A bucket with millions of kept deletions could not be copied](deleted-keys-stop-copies.md)
+- [A manifest that was deleted under a running node returned stale](deleted-manifest-returns-stale.md)
 - [A recovery's period in doubt started late if a bucket's clocks were ahead](doubt-starts-late-if-all-clocks-are-ahead.md)
 - [One cut link got a draining node benched](draining-node-is-benched-over-one-link.md)
-- [A recovered standby misdates the snapshot that it goes back to (open)](earlier-snapshot-is-misdated.md)
+- [A recovered standby misdated the snapshot that it went back to](earlier-snapshot-is-misdated.md)
+- [In an upgrade from 0.5.0, an emptied disk and a restart stop buckets](emptied-disk-in-upgrade-stops-buckets.md)
 - [A node that stopped rationing dropped the reads that were waiting](ended-ration-drops-python-reads.md)
 - [Erasure after a move stops a node's writes](erasure-after-a-move-blocks-writes.md)
 - [Erasure ended a node whose disk was full](erasure-ends-full-node.md)
@@ -618,15 +624,17 @@ The file gives only a likely cause.
 - [A fifth node ended the oracle's bench](fifth-node-ends-oracles-bench.md)
 - [A reader with a prefix took another reader's changes](filtered-reader-skips-other-keys.md)
 - [`import --finish` missed parked additions](finish-misses-parked-additions.md)
+- [`import --resume` skipped lines though nothing had been interrupted](finished-import-leaves-bookmark.md)
 - [A standby's first copy stayed in one row's notifications](first-copy-stays-in-one-row.md)
 - [Reads that fail at random erase sound pages](flaky-reads-erase-sound-pages.md)
 - [A stopped follower left half a line, and the next one appended to it](follower-tears-its-file.md)
 - [Four replicas could keep two votes](four-replicas-keep-two-votes.md)
+- [A disk that was full for a moment left a spliced line in a feed's file](full-disk-splices-feed-file.md)
 - [At a node's limit of connections, renewals and outcomes were lost](full-node-refuses-second-connection.md)
 - [A full node that had room to catch up was benched](full-node-with-room-stays-benched.md)
 - [A node waited for ever for the rest of a lost table](half-fetched-table-never-ends.md)
 - [On slow disks, a bucket's return to its preferred leader stalled it](hand-back-stalls-slow-bucket.md)
-- [After a recovery, a handle can name another transaction (open)](handle-names-another-transaction.md)
+- [After a recovery, a handle could name another transaction](handle-names-another-transaction.md)
 - [A few hot values stopped erasure](hot-value-stops-erasure.md)
 - [An import over a slow link confirmed no line](import-on-slow-link.md)
 - [After a power loss, `import --resume` failed for ever](import-resume-after-power-loss.md)
@@ -638,8 +646,11 @@ The file gives only a likely cause.
 - [A large answer waited for each paused client](large-answer-waits-for-each-paused-client.md)
 - [With no fault, a request's last forward missed the leader](last-forward-misses-leader.md)
 - [The last survivor gave up the only copy for a failed read](last-survivor-gives-up-only-copy.md)
+- [A node that a given-up side had admitted never stopped](latecomer-outlives-old-side.md)
+- [One wrong clock could still move leases](leases-go-by-one-clock.md)
 - [A limited certificate could keep others' locks and tickets alive](limited-client-holds-others-up.md)
 - [A limited client's serializable transaction starves on a key that it may only read (open)](limited-reader-starves.md)
+- [A limited run took the notification of another team's addition far back in a queue](limited-run-ends-far-notification.md)
 - [A limited certificate's scan went round for ever in a wide hidden row](limited-scan-never-ends.md)
 - [With a `noexec` temporary folder, systemd never saw the link agent start](link-agent-noexec-tmp.md)
 - [A listing chased a row's appends for ever](listing-chases-appends.md)
@@ -665,6 +676,8 @@ The file gives only a likely cause.
 - [An old user stored an index's former number of rows](old-handle-stores-wrong-rows.md)
 - [A lost old version takes a sound newer one with it](old-hole-takes-newer-value.md)
 - [During an upgrade, a bucket could keep a shared vote](old-leader-keeps-shared-vote.md)
+- [New snapshots were stale after a half-upgraded standby with a hold was promoted](old-node-shows-promoted-standbys-snapshot.md)
+- [Old copies of a benched pair served before anybody could catch them](old-pair-serves-before-any-witness.md)
 - [A late `feed ack` skipped a replay](old-readers-ack-skips-replay.md)
 - [A page of an old snapshot never came](old-snapshot-page-never-comes.md)
 - [A copy of a disk from the time of the upgrade was never caught](one-copy-from-upgrade.md)
@@ -688,7 +701,9 @@ The file gives only a likely cause.
 - [A pipe's reader of all keys did not tie its feed](piped-feed-is-never-tied.md)
 - [A feed that was created again took an old follower's cursor](piped-follower-acks-new-feed.md)
 - [A planned switch after restarts lost commits](planned-switch-after-failover-loses-commits.md)
+- [`standby promote --after` succeeded without the cursor's commits](planned-switch-goes-back-past-cursor.md)
 - [`times.at(times.now())` was refused as in the future](present-is-in-the-future.md)
+- [A promotion before the recovery left parts of transactions](promotion-before-recovery.md)
 - [During a promotion, `backlog` answered too little](promotion-counts-too-few-notifications.md)
 - [A promotion dropped the rest of a running backfill](promotion-drops-backfill.md)
 - [A promotion made a held snapshot too old](promotion-ends-held-snapshot.md)
@@ -696,7 +711,7 @@ The file gives only a likely cause.
 - [A promotion took the last byte of a disk](promotion-fills-disk.md)
 - [After a promotion, the old source could not list what the standby never got](promotion-forgets-lost-changes.md)
 - [A promotion never passed a lost value](promotion-never-passes-lost-value.md)
-- [A promotion stands still if a standby's disks differ in free room (open)](promotion-outgrows-followers.md)
+- [A promotion stood still if a standby's disks differed in free room](promotion-outgrows-followers.md)
 - [A promotion of small keys needed more room than was kept](promotion-outgrows-its-room.md)
 - [Other work took the room that was kept for a promotion](promotion-stands-still.md)
 - [A purged queue hid new items](purged-queue-hides-items.md)
@@ -704,6 +719,7 @@ The file gives only a likely cause.
 - [A Python reader of a prefix emptied another's feed, if it acknowledged by cursor](python-cursor-acks-other-prefixes.md)
 - [With eager tasks, a Python call hung if its connection failed at once](python-eager-tasks-hang.md)
 - [Python's recipes refused another store's transaction](python-recipes-refuse-other-store.md)
+- [Python refused the text of Java's empty cursor](python-refuses-empty-cursor.md)
 - [Python refused a cursor that it had written](python-refuses-its-own-cursor.md)
 - [A quota in one of RocksDB's tables stops the node](quota-stops-node.md)
 - [A reader could not open an index whose number of rows had expired](reader-cannot-open-swept-index.md)
@@ -743,6 +759,7 @@ The file gives only a likely cause.
 - [Releasing a hold stopped a queue](released-hold-stops-queue.md)
 - [A worker with a renewed certificate never used its agent again](renewed-worker-never-uses-agent-again.md)
 - [A node that opened its folder again left work and files behind](reopening-leaves-work-behind.md)
+- [A repaired block of the log stayed bad](repaired-log-block-stays-bad.md)
 - [The manual's way to finish a restore could take another point](repeated-restore-takes-newest-point.md)
 - [The former disks of refilled nodes lost commits](replaced-disks-return-uncaught.md)
 - [Replicas that have lost different things can't mend each other (partly open)](replicas-lose-different-versions.md)
@@ -770,6 +787,7 @@ The file gives only a likely cause.
 - [A rewind that brought back no key made a refill forget deletions](rewind-cancels-deletions-in-refill.md)
 - [A rewind that brought back no key made a recovery forget a rule](rewind-cancels-expiry-in-recovery.md)
 - [A rewind skipped sound keys because of one lost old value](rewind-skips-sound-keys.md)
+- [A recovery brings back deleted keys that a rewind had left deleted](rewound-deletion-comes-back.md)
 - [One empty answer from S3 failed a backup](s3-empty-200-fails-backup.md)
 - [`scan` could not go on after a name that looks like an option](scan-cannot-resume-after-dashes.md)
 - [A scan pages through observers' notifications](scan-pages-through-notifications.md)
@@ -819,7 +837,9 @@ The file gives only a likely cause.
 - [`transact` returned, and nothing was committed](transact-returns-without-commit.md)
 - [`node trust --all` missed a group with shared votes](trust-all-misses-shared-votes.md)
 - [Trust in an old disk lost commits](trust-in-an-old-disk-loses-commits.md)
+- [`node trust` ended a node if it let a split commit](trust-that-commits-a-split-ends-node.md)
 - [A node with --trust-disk benched nobody](trusted-node-benches-nobody.md)
+- [An overtaken process serves beside an emptied partner](twin-serves-with-emptied-partner.md)
 - [An overtaken process served with an old copy of its partner](twin-serves-with-old-copy.md)
 - [Two old disks of three lost commits unnoticed](two-old-disks-lose-commits.md)
 - [One node without the shared folder stopped all restore points](unmounted-node-stops-points.md)
