@@ -12,3 +12,6 @@ To put the cursor in the order was weighed. The promotion could then only wait f
 **Tests.** `StandbyTest.aPlannedSwitchDoesNotBeginBesideABucketWithoutALeader` failed without the first check. `SetbackTest` covers only the second one's rule, and no test runs that race.
 
 **Cost.** One `status` before the order.
+
+**A gap in that fix.** Another model tester lost a bucket with no survivor after the order. The command returned with 0 once the other buckets served, just before the job failed. A promotion that will fail is now never said to serve, so the command waits for its failure.
+`EarlyPromotionTest.oneThatLacksABucketIsNeverSaidToServe` failed without that.

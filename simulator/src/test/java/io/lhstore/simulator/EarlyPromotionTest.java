@@ -9,6 +9,7 @@ import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Health;
@@ -16,7 +17,9 @@ import io.lhstore.simulator.standby.Sites;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +34,7 @@ class EarlyPromotionTest extends Script {
     private List<Integer> lost;
     private List<String> keys;
     private long commit;
+    private Runnable beforeTheLoss = () -> {};
 
     private void loseABucket() {
         start(3, 2);
@@ -58,6 +62,7 @@ class EarlyPromotionTest extends Script {
                 .to(survivor.port());
         commit = await(write(someone, "new", keys.getFirst(), keys.getLast()));
         sites.awaitCaughtUp();
+        beforeTheLoss.run();
         lost.forEach(id -> standby.host(id).destroy());
         news.stopCatching();
         seconds(10);
@@ -93,8 +98,42 @@ class EarlyPromotionTest extends Script {
         assertARecoveryLeavesWholeTransactions();
     }
 
+    /** A command returns once the job is said to serve. */
+    @Test
+    void oneThatLacksABucketIsNeverSaidToServe() {
+        beforeTheLoss = () -> {
+            sites.cut = Request::hasTimestamps;
+            seconds(2);
+        };
+        loseABucket();
+        await(write(someone, "to be taken back", keys.getFirst(), keys.getLast()));
+        sites.cut = _ -> false;
+        seconds(10);
+        promote();
+        List<Integer> all = List.copyOf(standby.layout.replicas(0));
+        standby.host(all.getLast()).destroy();
+        seconds(10);
+        Set<Boolean> served = new HashSet<>();
+        standby.wires.tap((_, _, frame) -> {
+            standby.layout
+                    .jobs()
+                    .forEach(job -> served.add(job.getRestore().getStandby().getServing()));
+            return frame;
+        });
+
+        new Rescuer(standby).recover(all);
+
+        eventually("it ends", () -> sites.job().getState() != ClusterJob.State.RUNNING);
+        assertThat(sites.job().getState()).isEqualTo(ClusterJob.State.FAILED);
+        assertThat(served).containsOnly(false);
+    }
+
     private void loseABucketAndPromote() {
         loseABucket();
+        promote();
+    }
+
+    private void promote() {
         sites.order(JobOrder.newBuilder().setRound(sites.job().getRound()).setPromote(true));
     }
 

@@ -292,9 +292,11 @@ final class RestorePhases implements JobKind {
             }
             case OPENING -> {
                 if (plan.hasStandby() && !hearing.settled.covers(Range.ALL)) {
-                    // The job keeps the old versions that the buckets go back to.
+                    // The job keeps the old versions that the buckets go back to. One that will fail is not said to
+                    // serve, which a command would take for success.
                     plan.getStandbyBuilder()
-                            .setServing(allStepped || plan.getStandby().getServing());
+                            .setServing((allStepped && !spoiled)
+                                    || plan.getStandby().getServing());
                 } else if (allStepped && spoiled) {
                     job.setState(State.FAILED).setFailure(REBUILT + ", and lacks its keys: see `lhstore status`");
                 } else if (allStepped) {
