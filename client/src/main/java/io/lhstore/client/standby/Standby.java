@@ -162,14 +162,16 @@ public final class Standby {
                     : new RefusedException(lack);
         });
         StandbyStatus promoted = promote();
-        job().ifPresent(job -> requireNoSetback(job.getRestore().getStandby()));
+        job().ifPresent(job -> requireNoSetback(job.getRestore().getStandby(), after));
         return promoted;
     }
 
-    static void requireNoSetback(StandbyPlan promoted) {
-        if (promoted.getStopped().startsWith(StandbyPlans.RECOVERED)) {
-            throw new RefusedException("this standby is promoted, but " + promoted.getStopped()
-                    + ". It may lack commits from before that cursor, so keep the workers at the source");
+    static void requireNoSetback(StandbyPlan promoted, Cursor after) {
+        if (promoted.getWhole().getTimestamp() < after.timestamp()
+                || promoted.getStopped().startsWith(StandbyPlans.RECOVERED)) {
+            throw new RefusedException(
+                    "this standby is promoted, but a recovery may have cost it commits from before that cursor, so keep the"
+                            + " workers at the source");
         }
     }
 
