@@ -91,6 +91,10 @@ public final class Observing {
     public void awaitIdle() {
         calm = true;
         world.await(Cluster.PATIENCE, () -> defined ? null : "the observers are not defined");
+        // The first worker may be due only after the wait below has ended.
+        if (workers.isEmpty()) {
+            hire();
+        }
         List<Boolean> idle = new ArrayList<>();
         List<Long> backlogs = new ArrayList<>();
         persist(
