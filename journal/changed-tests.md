@@ -541,3 +541,10 @@ The rest add cases or follow an interface. `chaos` and `bin/upgrade-test` did no
 
 `SweptSpansTest`, `StandbyTimeTest`, and Python's tests of a disputed time and of a commit in flight were each seen to fail without their fixes.
 `StandbyRoomTest.aPageThatExceedsItsLeadersShareComesInParts` passed without its fix. Its keys are now of one row, and it has a plant.
+
+## The last reading
+
+A further model read the last reader's own changes, and those after them. It found them as strict, but for two, which were then changed as it proposed:
+
+- For seed 103306, the wait for the observers hired an extra worker, which changed the workload. It now waits for the worker that is due, and then has its 120 s as before.
+- `aPageThatExceedsItsLeadersShareComesInParts` had lost its six rows for one. It has both.

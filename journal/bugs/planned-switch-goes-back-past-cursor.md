@@ -13,5 +13,5 @@ To put the cursor in the order was weighed. The promotion could then only wait f
 
 **Cost.** One `status` before the order.
 
-**A gap in that fix.** Another model tester lost a bucket with no survivor after the order. The command returned with 0 once the other buckets served, just before the job failed. A promotion that will fail is now never said to serve, so the command waits for its failure.
+**A gap in that fix.** Another model tester lost a bucket with no survivor after the order. The command returned with 0 once the other buckets served, just before the job failed. A promotion that is known to lack a bucket is no longer said to serve, so the command waits for its failure, until the other buckets have settled. The command also compares the final snapshot with the cursor.
 `EarlyPromotionTest.oneThatLacksABucketIsNeverSaidToServe` failed without that.

@@ -34,7 +34,7 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 137877 | 2264f4c9 | A new bucket's first election was a tie. It had no leader to lose. |
 | 36705, 97169 | bebfdbd7 | Beside a lost bucket, a job made three calls that each waited for 30 s. The wait is still 60 s, so that can recur. |
 | 6227 | a12c4880 | An emptied node logged a table from another of its loops before its first tick, and stopped. Its folder so got no id, and was taken for an old copy. A simulated node now ticks before it reads a frame, as a real one does. `OldCopiesTest.aNewDiskThatCrashesAsItJoinsIsNoOldCopy` has the case. |
-| 103306 | 631a9c6c | Its observers could be defined only as the faults ended, and their first worker was due over 120 s later. A run that has no worker yet now hires one when that wait begins. No scripted test has it, only `failed-seeds.txt`. |
+| 103306 | 631a9c6c | Its observers could be defined only as the faults ended, and their first worker was due over 120 s later. That wait now begins when the first worker has come. No scripted test has it, only `failed-seeds.txt`. |
 | 15916 | d785ebff | The audit of 1,909 buckets outlasted the run's limit on snapshots, 25 times. |
 | 11026 | bebfdbd7 | Probably the same, with 3,662 buckets and a limit of 24 s. Its replay was given up after half an hour. |
 | 11026 | a12c4880 | The simulator's own scan took 4,047 buckets one after another, and needed 70 s of the 60 that a client may wait. A real client reads 16 stretches side by side. Now the simulator's scans and its mirror do so too, which `ManySmallBucketsTest` shows for scans. The seed's replay with both was given up after six minutes on crowded cores, so it has not been seen to pass. |

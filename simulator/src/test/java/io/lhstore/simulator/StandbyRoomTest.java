@@ -126,11 +126,12 @@ class StandbyRoomTest extends Script {
         sites.promote();
     }
 
-    /** The keys are of one row, or splits would give each page only a few. */
-    @Test
-    void aPageThatExceedsItsLeadersShareComesInParts() {
+    /** Only keys of one row make such a page. Splits part the others. */
+    @ParameterizedTest
+    @ValueSource(strings = {"k/%d", "%d/"})
+    void aPageThatExceedsItsLeadersShareComesInParts(String key) {
         found(1, 3);
-        String[] keys = IntStream.range(0, 6).mapToObj(i -> "k/" + i).toArray(String[]::new);
+        String[] keys = IntStream.range(0, 6).mapToObj(key::formatted).toArray(String[]::new);
         await(write(someone, largeValue(), keys));
         followWithRoom(AMPLE);
         standby.hosts().forEach(host -> leave(host, 600_000));

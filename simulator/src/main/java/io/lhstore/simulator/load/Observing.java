@@ -91,10 +91,8 @@ public final class Observing {
     public void awaitIdle() {
         calm = true;
         world.await(Cluster.PATIENCE, () -> defined ? null : "the observers are not defined");
-        // The first worker may be due only after the wait below has ended.
-        if (workers.isEmpty()) {
-            hire();
-        }
+        // The workers' time begins when the first has come.
+        world.await(scenario.duration() + SECOND, () -> workers.isEmpty() ? "no worker has come" : null);
         List<Boolean> idle = new ArrayList<>();
         List<Long> backlogs = new ArrayList<>();
         persist(
