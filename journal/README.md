@@ -201,6 +201,7 @@ the [manual](../README.md#manual) describes the product. A *design study* is a p
 
 ## The fixes of 0.6.0
 
+- [Checks before 0.6.0](release-checks-0.6.0.md)
 - [Announcing the last forward](last-forward.md)
 - [Holes in the random checks](holes-in-the-random-checks.md)
 - [Promises that had dropped out of the manual](dropped-promises.md)

@@ -116,7 +116,7 @@ final class Benching {
                 && (emptied
                         || lacksRoom
                         || takesNoEntries(replica)
-                        || (members.isSilent(replica) && host.isAway(replica.node)));
+                        || ((members.isSilent(replica) || !replica.everReported) && host.isAway(replica.node)));
     }
 
     /** It is of no use, however well it answers. */

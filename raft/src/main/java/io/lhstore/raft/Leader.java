@@ -387,6 +387,7 @@ public final class Leader {
         }
         boolean isNews = !follower.reported || follower.standing != Standing.of(message);
         follower.reported = true;
+        follower.everReported = true;
         follower.emptiedSince = message.getEmptied() ? Math.min(follower.emptiedSince, host.now()) : Long.MAX_VALUE;
         switch (message.getKind()) {
             case APPENDED -> {

@@ -60,6 +60,9 @@ final class Progress {
     /** Whether {@link #standing} is its own word, given since its node was last missed. */
     boolean reported;
 
+    /** Whether it has answered this leader at all. Until then its silence may be older than this leader knows. */
+    boolean everReported;
+
     /** Since when it has been saying that it is emptied. */
     long emptiedSince = Long.MAX_VALUE;
 

@@ -42,6 +42,33 @@ class BenchEvidenceTest extends BenchScript {
         assertThat(benched).isTrue();
     }
 
+    /** The bucket is handed over just before the bench is due. */
+    @Test
+    void aNewLeaderDoesNotCountADeadNodesSilenceAnew() {
+        controlNodes = 3;
+        start(3, 1);
+        put("k/", "kept");
+        Host leader = leader(0);
+        Host dead = followers(0).getFirst();
+        Host heir = followers(0).getLast();
+        RaftMessage handOver = RaftMessage.newBuilder()
+                .setKind(RaftMessage.Kind.TAKE_OVER)
+                .setTerm(replica(leader, 0).orElseThrow().getTerm())
+                .build();
+        dead.kill();
+        world.run((settings.get(Setting.DOWN_MILLIS) - 300) * MILLI);
+        assertThat(configuration(0).hasBench()).isFalse();
+        cluster.wires.tap((from, to, frame) -> from.equals(leader.port()) && to.equals(heir.port())
+                ? frame.toBuilder().addRaft(handOver).build()
+                : frame);
+        until("it is handed over", () -> heir.inspect().getLeadsList().contains(0));
+        world.run(900 * MILLI);
+
+        restart(List.of(leader, heir));
+
+        assertAMajorityServesWithout(dead);
+    }
+
     /** A firewall may refuse connections just as a machine does whose process has ended. */
     @Test
     void aSiblingIsNoWitnessOfACutLink() {

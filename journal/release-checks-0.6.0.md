@@ -1,0 +1,32 @@
+# Checks before 0.6.0
+
+A model ran these. The machine's load was 50 to 140 on 32 cores. Three small fixes came after 631a9c6c: two of a standby's promotion, and [one of the bench](bugs/new-leader-delays-bench.md).
+
+| check | commit | result |
+|---|---|---|
+| Seeds 0 to 19,999 | 808f8ab1 | 6390 showed [a crash](bugs/trust-that-commits-a-split-ends-node.md), and 11026 [a slow scan](bugs/unfixed-seeds.md). One seed was stopped unfinished. |
+| Seeds 100,000 to 119,999 | 631a9c6c | 103306 failed, by [a mistake of the simulator](bugs/unfixed-seeds.md#mistakes-of-the-simulator). |
+| 1,000 seeds of each special range | 6dd4f4ec | Passed |
+| Planted bugs | 33073b6a | 363 of 365 were caught, and [the other two are now](holes-in-the-random-checks.md#plants-that-were-missed). |
+| `chaos --loops 2`, 30 minutes | 631a9c6c | Passed, with 1,284,100 reads checked |
+| `chaos`, one loop | 631a9c6c | **Failed** after 17 minutes, at that bench. No answer was wrong. |
+
+## The testers' scripts
+
+Of 279 scripts, 253 were right at 33073b6a.
+
+| scripts | result | in their place |
+|---|---|---|
+| `full-follower-overrun`, `recovery-drops-observer`, `limited-reader-starves`, `backlog-fills-place`, `recovery-leaves-half-transaction`, `refill-repeats-observer-runs` | wrong | They are [known issues](../README.md#known-issues). |
+| `advice-dead-end-snapshot` | wrong | It waits too briefly. See [its test](bugs/advice-dead-end-snapshot.md). |
+| `given-up-start-stops-node`, `redefined-observer-gets-old-notifications` | not reached, then right | |
+| `zone-lost-during-a-move-stops-buckets`, `recovery-drops-imported-page` | not reached: their set-up missed its moment | `MoveVotesFaultsTest`, `ImportFaultsTest` |
+| `deleted-keys-stop-copies`, `released-hold-stops-queue` | stopped after ten minutes | Both were right at a200c062. |
+| `damaged-blocks-refill`, `two-damaged-logs`, `late-drain-undoes-undrain`, `two-nodes-get-one-id` | not reached | [These tests](changed-tests.md) |
+| `damaged-loop-empties-its-sibling` | not reached: the node notices no damage | `LoopsTest` |
+| `rescue-trusts-cut-manifest` | not reached: nothing is set aside | `RescueTest` |
+| `resumed-import-doubles-additions`, `import-undoes-later-commit` | not reached | `BulkCommandsTest`, `ImportFaultsTest` |
+| `paused-node-serves-revoked-certificate`, `filtered-reader-skips-other-keys` | not reached: the fix refuses a step | `RevocationTest`, `FeedTest` |
+| `conflict-of-a-run-names-hidden-row` | not reached: no run conflicts | `RightsTest` |
+| `archive-crashes-on-other-processor` | needs an emulator | The bundle's check in `.ci/run` |
+| `limited-worker-takes-others-work-in-upgrade` | mixes nodes with 0.4.0, which this release doesn't support | None |
