@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -12,6 +13,7 @@ import io.lhstore.simulator.world.Wires;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +69,27 @@ class BenchEvidenceTest extends BenchScript {
         restart(List.of(leader, heir));
 
         assertAMajorityServesWithout(dead);
+    }
+
+    @KnownIssue("they bench it")
+    void aDeadNodeIsBenchedThoughTheControlGroupDiedWithIt() {
+        start(4, 8);
+        List<Integer> lost = List.copyOf(cluster.layout.replicas(Groups.CONTROL).subList(0, 2));
+        int bucket = IntStream.range(0, 8)
+                .filter(each -> cluster.layout.replicas(each).stream()
+                                .filter(lost::contains)
+                                .count()
+                        == 1)
+                .findFirst()
+                .orElseThrow();
+        List<Host> dead = lost.stream().map(cluster::host).toList();
+
+        dead.forEach(Host::kill);
+        seconds(20);
+
+        boolean benched = configuration(bucket).hasBench();
+        dead.forEach(Host::start);
+        assertThat(benched).as("they bench it").isTrue();
     }
 
     /** A firewall may refuse connections just as a machine does whose process has ended. */
