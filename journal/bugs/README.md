@@ -665,6 +665,7 @@ The file gives only a likely cause.
 - [A mend fills the disk for good](mend-fills-disk.md)
 - [A mend of deleted keys fills the heap](mend-of-deleted-keys-fills-heap.md)
 - [One missing file spoiled all later restore points](missing-file-spoils-all-points.md)
+- [A file of values that is deleted under a running node ends it later](missing-value-file-stops-node.md)
 - [A move made nodes call sound ones silent](move-calls-sound-nodes-silent.md)
 - [A move drops the last copy while a follower can't read it](move-drops-unreadable-copy.md)
 - [A hand-over delayed the bench of a dead node](new-leader-delays-bench.md)
