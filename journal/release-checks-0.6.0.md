@@ -10,7 +10,7 @@ A model ran these. The machine's load was 50 to 140 on 32 cores. Three small fix
 | Planted bugs | 33073b6a | 363 of 365 were caught, and [the other two are now](holes-in-the-random-checks.md#plants-that-were-missed). |
 | `chaos --loops 2`, 30 minutes | 631a9c6c | Passed, with 1,284,100 reads checked |
 | `chaos`, one loop | 631a9c6c | **Failed** after 17 minutes, at that bench. No answer was wrong. |
-| Seeds 200,000 to 204,999 | 7e245a68 | Passed |
+| Seeds 200,000 to 209,999 | 7e245a68 | Passed |
 | `bin/power-loss`, on four crowded cores | 7e245a68 | **Failed** after 12 cuts, with no wrong answer in 37,000 reads and 226,353 checks. The overloaded crawl had 64 unknown outcomes. It asks for those only at its end, long after the script's retention time of 5 s, so its audit did not finish. |
 
 ## The recorded loads
@@ -18,6 +18,8 @@ A model ran these. The machine's load was 50 to 140 on 32 cores. Three small fix
 A model that had written none of the code recorded 14 loads under faults, at 631a9c6c and 40ef9f77: about 150,000 commits and 1.7 million reads, 9 recoveries, and 77 copies of standbys and backups.
 No answer was wrong, and no commit was lost outside a recovery's report. It found [a bench that never comes](bugs/no-bench-without-control-group.md) and [a node that ends](bugs/missing-value-file-stops-node.md).
 It did not check scale, overload, memory limits, limited certificates' refusals, monitoring, two old disks, or expiry under wrong clocks.
+
+Another model recorded five loads at ff2e1b40, after the last fix: 41,871 commits and 610,649 reads, none wrong. It found [misleading advice](bugs/stuck-disk-hides-restart-rule.md). A sixth run was stopped unjudged.
 
 In two runs of three with commits of 4 MB into one bucket, that bucket was still moving 60 s after a node's restart, and about 2,000 third forwards were refused. Another tester saw the like once. The machine's load was about 110, and it was not traced.
 

@@ -644,6 +644,7 @@ The file gives only a likely cause.
 - [A snapshot by time lacked a commit from just before an outage](jump-before-outage-is-misdated.md)
 - [A deletion whose command had been killed took later writes](killed-delete-takes-later-writes.md)
 - [A large answer waited for each paused client](large-answer-waits-for-each-paused-client.md)
+- [A bucket with the most locks kept changing its leader after a power loss](large-bucket-keeps-changing-leaders.md)
 - [With no fault, a request's last forward missed the leader](last-forward-misses-leader.md)
 - [The last survivor gave up the only copy for a failed read](last-survivor-gives-up-only-copy.md)
 - [A node that a given-up side had admitted never stopped](latecomer-outlives-old-side.md)
@@ -829,6 +830,7 @@ The file gives only a likely cause.
 - [A node exits if its name can't be looked up at its start](start-without-name-server-exits.md)
 - [A recovery brought back all keys that a stopped deletion had taken](stopped-deletion-keys-come-back.md)
 - [A stopped standby kept its hold, and `status` gave wrong advice](stopped-standby-keeps-hold.md)
+- [Beside a stuck disk, `status` does not name the restart rule](stuck-disk-hides-restart-rule.md)
 - [A stuck standby filled its source's disk](stuck-standby-fills-source.md)
 - [A sweep left the keys that were written into a lost stretch](sweep-names-one-of-its-gaps.md)
 - [Sweeps and notifications waited at lost keys](sweep-waits-at-lost-keys.md)
