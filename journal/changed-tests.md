@@ -548,3 +548,5 @@ A further model read the last reader's own changes, and those after them. It fou
 
 - For seed 103306, the wait for the observers hired an extra worker, which changed the workload. It now waits for the worker that is due, and then has its 120 s as before.
 - `aPageThatExceedsItsLeadersShareComesInParts` had lost its six rows for one. It has both.
+
+`burst-of-large-reads-collapses.sh` once passed, with no failed get: other work ended between its measurement of the rate and its burst, which was so too small. After such a burst it now runs another, sized by the higher rate. The first is unchanged.

@@ -19,4 +19,9 @@ calm=$came
 ((calm >= 100)) || finish 2 "without a burst only $calm values came"
 each=$([ -n "${CONTROL_RUN:-}" ] && echo 4 || echo $((calm * 20 / 25 / 3)))
 readers "$each" 25
+# The machine may have been busier while the rate was taken. The burst has shown what it does now.
+if [[ ! ${CONTROL_RUN:-} ]] && ((failed == 0 && came > calm)); then
+  each=$((came * 20 / 25 / 3))
+  readers "$each" 25
+fi
 finish $((failed > 0)) "in 25 s, $calm values came to 12 readers, and $came to $((3 * each)) readers, of whose gets $failed failed"
