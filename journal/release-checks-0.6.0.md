@@ -10,6 +10,7 @@ A model ran these. The machine's load was 50 to 140 on 32 cores. Three small fix
 | Planted bugs | 33073b6a | 363 of 365 were caught, and [the other two are now](holes-in-the-random-checks.md#plants-that-were-missed). |
 | `chaos --loops 2`, 30 minutes | 631a9c6c | Passed, with 1,284,100 reads checked |
 | `chaos`, one loop | 631a9c6c | **Failed** after 17 minutes, at that bench. No answer was wrong. |
+| `chaos`, one loop, 30 minutes | 7e245a68 | Passed |
 | Seeds 200,000 to 209,999 | 7e245a68 | Passed |
 | `bin/power-loss`, on four crowded cores | 7e245a68 | **Failed** after 12 cuts, with no wrong answer in 37,000 reads and 226,353 checks. The overloaded crawl had 64 unknown outcomes. It asks for those only at its end, long after the script's retention time of 5 s, so its audit did not finish. |
 
