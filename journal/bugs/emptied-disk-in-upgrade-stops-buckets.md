@@ -18,6 +18,6 @@
 **Advice.** The manual says to fill a new disk before that node's upgrade, and to use the new release's `lhstore`. On real processes, `node ok-to-stop` refused the second node during the fill, and after a crash the `node trust --all` that `status` named gave a healthy cluster with every row.
 The `status` of 0.5.0 only says "electing a leader".
 
-**Test.** `BenchFaultsTest.anotherMayRestartWhileALeaderOfTheLastReleaseFillsAnEmptiedDisk` is expected to fail. It runs no code of 0.5.0, but withholds the answers that such a leader neither counts nor benches for.
+**How it ended.** Since 0.7.0 no node works beside one of 0.5.0, so the case is gone, and its test with it.
 
 **Cost.** An operator's command, only during this upgrade.

@@ -30,8 +30,8 @@ final class KeysInDoubt {
     private final List<SweepPlan> running;
 
     /** @throws IllegalArgumentException if all keys are in doubt */
-    KeysInDoubt(RestorePlan plan, List<ClusterJob> jobs, int featureLevel) {
-        Deletions deletions = new Deletions(jobs, featureLevel);
+    KeysInDoubt(RestorePlan plan, List<ClusterJob> jobs) {
+        Deletions deletions = new Deletions(jobs);
         if (!Deletions.reachBackTo(deletions.aged(plan).getBackupTimestamp(), jobs)) {
             throw refusal("the cluster remembers only its last " + Layout.MOST_RETIRED
                     + " sweeps, and the backup is older than those. Name a newer backup, or add --allow-deleted-keys");

@@ -160,7 +160,7 @@ final class RestoreErrand {
                     ? table.jobs()
                     : restores.order(JobOrder.newBuilder().setDuring(contents.timestamp()));
             if (jobs.stream().noneMatch(job -> isRunning(job) && Restorations.isSame(job.getRestore(), plan))) {
-                KeysInDoubt doubt = new KeysInDoubt(plan, jobs, table.featureLevel());
+                KeysInDoubt doubt = new KeysInDoubt(plan, jobs);
                 if (doubt.mayHaveAny()) {
                     BackupKeys.read(chain, Restorations.ranges(plan), Archive::at, tally, doubt::refuse);
                 }

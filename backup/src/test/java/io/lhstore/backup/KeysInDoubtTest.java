@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -22,8 +21,6 @@ import org.junit.jupiter.api.Test;
 @NullMarked
 class KeysInDoubtTest {
     private static final long BACKUP = 100;
-
-    private int featureLevel = FeatureLevel.SUPPORTED;
 
     @Test
     void aStoppedDeletionLeavesItsKeysInDoubtUntilAnotherHasTakenThem() {
@@ -42,12 +39,10 @@ class KeysInDoubtTest {
     }
 
     @Test
-    void aPartlyRewoundDeletionLeavesDoubtOnlyDuringAnUpgrade() {
+    void aPartlyRewoundDeletionLeavesNoDoubt() {
         ClusterJob.Builder rewind = deletion("site2", 300, State.DONE).toBuilder();
         rewind.getSweepBuilder().getTaskBuilder().setAction(Action.REWIND).setTo(150);
         assertThat(refusal(deletion("site", 200, State.DONE), rewind.build())).isNull();
-        featureLevel = 5;
-        assertThat(refusal(deletion("site", 200, State.DONE), rewind.build())).hasMessageContaining("sweep 200");
     }
 
     @Test
@@ -109,7 +104,7 @@ class KeysInDoubtTest {
                 .setKey(Keys.encode(Keys.utf8("site1"), new byte[0]))
                 .setCommit(10)
                 .build();
-        return catchThrowable(() -> new KeysInDoubt(refill, List.of(jobs), featureLevel).refuse(entry));
+        return catchThrowable(() -> new KeysInDoubt(refill, List.of(jobs)).refuse(entry));
     }
 
     private static ClusterJob deletion(String prefix, long timestamp, State state) {

@@ -73,7 +73,18 @@ class SavedStoreTest {
 
     @ParameterizedTest
     @ValueSource(
-            strings = {"2", "3", "3-chain", "4", "4-30fd3a53", "4-c30eb61f", "5-818d2019", "5-d785ebff", "5-821164de", "5-2877d852"})
+            strings = {
+                "2",
+                "3",
+                "3-chain",
+                "4",
+                "4-30fd3a53",
+                "4-c30eb61f",
+                "5-818d2019",
+                "5-d785ebff",
+                "5-821164de",
+                "5-2877d852"
+            })
     void aSavedBackupBringsItsObserversAndWhatWasPending(String format) throws IOException {
         for (String link : format.endsWith("chain") ? SavedChain.LINKS : List.of("backup")) {
             extract(Path.of("src/test/saved-backups/format-" + format + ".zip"), link);

@@ -1,13 +1,11 @@
 package io.lhstore.client;
 
 import io.lhstore.protocol.Timestamps;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Request.TellTime;
 import io.lhstore.protocol.wire.Response;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -63,10 +61,10 @@ public final class Times {
         }
         long millis = time.isBefore(Instant.ofEpochMilli(Long.MAX_VALUE)) ? time.toEpochMilli() : Long.MAX_VALUE;
         for (int waits = 0; ; waits++) {
-            Optional<Response> told = tell(TellTime.newBuilder().setAt(millis));
-            long ahead = millis - told.map(Response::getMillis).orElseGet(this::guessedMillis);
+            Response told = tell(TellTime.newBuilder().setAt(millis));
+            long ahead = millis - told.getMillis();
             if (ahead <= 0) {
-                return told.map(Response::getTimestamp).orElse(Timestamps.ofMillis(millis));
+                return told.getTimestamp();
             } else if (ahead > 2 * SLACK_MILLIS || waits == MOST_WAITS) {
                 throw new IllegalArgumentException(time + " is in the future");
             }
@@ -79,9 +77,8 @@ public final class Times {
         if (age.toMillis() == 0) {
             return present().getTimestamp();
         }
-        long timestamp = tell(TellTime.newBuilder().setAgoMillis(age.toMillis()))
-                .map(Response::getTimestamp)
-                .orElseGet(() -> Timestamps.ofMillis(guessedMillis() - age.toMillis()));
+        long timestamp =
+                tell(TellTime.newBuilder().setAgoMillis(age.toMillis())).getTimestamp();
         if (timestamp <= 0) {
             throw tooEarly(age.toDays() + "d ago");
         }
@@ -95,13 +92,7 @@ public final class Times {
 
     /** The same in Unix milliseconds, but 0 in place of a guess. */
     public long toRecord(long timestamp) {
-        return tell(TellTime.newBuilder().setTimestamp(timestamp))
-                .map(Response::getMillis)
-                .orElse(0L);
-    }
-
-    private long guessedMillis() {
-        return Timestamps.millis(present().getTimestamp());
+        return tell(TellTime.newBuilder().setTimestamp(timestamp)).getMillis();
     }
 
     private Response present() {
@@ -109,15 +100,8 @@ public final class Times {
                 .setTimestamps(Request.Timestamps.newBuilder().setCount(1)));
     }
 
-    private Optional<Response> tell(TellTime.Builder moment) {
-        try {
-            return Optional.of(cluster.apply(Request.newBuilder().setTellTime(moment)));
-        } catch (RefusedException e) {
-            if (String.valueOf(e.getMessage()).contains(FeatureLevel.advice(Timestamps.DATED_FEATURE_LEVEL))) {
-                return Optional.empty();
-            }
-            throw e;
-        }
+    private Response tell(TellTime.Builder moment) {
+        return cluster.apply(Request.newBuilder().setTellTime(moment));
     }
 
     private static IllegalArgumentException tooEarly(Object time) {

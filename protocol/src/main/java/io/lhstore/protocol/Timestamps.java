@@ -2,8 +2,6 @@ package io.lhstore.protocol;
 
 /** A timestamp is Unix milliseconds above a 20-bit counter. Only its order is promised, not its time of day. */
 public final class Timestamps {
-    /** From this level on, the oracle tells the times of timestamps, and what is stored with one has its time too. */
-    public static final int DATED_FEATURE_LEVEL = 6;
 
     private static final int COUNTER_BITS = 20;
 

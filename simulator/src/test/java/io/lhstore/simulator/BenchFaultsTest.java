@@ -269,24 +269,6 @@ class BenchFaultsTest extends BenchScript {
         return benched;
     }
 
-    /** A leader of 0.5.0 neither counts an answer with this condition nor benches its sender, so here it gets none. */
-    @KnownIssue("it serves without an operator")
-    void anotherMayRestartWhileALeaderOfTheLastReleaseFillsAnEmptiedDisk() {
-        start(3, 1);
-        put("k/", "kept");
-        Hold<RaftMessage> answers = hold(RaftMessage.class, sent -> sent.getOldestConfiguration() == Long.MAX_VALUE);
-        restartEmpty(cluster.host(3));
-        seconds(6);
-        put("k/", "kept");
-
-        cluster.host(2).crash();
-        seconds(1);
-        answers.stopCatching();
-        cluster.host(2).start();
-
-        assertServesWithoutAnOperator();
-    }
-
     private void assertServesWithoutAnOperator() {
         CompletableFuture<String> read = read(client(), "k/");
         boolean served = world.runUntil(read::isDone, 15 * SECOND);

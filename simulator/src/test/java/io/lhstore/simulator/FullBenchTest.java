@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.Random;
@@ -123,18 +122,6 @@ class FullBenchTest extends BenchScript {
         assertAMajorityServesWithout(second);
         full.disk().log().setFull(false);
         second.disk().log().setFull(false);
-    }
-
-    @Test
-    void oneThatIsTooOldToTellItsRoomEndsItsBench() {
-        featureLevel = FeatureLevel.OLDEST;
-        Host full = bench(missRows(48, 1));
-        full.start();
-        seconds(20);
-        boolean benched = configuration(0).hasBench();
-        full.disk().log().setFull(false);
-
-        assertThat(benched).isFalse();
     }
 
     private Host missRows(int rows, int buckets) {

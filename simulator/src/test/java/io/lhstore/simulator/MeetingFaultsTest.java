@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -90,15 +91,15 @@ class MeetingFaultsTest extends Script {
 
     @Test
     void anUpgradedClusterBenchesItsDead() {
-        featureLevel = 5;
+        featureLevel = FeatureLevel.OLDEST;
         start(3, 2);
         for (Host host : cluster.hosts()) {
             host.crash();
-            host.install(6);
+            host.install(FeatureLevel.SUPPORTED);
             host.start();
             seconds(3);
         }
-        until("the level rises", () -> cluster.layout.featureLevel() == 6);
+        until("the level rises", () -> cluster.layout.featureLevel() == FeatureLevel.SUPPORTED);
         cluster.host(1).kill();
         seconds(5);
         cluster.host(2).crash();

@@ -44,7 +44,7 @@ class OldCopiesTest extends Script {
 
     @Test
     void aCopyFromBeforeTheUpgradeIsCaughtAndTheUpgradeAccusesNobody() {
-        featureLevel = 5;
+        featureLevel = FeatureLevel.OLDEST;
         start(3, 1);
         put(KEY, "value");
         Host old = cluster.host(1);
@@ -68,7 +68,7 @@ class OldCopiesTest extends Script {
     @CsvSource({"true, 1048576", "false, 1048576", "false, 1"})
     void aCopyFromTheTimeOfTheUpgradeIsCaughtAndCatchesUp(boolean running, int checkpointBytes) {
         settings = settings.with(Setting.CHECKPOINT_BYTES, checkpointBytes);
-        featureLevel = 5;
+        featureLevel = FeatureLevel.OLDEST;
         start(3, 1);
         put(KEY, "old");
         Host old = cluster.host(1);
@@ -123,7 +123,7 @@ class OldCopiesTest extends Script {
     @CsvSource({"true, 1048576", "true, 1", "false, 1048576", "false, 1"})
     void twoDisksAreReplacedDuringTheUpgrade(boolean formerReturn, int checkpointBytes) {
         settings = settings.with(Setting.CHECKPOINT_BYTES, checkpointBytes);
-        featureLevel = 5;
+        featureLevel = FeatureLevel.OLDEST;
         start(3, 1);
         put(KEY, "old");
         holders().forEach(this::upgrade);

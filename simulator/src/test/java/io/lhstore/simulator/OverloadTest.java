@@ -9,16 +9,12 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.world.Host;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** What slow nodes and slow transactions lead to, with nothing broken. */
 class OverloadTest extends Script {
-    /** From feature level 6 on, only its announcement leaves the node. */
-    @ParameterizedTest(name = "feature level {0}")
-    @CsvSource({"5, 2", "6, 1"})
-    void aRequestOnItsLastForwardSurvivesTheHandingBackOfItsBucket(int level, int forwards) {
-        featureLevel = level;
+    /** Only its announcement leaves the node. */
+    @Test
+    void aRequestOnItsLastForwardSurvivesTheHandingBackOfItsBucket() {
         start(5, 1);
         put("a/", "1");
         Host preferred = leader(0);
@@ -36,7 +32,7 @@ class OverloadTest extends Script {
         takeOver.release();
 
         assertThat(await(answer).getValue().toStringUtf8()).isEqualTo("1");
-        assertThat(await(answer).getForwards()).isEqualTo(forwards);
+        assertThat(await(answer).getForwards()).isEqualTo(1);
     }
 
     @Test

@@ -68,12 +68,9 @@ class StandbyFaultsTest extends Script {
         retentionMillis = 2000;
         settings = settings.with(Setting.FENCE_MILLIS, 500);
         start(4, 3);
-        foundStandby(featureLevel);
-    }
 
-    private void foundStandby(int level) {
         standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
-        IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.ANY, level));
+        IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.ANY, featureLevel));
         standby.init(cluster.layout.parameters().toBuilder().setInitialBuckets(2));
         world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
         sites = new Sites(cluster, standby, 40 * World.MILLI);
@@ -896,20 +893,6 @@ class StandbyFaultsTest extends Script {
         assertThat(askStandby(getAt(HIGH, held)).getValue().toStringUtf8()).contains("old");
         assertThat(askStandby(getAt(HIGH, held + 1)).getCode()).isEqualTo(Response.Code.TOO_OLD);
         assertThatThrownBy(() -> await(on(reader, straddling::commit))).isInstanceOf(SnapshotTooOldException.class);
-    }
-
-    @Test
-    void noHeldSnapshotOutlastsAPromotionWhileAnOldNodeMayGiveItForThePresent() {
-        foundStandby(5);
-        follow();
-        copyOnlyTheLowerHalfOf("new");
-        long held = holdAtStandby();
-        sites.cut = _ -> true;
-        sites.promote();
-        seconds(1);
-        await(write(reader, "mine", HIGH));
-
-        assertThat(askStandby(getAt(HIGH, held)).getCode()).isEqualTo(Response.Code.TOO_OLD);
     }
 
     @Test

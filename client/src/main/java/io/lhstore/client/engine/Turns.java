@@ -40,7 +40,6 @@ public final class Turns {
     private static final int FIRST_ALLOWANCE_BYTES = 64 << 10;
 
     private static final int MOST_WRITTEN = 1024;
-    private static final int SHARING_LEVEL = 6;
 
     /** The rows of four of the largest indexes. */
     private static final int MOST_READ = 4096;
@@ -95,8 +94,7 @@ public final class Turns {
 
     boolean wantAllRead(List<RowSpan> reads, long start) {
         List<ByteString> keys = reads.stream().map(RowSpan::turn).distinct().toList();
-        // Older nodes share no turn, so all readers of one unchanging key would queue for it.
-        return engine.featureLevel() >= SHARING_LEVEL && keys.size() <= MOST_READ && wantAll(keys, start);
+        return keys.size() <= MOST_READ && wantAll(keys, start);
     }
 
     private boolean wantAll(Collection<ByteString> keys, long start) {

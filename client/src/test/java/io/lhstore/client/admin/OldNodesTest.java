@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
@@ -63,7 +64,7 @@ class OldNodesTest {
 
     @Test
     void anOrderReachesNoNodeThatIsTooOld() {
-        try (Store store = cluster(4)) {
+        try (Store store = cluster(FeatureLevel.OLDEST - 1)) {
             assertThatThrownBy(() -> store.admin().holds().keepDeletions("h", 2, Duration.ofHours(1)))
                     .isInstanceOf(RefusedException.class)
                     .hasMessageContaining(ADVICE);
@@ -76,11 +77,11 @@ class OldNodesTest {
 
     @Test
     void onlyTheNewestNodesDirectABackup() {
-        try (Store store = cluster(5, 5, 6)) {
+        try (Store store = cluster(FeatureLevel.OLDEST, FeatureLevel.OLDEST, FeatureLevel.SUPPORTED)) {
             for (int i = 0; i < 20; i++) {
                 store.admin().backups().resuming(i % 2 == 0).save(PLACE);
             }
-            assertThat(ordered).containsOnly(6);
+            assertThat(ordered).containsOnly(FeatureLevel.SUPPORTED);
         }
     }
 

@@ -27,8 +27,6 @@ final class OrderDesk {
     /** Every node hears of each change of the table, so readers' acknowledgements share one this often, for each node. */
     private static final long ACKNOWLEDGE_MILLIS_PER_NODE = 2;
 
-    private static final int DATING_LEVEL = 6;
-
     private record Waiting(Call call, Response.Builder answer) {}
 
     private final Layout layout;
@@ -70,9 +68,7 @@ final class OrderDesk {
             // Every worker repeats the definition as it starts, and they must not hold each other up.
             receipts.overtake(order);
             undrafted.add(new Waiting(call, Response.newBuilder()));
-        } else if (order.hasDefineObserver()
-                && controller.catalog.observers().getLastDrop() != 0
-                && layout.featureLevel() >= DATING_LEVEL) {
+        } else if (order.hasDefineObserver() && controller.catalog.observers().getLastDrop() != 0) {
             defineAfterDrop(call);
         } else {
             undrafted.add(new Waiting(call, receipts.admit(order, moment(), () -> carryOut(order))));

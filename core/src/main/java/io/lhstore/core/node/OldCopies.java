@@ -35,7 +35,6 @@ import org.slf4j.LoggerFactory;
 @NullMarked
 final class OldCopies {
     private static final Logger LOG = LoggerFactory.getLogger(OldCopies.class);
-    private static final int FEATURE_LEVEL = 6;
 
     /** What was heard is logged with a batch that is synced anyway, at most so often. */
     private static final int NOTE_MILLIS = 500;
@@ -121,7 +120,7 @@ final class OldCopies {
 
     /** Call just before a batch is synced. */
     void addToBatch() {
-        if (start == 0 || (!everLogged && context.layout.featureLevel() < FEATURE_LEVEL)) {
+        if (start == 0) {
             return;
         }
         if (!logged) {

@@ -3,7 +3,6 @@ package io.lhstore.core.replica;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Bench.Phase;
@@ -140,9 +139,8 @@ final class Absentees {
         if (member == null) {
             return false;
         }
-        boolean isTold = member.getState() == Member.State.DRAINING
-                && context.layout.featureLevel() >= FeatureLevel.SILENT_DRAINS;
-        return (isTold ? member.getSilent() : member.getState() != Member.State.UP)
+        boolean isDraining = member.getState() == Member.State.DRAINING;
+        return (isDraining ? member.getSilent() : member.getState() != Member.State.UP)
                 || member.getImpairment() == Impairment.DISK_STUCK;
     }
 

@@ -10,8 +10,6 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.Period;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.table.FeatureLevel;
-import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Spared;
@@ -84,14 +82,10 @@ public final class FullDisks {
         if (leader == null || machine == null) {
             return;
         }
-        boolean hasHoles = hasHoles(replica);
-        for (int voter : replica.raft().configuration().getVotersList()) {
+        if (hasHoles(replica)) {
             // No bench waits for an answer that will not come.
-            if (hasHoles || !tellsRoom(voter)) {
-                leader.noteRoom(voter, true);
-            }
-        }
-        if (!hasHoles) {
+            replica.raft().configuration().getVotersList().forEach(voter -> leader.noteRoom(voter, true));
+        } else {
             leader.forEachSpared(node -> context.outbox.send(
                     node,
                     PeerMessage.newBuilder()
@@ -105,16 +99,11 @@ public final class FullDisks {
         }
     }
 
-    private boolean tellsRoom(int node) {
-        Member member = context.layout.member(node);
-        return member != null && member.getFeatureLevel() >= FeatureLevel.ROOM_ANSWERS;
-    }
-
     public void receive(int from, Spared spared, SnapshotRoom room) {
         Replica replica = replicas.find(spared.getGroup());
         Leader leader = replica == null ? null : replica.raft().leading();
         if (spared.hasFits()) {
-            if (leader != null && tellsRoom(from)) {
+            if (leader != null) {
                 leader.noteRoom(from, spared.getFits());
             }
         } else if (replica != null && context.disk.isFull()) {

@@ -1,6 +1,5 @@
 package io.lhstore.core.replica;
 
-import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
@@ -60,8 +59,7 @@ record VoteSharing(Configuration before, List<Integer> wanted, Layout layout, Pr
     private Optional<List<Integer>> voteFor(int newcomer, List<List<Integer>> votes) {
         return votes.stream()
                 .filter(vote -> nearness(newcomer, vote) == Nearness.PROCESS
-                        || (layout.featureLevel() >= FeatureLevel.SHARED_VOTES
-                                && votes.size() % 2 == 1
+                        || (votes.size() % 2 == 1
                                 && votes.size() >= wanted.size()
                                 && Collections.disjoint(vote, wanted)))
                 .max(Comparator.comparing((List<Integer> vote) -> nearness(newcomer, vote))

@@ -189,7 +189,7 @@ public final class Copier {
     }
 
     private void reckon(Pass pass, CopyPage page, long whole) {
-        if (whole == 0 || page.getWritesCount() == 0 || !logsDetails(context)) {
+        if (whole == 0 || page.getWritesCount() == 0) {
             log(tenure, page, this::noteWritten);
             return;
         }
@@ -223,11 +223,6 @@ public final class Copier {
                     .addAllWrites(page.getWritesList().subList(0, writes / 2));
             logWhatFits(pass, Reminders.charge(half).build(), owed);
         }
-    }
-
-    /** Whether a page may say what is owed, expired or lost. */
-    static boolean logsDetails(Context context) {
-        return context.layout.featureLevel() >= StandbySnapshots.FEATURE_LEVEL;
     }
 
     /** Runs the action once the rows have the page. */

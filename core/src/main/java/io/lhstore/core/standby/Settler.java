@@ -160,8 +160,7 @@ public final class Settler {
     }
 
     private LostSpans lost() {
-        return new LostSpans(
-                Copier.logsDetails(context) ? context.rows.mending().lostIn(Span.of(bucket.range())) : List.of());
+        return new LostSpans(context.rows.mending().lostIn(Span.of(bucket.range())));
     }
 
     private void findNext() {

@@ -94,19 +94,13 @@ record SourcePages(
     }
 
     private void listed(ByteString from, CopyPage.Builder page) {
-        if (pass.at().hasReminding() || Copier.logsDetails(tenure.context())) {
-            new Reminders(tenure, pass, page, done, () -> failed.accept(Copier.DAMAGED)).compare(from);
-        } else {
-            done.accept(page);
-        }
+        new Reminders(tenure, pass, page, done, () -> failed.accept(Copier.DAMAGED)).compare(from);
     }
 
     private void ask(Request.Builder request, Consumer<Response> answered) {
         request.setTimestamp(pass.at().getNext());
         tenure.context().source.ask(StandbyPlans.source(plan), request.build(), tenure.whileLasting(answer -> {
-            if (answer.getCode() == Response.Code.TOO_OLD
-                    && !pass.at().getExpired()
-                    && Copier.logsDetails(tenure.context())) {
+            if (answer.getCode() == Response.Code.TOO_OLD && !pass.at().getExpired()) {
                 done.accept(CopyPage.newBuilder()
                         .setProgress(pass.at().toBuilder().setExpired(true))
                         .setCommit(pass.commit()));

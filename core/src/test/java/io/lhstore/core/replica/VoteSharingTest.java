@@ -16,11 +16,11 @@ class VoteSharingTest {
     private static final Configuration HOME =
             Configuration.newBuilder().addAllVoters(List.of(1, 2, 3)).build();
 
-    private Layout layout = layoutAt(FeatureLevel.SUPPORTED);
+    private final Layout layout = layout();
 
-    private static Layout layoutAt(int featureLevel) {
+    private static Layout layout() {
         Layout layout = new Layout();
-        Table.Builder table = Table.newBuilder().setVersion(1).setFeatureLevel(featureLevel);
+        Table.Builder table = Table.newBuilder().setVersion(1).setFeatureLevel(FeatureLevel.SUPPORTED);
         for (int id = 1; id <= 7; id++) {
             table.addMembers(Member.newBuilder()
                     .setId(id)
@@ -29,13 +29,6 @@ class VoteSharingTest {
         }
         assertThat(layout.apply(table.build())).isTrue();
         return layout;
-    }
-
-    @Test
-    void processesShareNoVoteWhileALeaderMayBeTooOldToPartThem() {
-        layout = layoutAt(5);
-
-        assertThat(Votes.of(towards(HOME, 1, 2, 7).of(List.of(1, 2, 3, 7)))).hasSize(4);
     }
 
     @Test

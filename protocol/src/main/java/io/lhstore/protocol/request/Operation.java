@@ -1,6 +1,5 @@
 package io.lhstore.protocol.request;
 
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -31,7 +30,7 @@ public enum Operation {
     ASK_BACKLOG(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askBacklog),
 
     TIMESTAMPS(Target.ORACLE, Stage.OTHER, Access.CLIENT, Validation::timestamps),
-    TELL_TIME(Target.ORACLE, Stage.OTHER, Access.CLIENT, Timestamps.DATED_FEATURE_LEVEL, Validation::tellTime),
+    TELL_TIME(Target.ORACLE, Stage.OTHER, Access.CLIENT, Validation::tellTime),
     ADVANCE_ORACLE(Target.ORACLE, Stage.OTHER, Access.ADMIN, Validation::advanceOracle),
 
     DRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),

@@ -26,16 +26,12 @@ public final class Deletions {
     /** The timestamp of a reach that has only the keys of its refills. */
     public static final long ONLY_REFILLS = 1;
 
-    /** From which a deletion can be repeated in part. */
-    public static final int SPARING_LEVEL = 6;
-
     private final List<ClusterJob> jobs;
     private final List<ClusterJob> rewinds;
     private final List<RestorePlan> restoresNewestFirst;
     private final long horizon;
-    private final boolean canSpare;
 
-    public Deletions(List<ClusterJob> jobs, int featureLevel) {
+    public Deletions(List<ClusterJob> jobs) {
         this.jobs = jobs;
         rewinds = jobs.stream()
                 .filter(job -> does(job, Action.REWIND) && !changedNothing(job))
@@ -46,7 +42,6 @@ public final class Deletions {
                 .sorted(Comparator.comparingLong(RestorePlan::getTimestamp).reversed())
                 .toList();
         horizon = Restorations.horizon(jobs);
-        canSpare = featureLevel >= SPARING_LEVEL;
     }
 
     /** One that has started over may have found its keys already back, with a survivor or a refill. */
@@ -64,11 +59,7 @@ public final class Deletions {
     /** The plan, with all that had ended. No clock can tell which of them a survivor lacks. */
     public RecoveryPlan listedIn(RecoveryPlan plan) {
         List<SweepTask> undone = plan.getUndoneList().stream()
-                .filter(task -> task.getAction() != Action.DELETE
-                        || (!canSpare
-                                && finished()
-                                        .noneMatch(
-                                                deletion -> deletion.getTask().equals(task))))
+                .filter(task -> task.getAction() != Action.DELETE)
                 .toList();
         RecoveryPlan.Builder listed =
                 plan.toBuilder().clearDeletions().clearUndone().addAllUndone(undone);
@@ -84,9 +75,8 @@ public final class Deletions {
     private Stream<SweepPlan> stoppedParts(RecoveryPlan plan) {
         boolean stopsAll = RecoveryPlans.find(plan, Groups.CONTROL).isPresent();
         return deletionsSince(0)
-                .filter(deletion -> canSpare
-                        && deletion.getEnded() == 0
-                        && !deletion.getTask().getAgain())
+                .filter(deletion ->
+                        deletion.getEnded() == 0 && !deletion.getTask().getAgain())
                 .filter(deletion -> deletion.getStage() == SweepPlan.Stage.STOPPING
                         || (stopsAll && deletion.getStage() == SweepPlan.Stage.SWEEPING))
                 .map(Deletions::donePart)
@@ -216,12 +206,11 @@ public final class Deletions {
                 .filter(job -> job.getState() == State.DONE
                         || job.getSweep().getEnded() != 0
                         || job.getSweep().getTask().getAgain())
-                .flatMap(job -> lessRewinds(job.getSweep(), 0))
-                .filter(this::nodesUnderstand);
+                .flatMap(job -> lessRewinds(job.getSweep(), 0));
     }
 
     private Stream<SweepPlan> rules(long snapshot) {
-        return rulesSince(snapshot).flatMap(rule -> lessRewinds(rule, snapshot)).filter(this::nodesUnderstand);
+        return rulesSince(snapshot).flatMap(rule -> lessRewinds(rule, snapshot));
     }
 
     /** The expiry rules, dropped ones too, that were at work after that snapshot. */
@@ -229,10 +218,6 @@ public final class Deletions {
         return jobs.stream()
                 .map(ClusterJob::getSweep)
                 .filter(rule -> SweepPlans.isRuleSince(rule, snapshot) && outlasts(rule));
-    }
-
-    private boolean nodesUnderstand(SweepPlan sweep) {
-        return canSpare || sweep.getTask().getSparedCount() == 0;
     }
 
     /** For each rule, the reach of a deletion that takes the same keys as its whole passes did. */

@@ -14,19 +14,10 @@ public final class FeatureLevel {
     public static final int SUPPORTED = 7;
 
     /** The lowest that another program must support to be worked with. All of it is in use, whatever a stored table says. */
-    public static final int OLDEST = 5;
-
-    /** From here on, the table says whether a draining node is down. */
-    public static final int SILENT_DRAINS = 6;
-
-    /** From here on, two processes may share a vote. An older leader would never part them if both came to stay. */
-    public static final int SHARED_VOTES = 6;
+    public static final int OLDEST = 6;
 
     /** From here on, a request's last forward is announced. */
     public static final int ANNOUNCED_FORWARDS = 6;
-
-    /** From here on, a full node says whether it has room for what it has missed. */
-    public static final int ROOM_ANSWERS = 6;
 
     private FeatureLevel() {}
 

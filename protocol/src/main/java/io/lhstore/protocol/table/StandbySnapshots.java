@@ -13,8 +13,6 @@ import java.util.function.LongPredicate;
 
 /** The snapshots that a standby has. Its rows can't answer for a timestamp between two, since they lack the commits there. */
 public final class StandbySnapshots {
-    /** From this level on, its record lists them, and the backfills of each. */
-    public static final int FEATURE_LEVEL = 6;
 
     /** Every delta of the table carries them. */
     static final int MOST = 4096;

@@ -128,9 +128,7 @@ class DeletionsTest {
         RecoveryPlan withControl = recovery(running).toBuilder()
                 .addGroups(LostGroup.newBuilder().setGroup(Groups.CONTROL).setHost(1))
                 .build();
-        assertThat(new Deletions(List.of(running), FeatureLevel.SUPPORTED)
-                        .listedIn(withControl)
-                        .getDeletionsList())
+        assertThat(new Deletions(List.of(running)).listedIn(withControl).getDeletionsList())
                 .map(part -> part.getTask().getBelow())
                 .containsExactly(9L);
     }
@@ -149,7 +147,7 @@ class DeletionsTest {
         RecoveryPlan plan = RecoveryPlan.newBuilder()
                 .addGroups(LostGroup.newBuilder().setSurvivor(1).setSinceMillis(600_000))
                 .build();
-        return new Deletions(List.of(jobs), FeatureLevel.SUPPORTED).listedIn(plan);
+        return new Deletions(List.of(jobs)).listedIn(plan);
     }
 
     private static ClusterJob deletion(String prefix, long timestamp, Long... refills) {
@@ -166,7 +164,7 @@ class DeletionsTest {
     }
 
     private static boolean outlasts(ClusterJob... restores) {
-        return new Deletions(List.of(restores), FeatureLevel.SUPPORTED).outlasts(FROM_20_TO_30);
+        return new Deletions(List.of(restores)).outlasts(FROM_20_TO_30);
     }
 
     private static ClusterJob restore(long backup, long timestamp, boolean own) {

@@ -2,7 +2,6 @@ package io.lhstore.client.engine.calls;
 
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Frame;
-import io.lhstore.protocol.wire.Generation;
 import io.lhstore.protocol.wire.Lineage;
 import java.util.List;
 
@@ -77,12 +76,6 @@ public final class KnownCluster {
     /** Whether a recovery has ended that generation. */
     public boolean isEarlier(long generation) {
         return !Lineages.after(lineage, generation).isEmpty();
-    }
-
-    /** Whether recoveries have ended that generation, and each of its starts still names only one transaction. */
-    public boolean hasKeptOracleOf(long generation) {
-        return isEarlier(generation)
-                && Lineages.after(lineage, generation).stream().allMatch(Generation::getKeepsOracle);
     }
 
     public synchronized void noteIssued(long generation, long first, long last) {

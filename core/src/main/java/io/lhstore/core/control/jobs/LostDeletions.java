@@ -50,7 +50,7 @@ public final class LostDeletions {
 
     /** For a plan that is about to be recorded, perhaps in one change with the end of a job. */
     public RecoveryPlan listedIn(RecoveryPlan plan) {
-        return new Deletions(Stream.concat(all(), jobs.all().stream()).toList(), layout.featureLevel()).listedIn(plan);
+        return new Deletions(Stream.concat(all(), jobs.all().stream()).toList()).listedIn(plan);
     }
 
     /**
@@ -104,7 +104,7 @@ public final class LostDeletions {
     public void review() {
         if (jobs.running().stream()
                 .anyMatch(job -> job.hasSweep() || job.getRestore().getRangesCount() > 0)) {
-            Deletions deletions = new Deletions(all().toList(), layout.featureLevel());
+            Deletions deletions = new Deletions(all().toList());
             for (ClusterJob.Builder job : jobs.running()) {
                 if (job.hasSweep()) {
                     extend(job, deletions);

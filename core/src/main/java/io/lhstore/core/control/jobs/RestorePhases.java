@@ -37,7 +37,6 @@ import org.jspecify.annotations.Nullable;
 /** Takes a restore to its next phase once every bucket of its ranges has reported the step of the present one. */
 final class RestorePhases implements JobKind {
     private static final String REBUILT = "a bucket was recovered during the restore";
-    private static final int FOUND_EMPTY_LEVEL = 6;
 
     private final Layout layout;
     private final ObserverCatalog catalog;
@@ -221,7 +220,6 @@ final class RestorePhases implements JobKind {
         RecoveryPlan recovery = layout.recovery();
         return Restorations.isWhole(plan)
                 && StandbyPlans.whole(job) == 0
-                && layout.featureLevel() >= FOUND_EMPTY_LEVEL
                 && switch (plan.getPhase()) {
                     case CLOSING -> recovery.hasLineage() && job.getRound() != job.getId();
                     case LOADING -> RecoveryPlans.isRunning(recovery) || plan.getTimestamp() < recovery.getTimestamp();
@@ -341,11 +339,8 @@ final class RestorePhases implements JobKind {
         }
     }
 
-    /** None while a node of 0.5.0 may be there: with an old table, it gives the standby's snapshot for the present. */
     private List<Long> heldSnapshots(ClusterJob.Builder job) {
-        return layout.featureLevel() < StandbySnapshots.FEATURE_LEVEL
-                ? List.of()
-                : StandbySnapshots.held(job.getRestore().getStandby(), layout.holds());
+        return StandbySnapshots.held(job.getRestore().getStandby(), layout.holds());
     }
 
     private void beginLoading(ClusterJob.Builder job, Consumer<Question> ask) {
@@ -357,7 +352,7 @@ final class RestorePhases implements JobKind {
         plan.setTimestamp(hearing.timestamp).setPhase(plan.getUrl().isEmpty() ? Phase.OPENING : Phase.LOADING);
         if (plan.hasStandby()) {
             plan.getStandbyBuilder().setRecovery(RecoveryPlans.id(layout.recovery()));
-        } else if (hearing.allServed && layout.featureLevel() >= FOUND_EMPTY_LEVEL) {
+        } else if (hearing.allServed) {
             plan.setFoundEmpty(true);
         }
         plan.getObserversList().forEach(catalog::define);

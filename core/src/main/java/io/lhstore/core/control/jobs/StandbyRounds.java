@@ -3,7 +3,6 @@ package io.lhstore.core.control.jobs;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
@@ -92,14 +91,8 @@ final class StandbyRounds {
             plan.setOldest(plan.getGaps(0).getTo()).removeGaps(0);
         }
         plan.setWhole(plan.getNext()).clearNext().clearTorn();
-        if (lists()) {
-            StandbySnapshots.addWhole(plan, layout.deletionsFrom(), this::isInUse);
-        }
+        StandbySnapshots.addWhole(plan, layout.deletionsFrom(), this::isInUse);
         askAt = Long.MIN_VALUE;
-    }
-
-    private boolean lists() {
-        return layout.featureLevel() >= StandbySnapshots.FEATURE_LEVEL;
     }
 
     /** The fence stands at the oldest open snapshot. */
@@ -190,7 +183,7 @@ final class StandbyRounds {
         } else {
             askAt = Long.MIN_VALUE;
         }
-        backfills = lists() ? OwedBackfills.runningIn(source) : List.of();
+        backfills = OwedBackfills.runningIn(source);
         source.getHoldsList().stream()
                 .filter(hold -> hold.getName().startsWith(name() + "-") && hold.getTimestamp() < plan.getNewest())
                 .forEach(hold -> tell(hold(hold.getTimestamp(), 0)));
@@ -216,7 +209,7 @@ final class StandbyRounds {
         long next = plan.getNext().getTimestamp();
         boolean presumed = plan.getNext().hasPresumed();
         recent = source;
-        isStuck = !presumed && lists() && progress.isStuckAtAnswer();
+        isStuck = !presumed && progress.isStuckAtAnswer();
         if (isStuck) {
             letGo(next, source);
         } else if (next < source.getSafePoint() || (presumed && plan.getNext().getPresumed() != observersVersion)) {
@@ -243,9 +236,7 @@ final class StandbyRounds {
 
     private void confirm(StandbyPlan.Snapshot.Builder snapshot, Table later) {
         snapshot.clearPresumed();
-        if (lists()) {
-            OwedBackfills.confirm(snapshot, later);
-        }
+        OwedBackfills.confirm(snapshot, later);
     }
 
     /** An open snapshot is kept only up to a limit, so one that takes longer would be given up again and again. */
@@ -260,7 +251,7 @@ final class StandbyRounds {
                 .addAllObservers(source.getObservers().getObserversList());
         source.getJobsList().stream()
                 .filter(SweepPlans::isRunning)
-                .filter(sweep -> !lists() || !OwedBackfills.isOne(sweep.getSweep()))
+                .filter(sweep -> !OwedBackfills.isOne(sweep.getSweep()))
                 .map(sweep -> sweep.getSweep().getTask())
                 .forEach(task -> snapshot.addSweeps(
                         (task.getAction().name().toLowerCase(Locale.ROOT) + " " + task.getName()).strip()));
@@ -269,9 +260,7 @@ final class StandbyRounds {
 
     private void begin(StandbyPlan.Snapshot.Builder next) {
         long timestamp = next.getTimestamp();
-        if (layout.featureLevel() >= Timestamps.DATED_FEATURE_LEVEL) {
-            next.setMillis(heardMillis);
-        }
+        next.setMillis(heardMillis);
         Request.Builder advance = admin(AdminRequest.newBuilder().setAdvanceOracle(StandbyPlans.endOf(timestamp)));
         context.questions.add(new PeerContext.Question(advance.build(), whenReviewed(answer -> {
             if (answer.getCode() == Response.Code.OK) {

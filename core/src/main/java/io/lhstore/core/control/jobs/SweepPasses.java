@@ -217,9 +217,7 @@ public final class SweepPasses implements JobKind {
             }
             case SWEEPING -> carryOn(job, watch, fresh);
             case STOPPING, UNRECOGNIZED -> {
-                if (layout.featureLevel() >= Deletions.SPARING_LEVEL) {
-                    watch.tally.recordSwept(job);
-                }
+                watch.tally.recordSwept(job);
                 if (fresh > plan.getLease()) {
                     windUp(job, watch, fresh);
                 }
