@@ -12,6 +12,7 @@ import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.TornTables;
 import io.lhstore.protocol.table.Votes;
+import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LostGroup;
@@ -43,7 +44,16 @@ import org.jspecify.annotations.Nullable;
 public final class Losses {
     private static final String LAGS = " has yet to get the newest table";
 
-    private record Copy(int node, NodeInfo.Replica replica) {}
+    private record Copy(int node, NodeInfo.Replica replica) {
+        /** Whether nothing can have been committed without it. No other leader can then have overruled the end of its log. */
+        boolean holdsEveryCommit() {
+            Configuration members = replica.getConfiguration();
+            return replica.getProven()
+                    && members.getBench().getPhase() == Bench.Phase.BENCHED
+                    && members.getBench().getPairList().contains(node)
+                    && members.getSharedVotesCount() == 0;
+        }
+    }
 
     private static final Comparator<Copy> BY_HISTORY = Comparator.comparingLong(
                     (Copy copy) -> copy.replica.getLastTerm())
@@ -355,9 +365,10 @@ public final class Losses {
                 .addAllEmptied(emptied);
         if (survivor != null) {
             survivors.put(group, survivor);
+            NodeInfo.Replica replica = survivor.replica;
             loss.setSurvivor(survivor.node)
-                    .setIndex(survivor.replica.getApplied())
-                    .setTerm(survivor.replica.getAppliedTerm());
+                    .setIndex(survivor.holdsEveryCommit() ? replica.getLastIndex() : replica.getApplied())
+                    .setTerm(survivor.holdsEveryCommit() ? replica.getLastTerm() : replica.getAppliedTerm());
         }
         losses.add(loss.build());
     }
