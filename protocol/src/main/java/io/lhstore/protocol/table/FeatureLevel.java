@@ -19,6 +19,12 @@ public final class FeatureLevel {
     /** From here on, a request's last forward is announced. */
     public static final int ANNOUNCED_FORWARDS = 6;
 
+    /** From here on, the control group keeps how far each folder has got. */
+    public static final int FOLDER_MARKS = 7;
+
+    /** From here on, an emptied replica of a bench's pair counts only after an operator's word on its partner. */
+    public static final int TWIN_WORDS = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

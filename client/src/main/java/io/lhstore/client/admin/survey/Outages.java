@@ -1,6 +1,7 @@
 package io.lhstore.client.admin.survey;
 
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
@@ -14,8 +15,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Says why groups have no leader, and gathers the nodes about which they wait for an operator's word. */
 public final class Outages {
@@ -105,7 +108,23 @@ public final class Outages {
                     + " recovery gave up were replaced, so the group may since have grown to nodes that an old"
                     + " disk would not know. Start any other nodes; or, only" + trust(doubted);
         }
+        List<Integer> survivors = loneSurvivors(configuration, emptied, down);
+        if (!survivors.isEmpty() && upWithout.applyAsInt(blank) >= majority) {
+            refillWaits = true;
+            return "waiting under the restart rule: " + replicas.nodes(emptied)
+                    + " came back empty while another replica was benched, so only " + replicas.nodes(survivors)
+                    + " has the last commits. If a second process has run in its place, on a copy of its disk, stop the"
+                    + " first and start that one. Only if none has, and"
+                    + trust(Stream.concat(survivors.stream(), doubted.stream())
+                            .distinct()
+                            .sorted()
+                            .toList());
+        }
         boolean mayElect = mayElect(group, configuration, List.of());
+        if (mayElect && !doubted.isEmpty() && awaitsVetting(group, configuration, down, unproven)) {
+            return "waiting for the control group, which must check that no old copy is among the restarted disks of "
+                    + replicas.nodes(doubted) + ".";
+        }
         List<Integer> pair = configuration.getBench().getPairList();
         boolean trustHelps = down.isEmpty()
                 ? !doubted.isEmpty()
@@ -144,6 +163,29 @@ public final class Outages {
                 + ", and a restarted disk could be an old copy. "
                 + (givenUp ? "Only" : "Start " + replicas.nodes(down) + "; or, only")
                 + trust(doubted);
+    }
+
+    /** The one vote of a bench's pair that an emptied disk has left. Only that disk would have known of a twin. */
+    private List<Integer> loneSurvivors(Configuration configuration, List<Integer> emptied, List<Integer> down) {
+        List<Integer> pair = configuration.getBench().getPairList();
+        List<Integer> left = pair.stream()
+                .filter(id -> !emptied.contains(id) && !down.contains(id))
+                .toList();
+        return layout.featureLevel() >= FeatureLevel.TWIN_WORDS
+                        && pair.stream().anyMatch(id -> emptied.contains(id) && !isCaught(id))
+                        && Votes.count(configuration, left::contains) < 2
+                ? left
+                : List.of();
+    }
+
+    private boolean awaitsVetting(int group, Configuration configuration, List<Integer> down, List<Integer> unproven) {
+        Predicate<Integer> proven =
+                id -> !down.contains(id) && !unproven.contains(id) && !replicas.isEmptied(group, id);
+        return group != Groups.CONTROL
+                && replicas.leaderOf(Groups.CONTROL) == 0
+                && !(configuration.getBench().getPhase() == Bench.Phase.BENCHED
+                        ? configuration.getBench().getPairList().stream().anyMatch(proven)
+                        : Votes.areMajority(configuration, proven));
     }
 
     private boolean isCaught(int node) {
