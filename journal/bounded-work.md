@@ -8,6 +8,7 @@ Whatever took over a second never ended, and took others with it. And on the nod
 | rule | where |
 |---|---|
 | A search of a leader's memory goes in slices, and a turn has only a few. | `Cells.search`, `LoopShare` |
+| A new leader enters its locks in slices too. | [`Cells.takeOver`](bugs/large-bucket-keeps-changing-leaders.md) |
 | A page counts what it passes, and not only what it finds. | `PageLocks`, the rows' `Scans`, `RangeExport`, `Stride` |
 | The next copy of a request takes its read over. | `SlowReads` |
 | Work that nobody waits for is dropped. | `Tenure.read`, `Router.serveAgain` |

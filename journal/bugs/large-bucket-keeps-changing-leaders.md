@@ -1,9 +1,31 @@
-# A bucket with the most locks kept changing its leader after a power loss
+# A pause beside two large commits started elections that did not end
 
-**Open.** **Found by** `FullHeapTest.theLargestTransactionsLocksAreSentAndLoadedAgain`, at 9d6925a3, on crowded cores. It passed in the three runs before.
+**Found by** `FullHeapTest.theLargestTransactionsLocksAreSentAndLoadedAgain` on crowded cores, and traced by a model tester on real processes. It was new in 0.6.0.
 
-**How it showed.** Three small nodes restarted with the locks of a transaction of the largest size. The bucket then had a new leader about once a second, up to term 114, until the test's two minutes were over. The oracle and the control group changed leaders with it.
+**How it showed.** Two workers each locked 100,000 columns of a row whose name had 600 bytes, and the row's leader was paused for a second. On four cores, the key then took no commit for as long as anybody watched, through 164 to 274 elections. The oracle's were among them.
 
-**Cause.** Not traced. The logs suggest that to take over so many locks held a node's loop for longer than an election time, so that the next node was elected and did the same. Whether [the resolver's slices](../bounded-work.md) add to that is not known.
+**Cause.** Three things together.
 
-**Fix.** None was tried, for lack of time. The test is unchanged, and can fail again on a slow machine.
+1. A new leader entered all of its bucket's locks in one turn.
+2. Each went into a sorted set, and `Keys.ORDER` passed the row's name byte by byte in each of about 17 comparisons. The node fell silent for seconds, lost all that it led, and its successor did the same.
+3. Each tenure began the locks' expiry anew, so they never went.
+
+**Fix.**
+
+1. `Cells.takeOver` enters the locks in [slices](../bounded-work.md), and a long key counts as several. Calls wait until it is through, but for renewals.
+2. `Keys.ORDER` compares vectors after the first 16 bytes.
+3. `Silences` adds up, over all of a replica's tenures, how long it has waited to hear an owner. That goes for a primary lock that never came, too.
+
+The tester's script now serves after 6 s and 4 elections (one run).
+
+| not chosen | why, by reasoning |
+|---|---|
+| Followers keep the table by key, so that there is nothing to take over. | It adds a hash and an insertion for each lock on each follower. A new design of the leader should get this without the second table. |
+| A lock's age counts from when the replica applied it. | Renewals are not logged, so each failover would abort every transaction that is over 1.5 s old. |
+| A lock's age is read from its start. | A timestamp is no time: the oracle may be minutes ahead. |
+
+**Tests.** `TakeOverTest` sees only clients' answers and counts of elections, on real processes on four cores. Before the fix its key took no commit in a minute. `TakeOverFaultsTest` has the slices and the short tenures, each with a planted bug.
+
+**Cost.** Nothing for a commit. A replica forgets its silences when it restarts or installs a snapshot, and a split's child begins without any.
+
+**Still in one turn.** A split, a checkpoint and `LockMemory`'s count pass all locks once, without comparing keys.

@@ -16,11 +16,29 @@ import java.util.Comparator;
 public final class Keys {
     public static final int POSITION_BYTES = 8;
     public static final int HEADER_BYTES = POSITION_BYTES + 2;
-    public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
+    public static final Comparator<ByteString> ORDER = Keys::compare;
+
+    /** Keys of different rows differ by then, and so do most short ones of one row. */
+    private static final int COMPARED_SINGLY = 16;
 
     private static final Hasher64 XXH3 = Hashing.xxh3_64();
 
     private Keys() {}
+
+    /** Unsigned. The keys of one row share its whole name, which is passed many bytes at a time. */
+    private static int compare(ByteString one, ByteString other) {
+        int shared = Math.min(one.size(), other.size());
+        int at = 0;
+        while (at < shared && at < COMPARED_SINGLY && one.byteAt(at) == other.byteAt(at)) {
+            at++;
+        }
+        if (at == COMPARED_SINGLY) {
+            at = one.asReadOnlyByteBuffer().mismatch(other.asReadOnlyByteBuffer());
+        }
+        return at < 0 || at == shared
+                ? one.size() - other.size()
+                : Byte.compareUnsigned(one.byteAt(at), other.byteAt(at));
+    }
 
     /** A row, a column or a prefix. {@code getBytes} would turn half a character into "?", and so name another key. */
     public static byte[] utf8(String text) {

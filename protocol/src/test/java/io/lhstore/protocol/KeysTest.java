@@ -34,6 +34,21 @@ class KeysTest {
     }
 
     @Property(seed = "1")
+    void theOrderIsThatOfUnsignedBytesAfterAnySharedPrefix(
+            @ForAll @Size(max = 40) byte[] prefix,
+            @ForAll @Size(max = 2) byte[] one,
+            @ForAll @Size(max = 2) byte[] other) {
+        ByteString first = ByteString.copyFrom(prefix).concat(ByteString.copyFrom(one));
+        ByteString second = ByteString.copyFromUtf8("cut")
+                .concat(ByteString.copyFrom(prefix))
+                .concat(ByteString.copyFrom(other))
+                .substring(3);
+
+        assertThat(Integer.signum(Keys.ORDER.compare(first, second)))
+                .isEqualTo(Integer.signum(Arrays.compareUnsigned(one, other)));
+    }
+
+    @Property(seed = "1")
     void columnsKeepTheirUnsignedOrder(@ForAll byte[] row, @ForAll byte[] one, @ForAll byte[] other) {
         assertThat(Integer.signum(Keys.ORDER.compare(Keys.encode(row, one), Keys.encode(row, other))))
                 .isEqualTo(Integer.signum(Arrays.compareUnsigned(one, other)));

@@ -1,5 +1,8 @@
 package io.lhstore.server;
 
+import static io.lhstore.server.RawLocks.key;
+import static io.lhstore.server.RawLocks.prewrite;
+import static io.lhstore.server.RawLocks.settle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,7 +13,6 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.testing.KnownIssue;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Frame;
@@ -22,11 +24,9 @@ import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.server.net.Caller;
 import io.lhstore.transport.Address;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +44,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The smallest nodes with all the locks that they admit. Those never expire here, so the peak lasts. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FullHeapTest {
-    private static final int WINDOW = 2000;
-
     @TempDir(cleanup = CleanupMode.ON_SUCCESS)
     Path folder;
 
@@ -292,42 +290,9 @@ class FullHeapTest {
     /** Locks as many keys as a transaction may have. Returns false if it is turned back for want of memory. */
     private boolean lock(IntFunction<ByteString> keys, int valueBytes) throws IOException {
         long start = timestamp();
-        ByteString primary = keys.apply(0);
         try (Caller caller = call(1)) {
-            for (int first = 0; first < Limits.TRANSACTION_KEYS; first += WINDOW) {
-                List<Request.Builder> prewrites = IntStream.range(first, first + WINDOW)
-                        .mapToObj(i -> prewrite(keys.apply(i), start, primary, valueBytes))
-                        .toList();
-                if (!settle(caller, prewrites)) {
-                    return false;
-                }
-            }
+            return RawLocks.lockMost(caller, start, keys, valueBytes);
         }
-        return true;
-    }
-
-    /** Sends each again until it is done. Returns false at a conflict. */
-    private static boolean settle(Caller caller, List<Request.Builder> requests) throws IOException {
-        while (!requests.isEmpty()) {
-            Frame.Builder frame = Frame.newBuilder();
-            requests.forEach(request -> frame.addRequests(request.setId(frame.getRequestsCount() + 1)));
-            caller.send(frame.build());
-            List<Request.Builder> again = new ArrayList<>();
-            for (int answered = 0; answered < requests.size(); ) {
-                for (Response response : caller.receive().getResponsesList()) {
-                    answered++;
-                    if (response.getCode() == Code.CONFLICT) {
-                        return false;
-                    } else if (response.getCode() == Code.OVERLOADED || response.getCode() == Code.RETRY) {
-                        again.add(requests.get((int) response.getId() - 1));
-                    } else {
-                        assertThat(response.getCode()).as(response.getDetail()).isEqualTo(Code.OK);
-                    }
-                }
-            }
-            requests = again;
-        }
-        return true;
     }
 
     private Request.Builder commit(String prefix, int valueBytes) {
@@ -340,19 +305,6 @@ class FullHeapTest {
         return Request.newBuilder()
                 .setTimestamp(timestamp())
                 .setCoordinate(Coordinate.newBuilder().setCommit(commit));
-    }
-
-    private static Request.Builder prewrite(ByteString key, long start, ByteString primary, int valueBytes) {
-        return Request.newBuilder()
-                .setKey(key)
-                .setTimestamp(start)
-                .setPrewrite(Request.Prewrite.newBuilder()
-                        .setPrimary(primary)
-                        .setValue(ByteString.copyFrom(new byte[valueBytes])));
-    }
-
-    private static ByteString key(String row, String column) {
-        return Keys.encode(row.getBytes(StandardCharsets.UTF_8), column.getBytes(StandardCharsets.UTF_8));
     }
 
     private long timestamp() {

@@ -10,6 +10,9 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.standby.CopySlots;
 import io.lhstore.core.txn.view.KeyBounds;
+import io.lhstore.core.txn.view.Silences;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.function.LongPredicate;
 
 /** Opens the services of the buckets that a node leads, and holds what they share. */
@@ -31,6 +34,9 @@ public final class BucketServices {
     /** Whether a recovery would know of this snapshot. If not, it will after the log's next sync. */
     final LongPredicate isNoted;
 
+    /** They go with their replicas' states. */
+    private final Map<Bucket, Silences> silences = new WeakHashMap<>();
+
     public BucketServices(
             Context context, Admission admission, OracleWatch oracle, Dispatcher dispatcher, LongPredicate isNoted) {
         copySlots = new CopySlots(context.settings.get(Setting.BACKLOG_BYTES));
@@ -42,6 +48,10 @@ public final class BucketServices {
         readRates = new ReadRates(context);
         this.oracle = oracle;
         this.admission = admission;
+    }
+
+    Silences silencesOf(Bucket bucket) {
+        return silences.computeIfAbsent(bucket, _ -> new Silences());
     }
 
     public Service open(Bucket bucket, Tenure tenure) {

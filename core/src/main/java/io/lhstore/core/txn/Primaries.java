@@ -12,6 +12,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Batch;
 import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
+import io.lhstore.core.txn.view.Owner;
 import io.lhstore.core.txn.view.SafePoint;
 import io.lhstore.core.txn.view.Turns;
 import io.lhstore.core.txn.view.Waiters;
@@ -28,16 +29,8 @@ import java.util.Map;
  * applied, so a deposed leader tells none that is not true.
  */
 final class Primaries {
-    /** Any client may name any start, but only a primary that it may write. */
-    private record Owner(ByteString primary, long start) {
-        static Owner of(Request request) {
-            return new Owner(request.getKey(), request.getTimestamp());
-        }
-    }
-
     private final Context context;
     private final Cells cells;
-    private final long servingSince;
 
     /** An owner may be heard before its primary lock arrives. */
     private final Object2LongMap<Owner> renewedAt = new Object2LongOpenHashMap<>();
@@ -48,7 +41,6 @@ final class Primaries {
     Primaries(Tenure tenure, Cells cells) {
         this.cells = cells;
         context = tenure.context();
-        servingSince = context.now();
     }
 
     void renew(Call call) {
@@ -56,7 +48,9 @@ final class Primaries {
         if (cell != null && cell.isLockedBy(call.request().getTimestamp()) && cell.owner.isEmpty()) {
             cell.owner = call.request().getClient();
         }
-        renewedAt.put(Owner.of(call.request()), context.now());
+        Owner owner = Owner.of(call.request());
+        renewedAt.put(owner, context.now());
+        cells.silences.heard(owner);
         call.reply(Code.OK);
     }
 
@@ -64,6 +58,7 @@ final class Primaries {
         Map<Long, Waiters> waited = undecided;
         undecided = new LinkedHashMap<>();
         waited.values().forEach(Waiters::release);
+        cells.silences.tick(context.now(), expiryMillis());
         renewedAt.values().removeIf((long at) -> context.now() - at > expiryMillis());
     }
 
@@ -184,7 +179,7 @@ final class Primaries {
                 ? Request.Check.Abort.ALWAYS
                 : request.getCheck().getAbort();
         if (rule == Request.Check.Abort.ALWAYS
-                || (rule == Request.Check.Abort.IF_EXPIRED_OR_ABSENT && isSilent(request, servingSince))) {
+                || (rule == Request.Check.Abort.IF_EXPIRED_OR_ABSENT && isMissed(request))) {
             abort(call, cell);
         } else if (mayWait) {
             awaitDecision(call);
@@ -213,6 +208,12 @@ final class Primaries {
 
     private boolean isSilent(Request check, long since) {
         return context.now() - Math.max(since, renewedAt.getLong(Owner.of(check))) > expiryMillis();
+    }
+
+    /** Of an owner whose lock has not come. Renewals that are kept here are recent. */
+    private boolean isMissed(Request check) {
+        Owner owner = Owner.of(check);
+        return isSilent(check, renewedAt.containsKey(owner) ? 0 : cells.silences.since(owner));
     }
 
     private void abort(Call call, Cell cell) {

@@ -1,6 +1,5 @@
 package io.lhstore.core.txn;
 
-import com.google.protobuf.ByteString;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -9,6 +8,7 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
+import io.lhstore.core.txn.view.Owner;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -16,7 +16,6 @@ import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,15 +37,6 @@ import org.jspecify.annotations.Nullable;
 final class Resolver {
     /** An operator may shorten the expiry meanwhile. */
     private static final long LONGEST_QUIET_MILLIS = 1500;
-
-    /** A start alone would not do: any client can lock its own keys with another's. */
-    private record Owner(long start, ByteString primary) {
-        boolean holds(Cell cell) {
-            return cell.lock != null
-                    && cell.lock.getStart() == start
-                    && cell.lock.getPrimary().equals(primary);
-        }
-    }
 
     private static final Set<Code> VERDICTS = EnumSet.of(Code.OK, Code.ROLLED_BACK, Code.UNDECIDED, Code.TOO_OLD);
 
@@ -105,8 +95,7 @@ final class Resolver {
         Consumer<Cell> note = cell -> {
             Command lock = cell.lock;
             if (lock != null && cell.isSecondary() && chosen.test(lock)) {
-                left.computeIfAbsent(new Owner(lock.getStart(), lock.getPrimary()), _ -> new ArrayList<>())
-                        .add(cell);
+                left.computeIfAbsent(Owner.of(lock), _ -> new ArrayList<>()).add(cell);
             }
         };
         cells.pass(call::isAnswered, note, () -> settleDecided(left, call, then));
@@ -125,7 +114,7 @@ final class Resolver {
             Cell held = locked.stream().filter(owner::holds).findFirst().orElseThrow();
             check(held, false, answer -> {
                 if (VERDICTS.contains(answer.getCode())) {
-                    inSlices(locked, cell -> settleIfHeld(owner, cell, answer), () -> {
+                    cells.inSlices(locked, cell -> settleIfHeld(owner, cell, answer), () -> {
                         left.remove(owner);
                         proceed.run();
                     });
@@ -138,7 +127,7 @@ final class Resolver {
 
     private void settleIfHeld(Owner owner, Cell cell, Response.Builder answer) {
         if (owner.holds(cell)) {
-            settle(cell, owner.start, answer);
+            settle(cell, owner.start(), answer);
         }
     }
 
@@ -192,7 +181,7 @@ final class Resolver {
 
     private void ask(Cell cell) {
         Command lock = Objects.requireNonNull(cell.lock);
-        Owner owner = new Owner(lock.getStart(), lock.getPrimary());
+        Owner owner = Owner.of(lock);
         cell.askedAt = context.now();
         Set<Cell> locked = asking.computeIfAbsent(owner, _ -> new LinkedHashSet<>());
         if (locked.isEmpty()) {
@@ -203,28 +192,14 @@ final class Resolver {
     }
 
     private void answered(Owner owner, boolean waited, Response.Builder answer) {
-        long start = owner.start;
+        long start = owner.start();
         Consumer<Cell> step = cell -> {
             settle(cell, start, answer);
             if (waited && answer.getCode() == Code.UNDECIDED && cell.isLockedBy(start) && cell.wanted) {
                 chase(cell);
             }
         };
-        inSlices(Objects.requireNonNull(asking.remove(owner)), step, () -> {});
-    }
-
-    private void inSlices(Iterable<Cell> some, Consumer<Cell> step, Runnable done) {
-        Iterator<Cell> left = some.iterator();
-        context.searches.run(() -> {
-            for (int i = 0; i < context.searches.sliceKeys() && left.hasNext() && !tenure.isOver(); i++) {
-                context.searches.passed(1);
-                step.accept(left.next());
-            }
-            if (!left.hasNext() && !tenure.isOver()) {
-                done.run();
-            }
-            return left.hasNext() && !tenure.isOver();
-        });
+        cells.inSlices(Objects.requireNonNull(asking.remove(owner)), step, () -> {});
     }
 
     private void check(Cell cell, boolean wait, Consumer<Response.Builder> answer) {

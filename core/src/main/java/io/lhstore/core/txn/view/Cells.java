@@ -14,13 +14,14 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,6 +40,9 @@ public final class Cells {
     /** Nodes have room for a transaction's longer keys in its locks, but not again in the requests and entries that end them. */
     private static final int SHORT_KEY_BYTES = 1024;
 
+    /** To hash and sort a long key takes as long as several short ones. */
+    private static final int KEY_BYTES_PER_STEP = 512;
+
     /**
      * As many cells as may be passed in one go, in any order.
      *
@@ -50,6 +54,7 @@ public final class Cells {
 
     public final Proposals proposals;
     public final Turns turns;
+    public final Silences silences;
 
     private final Bucket bucket;
     private final Tenure tenure;
@@ -69,7 +74,8 @@ public final class Cells {
     /** A recovery can leave several locks on one key. These wait behind its cell's, oldest first. */
     private final Map<ByteString, Queue<Command>> queuedLocks = new HashMap<>();
 
-    public Cells(Bucket bucket, Tenure tenure, KeyBounds recentWrites) {
+    public Cells(Bucket bucket, Tenure tenure, KeyBounds recentWrites, Silences silences) {
+        this.silences = silences;
         this.bucket = bucket;
         this.tenure = tenure;
         this.recentWrites = recentWrites;
@@ -79,18 +85,50 @@ public final class Cells {
         turns = new Turns(context, this);
         inherited = bucket.newest();
         fence = bucket.fence();
-        for (Command lock : bucket.locks()
-                .sorted(Comparator.comparingLong(Command::getStart))
-                .toList()) {
-            Cell cell = obtain(lock.getKey());
-            if (cell.lock == null) {
-                cell.lock = lock;
-            } else {
-                queuedLocks.computeIfAbsent(cell.key, _ -> new ArrayDeque<>()).add(lock);
-            }
-            lastLockNumber = Math.max(lastLockNumber, lock.getLock());
-            cell.lockedAt = context.now();
+        silences.beginTenure(context.now());
+    }
+
+    /**
+     * Enters the bucket's locks, a slice at a time, so that no number of them keeps the loop from its heartbeats. Until
+     * {@code done} runs, this view is not whole, and nothing may take, end or look for a lock.
+     */
+    public void takeOver(Runnable done) {
+        if (bucket.lockCount() == 0) {
+            done.run();
+        } else {
+            inSlices(bucket.locks().toList(), this::inherit, done);
         }
+    }
+
+    private void inherit(Command lock) {
+        context.searches.passed(lock.getKey().size() / KEY_BYTES_PER_STEP);
+        Cell cell = obtain(lock.getKey());
+        Command other = cell.lock;
+        if (other == null || lock.getStart() < other.getStart()) {
+            cell.lock = lock;
+            cell.lockedAt = silences.since(Owner.of(lock));
+        }
+        if (other != null) {
+            queuedLocks
+                    .computeIfAbsent(cell.key, _ -> new PriorityQueue<>(Comparator.comparingLong(Command::getStart)))
+                    .add(lock.getStart() < other.getStart() ? other : lock);
+        }
+        lastLockNumber = Math.max(lastLockNumber, lock.getLock());
+    }
+
+    /** Takes the step for each, in as many turns as that needs. Nothing more runs once the tenure is over. */
+    public <T> void inSlices(Iterable<T> some, Consumer<T> step, Runnable done) {
+        Iterator<T> left = some.iterator();
+        context.searches.run(() -> {
+            for (int i = 0; i < context.searches.sliceKeys() && left.hasNext() && !tenure.isOver(); i++) {
+                context.searches.passed(1);
+                step.accept(left.next());
+            }
+            if (!left.hasNext() && !tenure.isOver()) {
+                done.run();
+            }
+            return left.hasNext() && !tenure.isOver();
+        });
     }
 
     public @Nullable Cell find(ByteString key) {

@@ -1,0 +1,23 @@
+package io.lhstore.core.txn.view;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Request;
+
+/** Names a transaction. A start alone would not do: any client may name any start, but only a primary that it may write. */
+public record Owner(long start, ByteString primary) {
+    public static Owner of(Command lock) {
+        return new Owner(lock.getStart(), lock.getPrimary());
+    }
+
+    /** Of a request to the primary. */
+    public static Owner of(Request request) {
+        return new Owner(request.getTimestamp(), request.getKey());
+    }
+
+    public boolean holds(Cell cell) {
+        return cell.lock != null
+                && cell.lock.getStart() == start
+                && cell.lock.getPrimary().equals(primary);
+    }
+}

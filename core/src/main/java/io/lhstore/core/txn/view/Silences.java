@@ -1,0 +1,48 @@
+package io.lhstore.core.txn.view;
+
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
+
+/**
+ * How long one replica has waited to hear from the transactions that it inherited, over all its tenures. Renewals are not
+ * logged, so a new leader must give their owners time. If each tenure gave all of it anew, short ones would keep a dead
+ * owner's locks for ever. Only time in which the replica led counts, since it could hear nobody in between.
+ */
+public final class Silences {
+    /** After this many expiries of leading, all that it has waited for has been ended or heard. */
+    private static final int EXPIRIES_REMEMBERED = 4;
+
+    /** On the clock that runs only while this replica leads. */
+    private final Object2LongOpenHashMap<Owner> awaitedFrom = new Object2LongOpenHashMap<>();
+
+    private long led;
+    private long ledBeforeTenure;
+    private long tenureBegan;
+    private long forgottenAt;
+
+    void beginTenure(long now) {
+        tenureBegan = now;
+        ledBeforeTenure = led;
+    }
+
+    /** For an owner that this tenure has not heard: when its silence began, had the replica led without a break. */
+    public long since(Owner owner) {
+        if (awaitedFrom.isEmpty()) {
+            forgottenAt = led;
+        }
+        return tenureBegan - (ledBeforeTenure - awaitedFrom.computeIfAbsent(owner, (Owner _) -> ledBeforeTenure));
+    }
+
+    public void heard(Owner owner) {
+        if (!awaitedFrom.isEmpty()) {
+            awaitedFrom.removeLong(owner);
+        }
+    }
+
+    public void tick(long now, long expiryMillis) {
+        led = ledBeforeTenure + now - tenureBegan;
+        if (!awaitedFrom.isEmpty() && led - forgottenAt > EXPIRIES_REMEMBERED * expiryMillis) {
+            awaitedFrom.clear();
+            awaitedFrom.trim();
+        }
+    }
+}
