@@ -5,6 +5,10 @@ public final class RefusedException extends StoreException {
     private static final long serialVersionUID = 1;
 
     public RefusedException(String message) {
-        super(message, null);
+        this(message, "");
+    }
+
+    public RefusedException(String message, String reason) {
+        super(message, null, reason);
     }
 }

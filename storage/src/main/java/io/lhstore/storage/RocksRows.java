@@ -323,7 +323,7 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public Export export(Span span) {
-        return export(span, false);
+        return export(span, RangeExport.Contents.ALL);
     }
 
     /** RocksDB has a cache of its own, so the tables are checked beside it. */
@@ -341,7 +341,12 @@ final class RocksRows implements Rows, AutoCloseable {
 
     @Override
     public Export commits(Range range) {
-        return export(Span.of(range), true);
+        return export(Span.of(range), RangeExport.Contents.COMMITS);
+    }
+
+    @Override
+    public Export history(Range range) {
+        return export(Span.of(range), RangeExport.Contents.HISTORY);
     }
 
     @Override
@@ -354,11 +359,11 @@ final class RocksRows implements Rows, AutoCloseable {
         deletionsFrom = commit;
     }
 
-    private Export export(Span span, boolean commitsOnly) {
+    private Export export(Span span, RangeExport.Contents contents) {
         return database.call(() -> {
             synchronized (exports) {
                 RangeExport export = new RangeExport(
-                        database, reader, values, span, writer.pin(), safePoint, commitsOnly, exports::remove);
+                        database, reader, values, span, writer.pin(), safePoint, contents, exports::remove);
                 exports.add(export);
                 return export;
             }

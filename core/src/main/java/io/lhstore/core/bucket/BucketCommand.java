@@ -9,6 +9,7 @@ import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
 import io.lhstore.protocol.wire.CommandOrBuilder;
 import io.lhstore.protocol.wire.CopyPage;
+import io.lhstore.protocol.wire.DoubtState;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.RestoreStep;
@@ -74,6 +75,9 @@ public sealed interface BucketCommand {
     /** That sweep is over. */
     record Swept(long job) implements BucketCommand {}
 
+    /** A change of what is in doubt. */
+    record Doubts(DoubtState change) implements BucketCommand {}
+
     /** Any of the others as it was logged, so that the leader applies just what its followers read. */
     record Encoded(Command command) implements BucketCommand {}
 
@@ -117,6 +121,7 @@ public sealed interface BucketCommand {
                                 .getNoticesList());
             case SHELVE -> new Shelve(Messages.parse(ShelfOrder.parser(), command.getValue()));
             case SWEPT -> new Swept(command.getLock());
+            case DOUBTS -> new Doubts(Messages.parseCopy(DoubtState.parser(), command.getValue()));
             case UNRECOGNIZED ->
                 throw new IllegalStateException(
                         "this lhstore is too old for a command in its log. Start a newer release on the same data folder");
@@ -180,6 +185,8 @@ public sealed interface BucketCommand {
                 of(Kind.HORIZON).setStart(horizon).build();
             case SetLeaseSpan(long span) -> of(Kind.LEASE).setStart(span).build();
             case Swept(long job) -> of(Kind.SWEPT).setLock(job).build();
+            case Doubts(DoubtState change) ->
+                of(Kind.DOUBTS).setValue(change.toByteString()).build();
             case Split() -> of(Kind.SPLIT).build();
             case Observe(ObserverSet observers) ->
                 of(Kind.OBSERVE).setValue(observers.toByteString()).build();

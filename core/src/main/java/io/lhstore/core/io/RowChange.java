@@ -1,20 +1,39 @@
 package io.lhstore.core.io;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.Range;
 import org.jspecify.annotations.Nullable;
 
 /** One change to the {@link Rows}. After a restart, changes since the checkpoint are made again, in the same order. */
 public sealed interface RowChange {
-    /** A committed write; a null value is a deletion. */
+    /** A committed write; a null value is a deletion. See {@link Footprints}. */
     record Version(
             ByteString key,
             long start,
             long commit,
             @Nullable ByteString value,
+            ByteString footprint,
             long bytes) implements RowChange {
+        public Version(ByteString key, long start, long commit, @Nullable ByteString value, ByteString footprint) {
+            this(key, start, commit, value, footprint, key.size() + (value == null ? 0L : value.size()));
+        }
+
+        public Version(ByteString key, long start, long commit, @Nullable ByteString value, long bytes) {
+            this(key, start, commit, value, Footprints.ANYWHERE, bytes);
+        }
+
+        /** One that no other row's write belongs to. */
         public Version(ByteString key, long start, long commit, @Nullable ByteString value) {
-            this(key, start, commit, value, key.size() + (value == null ? 0L : value.size()));
+            this(key, start, commit, value, Footprints.ONE_ROW);
+        }
+
+        public Version with(@Nullable ByteString other) {
+            return new Version(key, start, commit, other, footprint);
+        }
+
+        public CommitMarker marker() {
+            return new CommitMarker(key, start, commit, footprint);
         }
     }
 
@@ -22,7 +41,11 @@ public sealed interface RowChange {
     record RollbackMarker(ByteString key, long start) implements RowChange {}
 
     /** The transaction that started then committed on this key. It outlasts the version: see {@link Rows#keepCommitsFrom}. */
-    record CommitMarker(ByteString key, long start, long commit) implements RowChange {}
+    record CommitMarker(ByteString key, long start, long commit, ByteString footprint) implements RowChange {
+        public CommitMarker(ByteString key, long start, long commit) {
+            this(key, start, commit, Footprints.ONE_ROW);
+        }
+    }
 
     /** Removes every version and marker in the range. It may be filled again, with older versions too. */
     record Clear(Range range) implements RowChange {}

@@ -262,6 +262,11 @@ public interface Rows {
     /** Like {@link #export}, but it has only a commit marker for each version, and reads no large value. */
     Export commits(Range range);
 
+    /** Like {@link #export}, but values may come empty, so that no large one need be read. */
+    default Export history(Range range) {
+        return export(range);
+    }
+
     /** {@link #collect} may remove the commit markers that started below this. Until the first call, it removes none. */
     void keepCommitsFrom(long start);
 

@@ -160,7 +160,7 @@ public final class SharedRows {
                 && (primary.equals(version.key())
                         ? excusal < excused.excusal().getVersion()
                         : excused.contains(Keys.position(primary)))) {
-            change(markerOf(version));
+            change(version.marker());
         }
         change(version);
     }
@@ -193,16 +193,12 @@ public final class SharedRows {
             List<RowChange> all = new ArrayList<>();
             for (RowChange change : received) {
                 if (change instanceof RowChange.Version version && excused.concerns(version.start())) {
-                    all.add(markerOf(version));
+                    all.add(version.marker());
                 }
                 all.add(change);
             }
             return all;
         };
-    }
-
-    private static RowChange markerOf(RowChange.Version version) {
-        return new RowChange.CommitMarker(version.key(), version.start(), version.commit());
     }
 
     /** Runs the action once reads see all earlier changes. */
@@ -356,6 +352,11 @@ public final class SharedRows {
     /** The same for {@link Rows#commits}. */
     public void commits(Range range, Consumer<Rows.Export> opened) {
         inOrder(rows -> rows.commits(range), opened);
+    }
+
+    /** The same for {@link Rows#history}. */
+    public void history(Range range, Consumer<Rows.Export> opened) {
+        inOrder(rows -> rows.history(range), opened);
     }
 
     private <T> void inOrder(Function<Rows, T> step, Consumer<T> done) {

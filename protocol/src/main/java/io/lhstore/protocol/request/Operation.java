@@ -17,6 +17,7 @@ public enum Operation {
     LIST_SPAN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::listSpan),
     RECHECK(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::recheck),
     CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::changes),
+    LIST_DOUBTS(Target.BUCKET, Stage.READ, Access.ADMIN, Validation::changes),
     TURN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::keyed),
     ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askRoom),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::prewrite),
@@ -39,6 +40,7 @@ public enum Operation {
     LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::none),
     DEFINE_FEED(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::feed),
     USE_FEED(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::feed),
+    SETTLE_DOUBTS(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
     UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
     DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::defineObserver),
     DROP_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
@@ -132,7 +134,7 @@ public enum Operation {
             case SCAN ->
                 request.getScan().getEnd().isEmpty() && !request.getScan().getBackwards() ? SCAN : LIST_SPAN;
             case RECHECK -> RECHECK;
-            case CHANGES -> CHANGES;
+            case CHANGES -> request.getChanges().getDoubts() ? LIST_DOUBTS : CHANGES;
             case PREWRITE -> PREWRITE;
             case COMMIT -> COMMIT;
             case ROLLBACK -> ROLLBACK;
@@ -168,6 +170,7 @@ public enum Operation {
             case DEFINE_OBSERVER -> DEFINE_OBSERVER;
             case DROP_OBSERVER -> DROP_OBSERVER;
             case RECOVER -> RECOVER;
+            case SETTLE_DOUBTS -> SETTLE_DOUBTS;
             case REBUILD_CONTROL -> REBUILD_CONTROL;
             case RECOVERY_REPORT -> RECOVERY_REPORT;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;

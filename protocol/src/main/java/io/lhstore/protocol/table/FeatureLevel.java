@@ -25,6 +25,9 @@ public final class FeatureLevel {
     /** From here on, an emptied replica of a bench's pair counts only after an operator's word on its partner. */
     public static final int TWIN_WORDS = 7;
 
+    /** From here on, locks have footprints, and the keys that a recovery leaves in doubt are refused. */
+    public static final int DOUBTS = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

@@ -363,7 +363,7 @@ public final class MemoryRows implements Rows {
             Version version = query.wanted().test(key) ? entry.getValue().read(query.before()) : null;
             if (version != null && query.takes(version.commit(), version.value() == null)) {
                 boolean emptied = query.keysOnly() && version.value() != null;
-                page.add(emptied ? new Version(key, version.start(), version.commit(), ByteString.EMPTY) : version);
+                page.add(emptied ? version.with(ByteString.EMPTY) : version);
                 size += KeyHistory.bytes(page.getLast());
             }
         }
@@ -383,7 +383,7 @@ public final class MemoryRows implements Rows {
     public Export commits(Range range) {
         return export(within(range).values().stream()
                 .flatMap(history -> history.versions().reversed().stream())
-                .<RowChange>map(version -> new CommitMarker(version.key(), version.start(), version.commit()))
+                .<RowChange>map(Version::marker)
                 .toList());
     }
 

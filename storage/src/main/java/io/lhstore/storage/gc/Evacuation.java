@@ -150,7 +150,7 @@ final class Evacuation {
                     newest != null && newest.isLarge() ? newest.address() : 0);
         }
         return newest != null && newest.pointsTo(record.address())
-                ? new Version(record.key(), newest.start(), newest.commit(), record.value())
+                ? new Version(record.key(), newest.start(), newest.commit(), record.value(), newest.footprint())
                 : null;
     }
 }

@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public final class Survey {
     private final Long2IntOpenHashMap found = new Long2IntOpenHashMap();
 
     private final LongArrayList times = new LongArrayList();
+
+    /** One for each two of {@link #times}. */
+    private final List<ByteString> footprints = new ArrayList<>();
 
     /** Where the pass goes on, or null once it is done. */
     private @Nullable ByteString cursor;
@@ -84,6 +88,7 @@ public final class Survey {
                     found.put(version.address(), times.size());
                     times.add(version.start());
                     times.add(version.commit());
+                    footprints.add(version.footprint());
                 }
             }
             cursor = Database.hasEntry(keys) ? ByteString.copyFrom(keys.key()) : stride.next();
@@ -95,6 +100,9 @@ public final class Survey {
     @Nullable
     Version versionOf(ValueFile.Entry record) {
         int at = found.get(record.address());
-        return at < 0 ? null : new Version(record.key(), times.getLong(at), times.getLong(at + 1), record.value());
+        return at < 0
+                ? null
+                : new Version(
+                        record.key(), times.getLong(at), times.getLong(at + 1), record.value(), footprints.get(at / 2));
     }
 }

@@ -1,11 +1,13 @@
 package io.lhstore.storage.record;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.CommitMarker;
+import io.lhstore.protocol.Footprints;
 import java.nio.ByteBuffer;
 
 /**
  * Something that lasts until the safe point passes its time, and that compactions cannot remove by themselves. The
- * whole note is a RocksDB key. Its value is its stamp, and for a commit marker then the commit.
+ * whole note is a RocksDB key. Its value is its stamp, and for a commit marker then the commit and the footprint.
  *
  * @param time a marker's start, or the commit of a deletion
  */
@@ -27,6 +29,7 @@ public record Note(ByteString key, long time, Kind kind) {
         }
     }
 
+    private static final int FOOTPRINT_AT = 2 * Long.BYTES;
     private static final int SUFFIX_BYTES = Long.BYTES + 1;
 
     public byte[] encode() {
@@ -45,5 +48,18 @@ public record Note(ByteString key, long time, Kind kind) {
 
     public static long commitIn(byte[] value) {
         return ByteBuffer.wrap(value).getLong(Long.BYTES);
+    }
+
+    /** It follows a byte with its length, which markers from before disk format 7 lack. */
+    public static ByteString footprintIn(byte[] value) {
+        return value.length == FOOTPRINT_AT
+                ? Footprints.ANYWHERE
+                : ByteString.copyFrom(value, FOOTPRINT_AT + 1, value[FOOTPRINT_AT]);
+    }
+
+    public static ByteBuffer encodeCommit(long stamp, CommitMarker marker, ByteBuffer out) {
+        marker.footprint().copyTo(out.putLong(stamp).putLong(marker.commit()).put((byte)
+                marker.footprint().size()));
+        return out;
     }
 }

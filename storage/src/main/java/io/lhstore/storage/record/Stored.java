@@ -3,6 +3,7 @@ package io.lhstore.storage.record;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Footprints;
 import io.lhstore.storage.values.ClosedValues;
 import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
@@ -19,15 +20,19 @@ import org.jspecify.annotations.Nullable;
  * range is filled again. So a stamp comes from the node's own counter, which rises with every change and is never
  * below the commit timestamp. A version whose stamp is below the safe point was therefore committed below it, and
  * compactions may drop the versions under it.
+ *
+ * <p>It has the stamp, the commit, the start and a byte, then the footprint, and then the value or its address. That byte
+ * has the kind in its two lowest bits, and above them 1 more than the footprint's length, or 0 before disk format 7.
  */
 public final class Stored {
     /** From this many bytes of key and value on, the value is in the {@link ValueLog}. */
     public static final int LARGE_BYTES = 1024;
 
     public static final int HEADER_BYTES = 3 * Long.BYTES + 1;
-    public static final int MAX_BYTES = HEADER_BYTES + LARGE_BYTES;
+    public static final int MAX_BYTES = HEADER_BYTES + Footprints.MOST_BYTES + LARGE_BYTES;
 
     private static final int KIND_AT = HEADER_BYTES - 1;
+    private static final int KIND_BITS = 2;
     private static final byte DELETION = 0;
     private static final byte INLINE = 1;
     private static final byte LARGE = 2;
@@ -68,12 +73,33 @@ public final class Stored {
         return bytes.getLong(16);
     }
 
+    private int kind() {
+        return bytes.get(KIND_AT) & (1 << KIND_BITS) - 1;
+    }
+
+    private int footprintCode() {
+        return Byte.toUnsignedInt(bytes.get(KIND_AT)) >>> KIND_BITS;
+    }
+
+    private int valueAt() {
+        return HEADER_BYTES + Math.max(0, footprintCode() - 1);
+    }
+
+    /** A copy. */
+    public ByteString footprint() {
+        return switch (footprintCode()) {
+            case 0 -> Footprints.ANYWHERE;
+            case 1 -> Footprints.ONE_ROW;
+            default -> ByteString.copyFrom(bytes.array(), HEADER_BYTES, valueAt() - HEADER_BYTES);
+        };
+    }
+
     public boolean isDeletion() {
-        return bytes.get(KIND_AT) == DELETION;
+        return kind() == DELETION;
     }
 
     public boolean isLarge() {
-        return bytes.get(KIND_AT) == LARGE;
+        return kind() == LARGE;
     }
 
     public boolean pointsTo(long address) {
@@ -82,7 +108,7 @@ public final class Stored {
 
     /** Of a large value. */
     public long address() {
-        return bytes.getLong(HEADER_BYTES);
+        return bytes.getLong(valueAt());
     }
 
     /** Null if the value is large and its file has been freed since this was looked up. */
@@ -109,26 +135,26 @@ public final class Stored {
 
     /** The value is empty, unless this is a deletion. */
     public Version withoutValue() {
-        return new Version(key, start(), commit(), isDeletion() ? null : ByteString.EMPTY);
+        return new Version(key, start(), commit(), isDeletion() ? null : ByteString.EMPTY, footprint());
     }
 
     public int valueBytes() {
-        return isLarge() ? largeBytes() : bytes.limit() - HEADER_BYTES;
+        return isLarge() ? largeBytes() : bytes.limit() - valueAt();
     }
 
     private int largeBytes() {
-        return bytes.getInt(HEADER_BYTES + Long.BYTES);
+        return bytes.getInt(valueAt() + Long.BYTES);
     }
 
     private @Nullable Version with(@Nullable ByteString value) {
-        return value == null ? null : new Version(key, start(), commit(), value);
+        return value == null ? null : new Version(key, start(), commit(), value, footprint());
     }
 
     private Version inline() {
         ByteString value = isDeletion()
                 ? null
-                : UnsafeByteOperations.unsafeWrap(bytes.array(), HEADER_BYTES, bytes.limit() - HEADER_BYTES);
-        return new Version(key, start(), commit(), value);
+                : UnsafeByteOperations.unsafeWrap(bytes.array(), valueAt(), bytes.limit() - valueAt());
+        return new Version(key, start(), commit(), value, footprint());
     }
 
     public static int bytesOf(Version version) {
@@ -140,12 +166,17 @@ public final class Stored {
     public static void encode(Version version, long stamp, ValueLog values, ByteBuffer out) {
         ByteString value = version.value();
         out.putLong(stamp).putLong(version.commit()).putLong(version.start());
-        if (value == null) {
-            out.put(DELETION);
-        } else if (bytesOf(version) >= LARGE_BYTES) {
-            out.put(LARGE).putLong(values.append(version.key(), value)).putInt(value.size());
+        int kind = value == null ? DELETION : bytesOf(version) >= LARGE_BYTES ? LARGE : INLINE;
+        ByteString footprint = version.footprint();
+        if (footprint.size() > Footprints.MOST_BYTES || footprint.equals(Footprints.ANYWHERE)) {
+            out.put((byte) kind);
         } else {
-            value.copyTo(out.put(INLINE));
+            footprint.copyTo(out.put((byte) (footprint.size() + 1 << KIND_BITS | kind)));
+        }
+        if (value != null && kind == LARGE) {
+            out.putLong(values.append(version.key(), value)).putInt(value.size());
+        } else if (value != null) {
+            value.copyTo(out);
         }
     }
 

@@ -32,6 +32,13 @@ import org.rocksdb.Snapshot;
 
 /** A span at a RocksDB snapshot: key by key, each key's versions oldest first, then the markers, and then the holes. */
 public final class RangeExport implements Rows.Export {
+    /** As for {@link Rows#export}, {@link Rows#history} and {@link Rows#commits}. */
+    public enum Contents {
+        ALL,
+        HISTORY,
+        COMMITS
+    }
+
     private static final int CHANGE_OVERHEAD_BYTES = 16;
     private static final int WINDOW_VERSIONS = 1024;
 
@@ -42,7 +49,7 @@ public final class RangeExport implements Rows.Export {
     private final Range range;
     private final RowWriter.Pinned pinned;
     private final long safePoint;
-    private final boolean commitsOnly;
+    private final Contents contents;
     private final Consumer<RangeExport> onClose;
 
     /** Made on first use, so that the opening waits for neither a drain nor the disk. */
@@ -66,7 +73,7 @@ public final class RangeExport implements Rows.Export {
             Span span,
             RowWriter.Pinned pinned,
             long safePoint,
-            boolean commitsOnly,
+            Contents contents,
             Consumer<RangeExport> onClose) {
         this.database = database;
         this.reader = reader;
@@ -78,7 +85,7 @@ public final class RangeExport implements Rows.Export {
         valuesAhead = new ValuesAhead(values, range);
         this.pinned = pinned;
         this.safePoint = safePoint;
-        this.commitsOnly = commitsOnly;
+        this.contents = contents;
         this.onClose = onClose;
     }
 
@@ -88,7 +95,7 @@ public final class RangeExport implements Rows.Export {
     }
 
     public boolean mayReadValuesAt(long position) {
-        return !commitsOnly && range.contains(position);
+        return contents == Contents.ALL && range.contains(position);
     }
 
     @Override
@@ -167,8 +174,10 @@ public final class RangeExport implements Rows.Export {
             Stored stored;
             for (long room = chunk.room; room > 0 && (stored = from.nextVersion()) != null; ) {
                 found.add(stored);
-                room -= CHANGE_OVERHEAD_BYTES + stored.key.size() + (commitsOnly ? 0 : stored.valueBytes());
-                if (stored.isLarge() && !commitsOnly) {
+                room -= CHANGE_OVERHEAD_BYTES
+                        + stored.key.size()
+                        + (contents == Contents.ALL ? stored.valueBytes() : 0);
+                if (stored.isLarge() && contents == Contents.ALL) {
                     valuesAhead.willRead(stored.address(), stored.key, stored.valueBytes());
                 }
             }
@@ -179,8 +188,11 @@ public final class RangeExport implements Rows.Export {
     }
 
     private void add(Stored stored, Chunk chunk) {
-        RowChange change =
-                commitsOnly ? new CommitMarker(stored.key, stored.start(), stored.commit()) : stored.load(values);
+        RowChange change = switch (contents) {
+            case ALL -> stored.load(values);
+            case HISTORY -> stored.withoutValue();
+            case COMMITS -> stored.withoutValue().marker();
+        };
         if (change != null) {
             chunk.add(change, stored.key);
         } else if (!pinned.holes().holes().cover(stored.key, stored.commit())) {
@@ -189,7 +201,7 @@ public final class RangeExport implements Rows.Export {
     }
 
     private void addMarkers(RocksIterator notes, Chunk chunk) throws RocksDBException {
-        for (; !commitsOnly && chunk.room > 0 && Database.hasEntry(notes); notes.next()) {
+        for (; contents != Contents.COMMITS && chunk.room > 0 && Database.hasEntry(notes); notes.next()) {
             nextNote = notes.key();
             Note note = Note.decode(nextNote);
             if (Long.compareUnsigned(Keys.position(note.key()), span.positions().last()) > 0) {
@@ -198,7 +210,11 @@ public final class RangeExport implements Rows.Export {
                 chunk.add(
                         note.kind() == Note.Kind.ROLLBACK
                                 ? new RollbackMarker(note.key(), note.time())
-                                : new CommitMarker(note.key(), note.time(), Note.commitIn(notes.value())),
+                                : new CommitMarker(
+                                        note.key(),
+                                        note.time(),
+                                        Note.commitIn(notes.value()),
+                                        Note.footprintIn(notes.value())),
                         note.key());
             } else {
                 chunk.room -= CHANGE_OVERHEAD_BYTES + nextNote.length;

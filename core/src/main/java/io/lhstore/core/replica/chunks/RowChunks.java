@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.runtime.Messages;
+import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.wire.RowChunk;
 import io.lhstore.protocol.wire.SnapshotPartOrBuilder;
 import java.util.List;
@@ -57,7 +58,10 @@ public final class RowChunks {
         RowChunk.Row.Builder row = RowChunk.Row.newBuilder();
         return switch (change) {
             case RowChange.Version version -> {
-                row.setKey(version.key()).setStart(version.start()).setCommit(version.commit());
+                row.setKey(version.key())
+                        .setStart(version.start())
+                        .setCommit(version.commit())
+                        .setFootprint(version.footprint());
                 yield version.value() == null ? row : row.setValue(version.value());
             }
             case RowChange.RollbackMarker marker -> row.setKey(marker.key()).setStart(marker.start());
@@ -65,6 +69,7 @@ public final class RowChunks {
                 row.setKey(marker.key())
                         .setStart(marker.start())
                         .setCommit(marker.commit())
+                        .setFootprint(marker.footprint())
                         .setMarker(true);
             case RowChange.Hole hole ->
                 row.setKey(hole.span().from())
@@ -77,14 +82,19 @@ public final class RowChunks {
     }
 
     private static RowChange change(RowChunk.Row row) {
+        ByteString footprint = row.hasFootprint() ? row.getFootprint() : Footprints.ANYWHERE;
         if (!row.getHoleTo().isEmpty()) {
             return new RowChange.Hole(new Span(row.getKey(), row.getHoleTo()), row.getStart(), row.getCommit());
         } else if (row.getMarker()) {
-            return new RowChange.CommitMarker(row.getKey(), row.getStart(), row.getCommit());
+            return new RowChange.CommitMarker(row.getKey(), row.getStart(), row.getCommit(), footprint);
         }
         return row.getCommit() == 0
                 ? new RowChange.RollbackMarker(row.getKey(), row.getStart())
                 : new RowChange.Version(
-                        row.getKey(), row.getStart(), row.getCommit(), row.hasValue() ? row.getValue() : null);
+                        row.getKey(),
+                        row.getStart(),
+                        row.getCommit(),
+                        row.hasValue() ? row.getValue() : null,
+                        footprint);
     }
 }

@@ -1,0 +1,93 @@
+package io.lhstore.core.bucket;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.wire.DoubtMark;
+import io.lhstore.protocol.wire.DoubtState;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+
+/** What a bucket's own log says of keys that are in doubt. The table has the other rules. */
+public final class BucketDoubts {
+    private final NavigableMap<ByteString, DoubtMark> marks = new ConcurrentSkipListMap<>(Keys.ORDER);
+    private List<Doubt> rules = List.of();
+    private long tableVersion;
+
+    BucketDoubts(DoubtState image) {
+        apply(image);
+    }
+
+    /** Any thread may read them. */
+    public NavigableMap<ByteString, DoubtMark> marks() {
+        return Collections.unmodifiableNavigableMap(marks);
+    }
+
+    public List<Doubt> rules() {
+        return rules;
+    }
+
+    /** An older table may lack a rule that concerns the bucket. */
+    public long tableVersion() {
+        return tableVersion;
+    }
+
+    public boolean isEmpty() {
+        return rules.isEmpty() && marks.isEmpty();
+    }
+
+    void apply(DoubtState change) {
+        tableVersion = Math.max(tableVersion, change.getTableVersion());
+        rules = Stream.concat(rules.stream(), change.getDoubtsList().stream())
+                .filter(rule -> rule.getId() > change.getSettled())
+                .distinct()
+                .toList();
+        change.getMarksList().forEach(mark -> marks.merge(mark.getKey(), mark, BucketDoubts::later));
+        change.getUnmarkedList().forEach(marks::remove);
+        if (change.getSettled() != 0) {
+            marks.values().removeIf(mark -> mark.getDoubt() <= change.getSettled());
+        }
+    }
+
+    /** A key has one mark. That of the later transaction ends last. */
+    private static DoubtMark later(DoubtMark old, DoubtMark mark) {
+        boolean replaces = mark.getTransaction() > old.getTransaction()
+                || mark.getDoubt() > old.getDoubt()
+                || (old.getCause() == Doubt.Cause.UNDECIDED
+                        && isWrittenSince(old)
+                        && mark.getCause() == Doubt.Cause.TORN);
+        return replaces ? mark : old;
+    }
+
+    private static boolean isWrittenSince(DoubtMark mark) {
+        return mark.getWrittenStart() >= mark.getTransaction();
+    }
+
+    void committed(ByteString key, long start, long commit) {
+        DoubtMark mark = marks.isEmpty() ? null : marks.get(key);
+        if (mark != null && (mark.getCause() != Doubt.Cause.UNDECIDED || !isWrittenSince(mark))) {
+            DoubtMark.Builder written = mark.toBuilder().setWrittenStart(start).setWrittenCommit(commit);
+            marks.put(key, (start >= mark.getTransaction() ? written.clearWrite() : written).build());
+        }
+    }
+
+    DoubtState save() {
+        return withoutMarks().addAllMarks(marks.values()).build();
+    }
+
+    DoubtState splitOff(Range kept) {
+        List<DoubtMark> moved = marks.values().stream()
+                .filter(mark -> !kept.contains(Keys.position(mark.getKey())))
+                .toList();
+        moved.forEach(mark -> marks.remove(mark.getKey()));
+        return withoutMarks().addAllMarks(moved).build();
+    }
+
+    private DoubtState.Builder withoutMarks() {
+        return DoubtState.newBuilder().setTableVersion(tableVersion).addAllDoubts(rules);
+    }
+}

@@ -1,0 +1,148 @@
+package io.lhstore.core.txn;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
+import io.lhstore.core.txn.view.DoubtCheck;
+import io.lhstore.core.txn.view.DoubtCheck.Finding;
+import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.wire.DoubtRange;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ScanFilter;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The keys in doubt that one page of a listing, a scan or its changes has passed. It runs on a worker. */
+final class DoubtfulPages {
+    private final DoubtCheck check;
+    private final boolean lists;
+    private final boolean skips;
+    private final Rows.Query query;
+    private final NavigableMap<ByteString, Finding> found = new TreeMap<>(Keys.ORDER);
+
+    private @Nullable ByteString resume;
+    private @Nullable Doubt staleRule;
+    private @Nullable Range stale;
+
+    DoubtfulPages(DoubtCheck check, Request.Scan changes, ScanFilter filter, Rows.Query query) {
+        this.check = check;
+        lists = changes.getDoubts();
+        skips = filter.getSkipUndecided();
+        this.query = query;
+    }
+
+    /** No rule concerns a version that committed before this. A list of the keys in doubt need not read those. */
+    static long oldestCommit(DoubtCheck check) {
+        return check.rules().stream()
+                .flatMapToLong(rule -> rule.getRangesList().stream().mapToLong(DoubtRange::getSince))
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
+    /** @param end the key of the next page so far */
+    void search(Rows rows, Rows.Page page, @Nullable ByteString end, Predicate<Version> hidden) {
+        resume = end;
+        if (check.isEmpty()) {
+            return;
+        }
+        for (Version version : page.versions()) {
+            if (!hidden.test(version)) {
+                note(check.find(version.key(), version, query.before()));
+            }
+        }
+        ByteString lowest = query.lowest(page);
+        ByteString beyond = query.beyond(page);
+        long room = query.bytes();
+        NavigableMap<ByteString, ?> marks = check.marks().tailMap(lowest, true);
+        for (ByteString key : marks.keySet()) {
+            if (!key.startsWith(query.prefix())
+                    || (beyond != null && Keys.ORDER.compare(key, beyond) >= 0)
+                    || Long.compareUnsigned(Keys.position(key), query.lastPosition()) > 0) {
+                break;
+            } else if (room < 0 && !query.backwards()) {
+                resume = key;
+                found.tailMap(key, true).clear();
+                break;
+            } else if (query.wanted().test(key)) {
+                Finding finding = check.find(key, rows.read(key, query.before()), query.before());
+                note(finding);
+                room -= finding == null ? key.size() : finding.key().getSerializedSize();
+            }
+        }
+        if (!KeyKind.of(query.prefix()).isInternal()) {
+            long first = Keys.position(lowest);
+            boolean isRow = query.prefix().size() >= Keys.POSITION_BYTES;
+            findStale(new Range(first, isRow ? first : query.lastPosition()));
+        }
+    }
+
+    private void note(@Nullable Finding finding) {
+        if (finding != null) {
+            found.put(finding.key().getKey(), finding);
+        }
+    }
+
+    /** There, keys may be missing too. */
+    private void findStale(Range ahead) {
+        for (Doubt rule : check.rules()) {
+            for (DoubtRange range :
+                    rule.getCause() == Doubt.Cause.STALE ? rule.getRangesList() : List.<DoubtRange>of()) {
+                if (Doubts.range(range).overlaps(ahead)) {
+                    staleRule = rule;
+                    stale = Doubts.range(range);
+                }
+            }
+        }
+    }
+
+    /** The key of the next page, if there is one in this bucket. */
+    @Nullable
+    ByteString resume() {
+        return resume;
+    }
+
+    /** Null if the page may be shown, though perhaps with gaps. */
+    Response.@Nullable Builder refusal() {
+        if (lists || skips) {
+            return found.values().stream()
+                    .filter(finding -> Doubts.awaitsReview(finding.rule()))
+                    .findFirst()
+                    .map(Finding::refusal)
+                    .orElse(null);
+        } else if (stale != null) {
+            return DoubtCheck.refusal(Objects.requireNonNull(staleRule), Doubt.Cause.STALE, Span.of(stale));
+        }
+        return found.isEmpty() ? null : found.firstEntry().getValue().refusal();
+    }
+
+    boolean shows(ByteString key) {
+        return !lists
+                && (check.isEmpty()
+                        || (!found.containsKey(key)
+                                && (query.backwards() || resume == null || Keys.ORDER.compare(key, resume) < 0)));
+    }
+
+    void report(Response.Builder response) {
+        if (stale != null) {
+            response.addGapsBuilder().setFirst(stale.first()).setLast(stale.last());
+        }
+        found.forEach((key, finding) -> {
+            if (lists) {
+                response.addDoubtful(finding.key());
+            } else {
+                long position = Keys.position(key);
+                response.addGapsBuilder().setFirst(position).setLast(position).setKey(key);
+            }
+        });
+    }
+}

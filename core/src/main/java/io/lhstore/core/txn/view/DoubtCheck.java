@@ -1,0 +1,193 @@
+package io.lhstore.core.txn.view;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.KeyText;
+import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.core.io.Span;
+import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.wire.DoubtMark;
+import io.lhstore.protocol.wire.DoubtfulKey;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Response.Code;
+import java.util.Collections;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which of a bucket's keys are in doubt, by its own state and one version of the table. Any thread may use it. */
+public final class DoubtCheck {
+    public static final DoubtCheck NONE = new DoubtCheck(List.of(), Collections.emptyNavigableMap());
+
+    /** @param key as the operator is shown it */
+    public record Finding(Doubt rule, DoubtfulKey key) {
+        public Response.Builder refusal() {
+            return DoubtCheck.refusal(rule, key.getCause(), Span.of(key.getKey()));
+        }
+    }
+
+    private final List<Doubt> rules;
+    private final NavigableMap<ByteString, DoubtMark> marks;
+
+    private DoubtCheck(List<Doubt> rules, NavigableMap<ByteString, DoubtMark> marks) {
+        this.rules = rules;
+        this.marks = marks;
+    }
+
+    public static DoubtCheck of(Bucket bucket, Layout table) {
+        if (table.recovery().getDoubtsCount() == 0 && bucket.doubts().isEmpty()) {
+            return NONE;
+        }
+        List<Doubt> rules = Stream.concat(table.recovery().getDoubtsList().stream(), bucket.doubts().rules().stream())
+                .filter(rule -> rule.getId() > table.recovery().getDoubtsSettled())
+                .toList();
+        return new DoubtCheck(rules, bucket.doubts().marks());
+    }
+
+    /**
+     * If true, the call has been answered. A lost range shows what it lacks, so it serves no snapshot that can have shown
+     * the other half of a transaction.
+     */
+    public static boolean holdsBack(Call call, Bucket bucket, Layout table) {
+        Request request = call.request();
+        boolean isBehind = bucket.doubts().tableVersion() > table.version();
+        if ((!isBehind && table.recovery().getDoubtsCount() == 0)
+                || !(request.hasGet() || request.hasScan() || request.hasChanges())) {
+            return false;
+        } else if (isBehind) {
+            call.reply(Code.RETRY, "the leader of " + Groups.name(bucket.number()) + " has yet to hear of a recovery");
+            return true;
+        }
+        long snapshot = request.getGet().getReads() != 0 ? request.getGet().getLowest() : request.getTimestamp();
+        for (Doubt rule : table.recovery().getDoubtsList()) {
+            if (Doubts.awaitsReview(rule) && Doubts.overlaps(rule, bucket.range())) {
+                // One that has yet to get its data says so itself.
+                if (!bucket.availability().isClosed()) {
+                    call.reply(underReview());
+                }
+                return call.isAnswered();
+            } else if (snapshot < rule.getReviewed()
+                    && request.getChanges().getFilter().getJob() == 0
+                    && Doubts.overlaps(rule, bucket.range())) {
+                call.reply(Code.TOO_OLD, "the snapshot is from before its bucket was recovered");
+                return true;
+            }
+        }
+        return false;
+    }
+
+    public boolean isEmpty() {
+        return rules.isEmpty();
+    }
+
+    public List<Doubt> rules() {
+        return rules;
+    }
+
+    /** Not all of them need be in force. */
+    public NavigableMap<ByteString, DoubtMark> marks() {
+        return marks;
+    }
+
+    /** The answer to a read of a key that is in doubt, or else null. */
+    public Response.@Nullable Builder refusal(ByteString key, @Nullable Version version, long snapshot) {
+        Finding finding = rules.isEmpty() ? null : find(key, version, snapshot);
+        return finding == null ? null : finding.refusal();
+    }
+
+    /** @param version the key's newest below the snapshot */
+    public @Nullable Finding find(ByteString key, @Nullable Version version, long snapshot) {
+        if (KeyKind.of(key) != KeyKind.USER) {
+            return null;
+        }
+        DoubtfulKey.Builder found = DoubtfulKey.newBuilder().setKey(key);
+        if (version != null && version.value() != null) {
+            found.setValue(version.value());
+        }
+        DoubtMark mark = marks.get(key);
+        Doubt marking = mark == null ? null : ruleOf(mark);
+        if (mark != null && marking != null && isInForce(mark, marking, version, snapshot)) {
+            found.setCause(mark.getCause()).setTransaction(mark.getTransaction());
+            return new Finding(marking, (mark.hasWrite() ? found.setWrite(mark.getWrite()) : found).build());
+        }
+        for (Doubt rule : rules) {
+            if (matches(rule, key, version)) {
+                if (version != null && rule.getCause() == Doubt.Cause.TORN) {
+                    found.setTransaction(version.start());
+                }
+                return new Finding(rule, found.setCause(rule.getCause()).build());
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Doubt ruleOf(DoubtMark mark) {
+        return rules.stream()
+                .filter(rule -> rule.getId() == mark.getDoubt() && rule.getCause() == Doubt.Cause.TORN)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Whether no snapshot from this on is refused for it. */
+    public boolean hasEnded(DoubtMark mark, long snapshot) {
+        Doubt rule = ruleOf(mark);
+        return rule != null && !isInForce(mark, rule, null, snapshot);
+    }
+
+    /** A write ends it, unless its transaction may have read what is in doubt. Nobody has read past an undecided lock. */
+    private static boolean isInForce(DoubtMark mark, Doubt rule, @Nullable Version version, long snapshot) {
+        long after = mark.getCause() == Doubt.Cause.UNDECIDED ? mark.getTransaction() : rule.getReviewed();
+        return after == 0
+                || (version != null
+                        ? version.start() < after
+                        : mark.getWrittenStart() < after || snapshot <= mark.getWrittenCommit());
+    }
+
+    private static boolean matches(Doubt rule, ByteString key, @Nullable Version version) {
+        return switch (rule.getCause()) {
+            case TORN -> version != null && Doubts.tears(rule, version.start(), version.commit(), version.footprint());
+            case REVIVED ->
+                version != null
+                        && version.value() != null
+                        && covers(rule, key)
+                        && Deletions.took(rule.getSweep(), key, version.commit());
+            case STALE -> covers(rule, key) && (version == null || version.commit() < rule.getUntil());
+            case UNDECIDED, UNRECOGNIZED -> false;
+        };
+    }
+
+    private static boolean covers(Doubt rule, ByteString key) {
+        return rule.getRangesList().stream()
+                .anyMatch(range -> Doubts.range(range).contains(Keys.position(key)));
+    }
+
+    /** Until a rule has been reviewed, its keys may turn out to be sound. */
+    public static Response.Builder refusal(Doubt rule, Doubt.Cause cause, Span keys) {
+        if (Doubts.awaitsReview(rule)) {
+            return underReview();
+        }
+        String why = rule.getOrigin().isEmpty() ? Doubts.describe(cause) : rule.getOrigin();
+        // A limited client is shown the text only up to a row that it may not read.
+        return Response.newBuilder()
+                .setCode(Code.INVALID)
+                .setReason(Doubts.REASON)
+                .setDetail("in doubt since a recovery, because " + why
+                        + ". Write the right value, or settle it with `lhstore doubts`: " + KeyText.of(keys));
+    }
+
+    private static Response.Builder underReview() {
+        return Response.newBuilder()
+                .setCode(Code.RETRY)
+                .setDetail(
+                        "a recovery has yet to find the keys that are in doubt: `lhstore status` shows how far it is");
+    }
+}

@@ -1,0 +1,88 @@
+package io.lhstore.protocol.table;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Footprints;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.wire.DoubtMark;
+import io.lhstore.protocol.wire.DoubtRange;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import java.util.Collections;
+import java.util.Optional;
+
+/** What the table's {@link Doubt}s imply. Later tables only narrow a rule, so one that is old refuses too much. */
+public final class Doubts {
+    /** The {@code reason} of the answer INVALID to a read of a key that is in doubt. */
+    public static final String REASON = "in_doubt";
+
+    private Doubts() {}
+
+    /** For the next version of the table. */
+    public static RecoveryPlan.Builder add(RecoveryPlan.Builder plan, Doubt.Builder doubt, Layout table) {
+        return plan.addDoubts(doubt.setId(table.version() + 1));
+    }
+
+    public static DoubtRange.Builder over(Range range) {
+        return DoubtRange.newBuilder().setFirst(range.first()).setLast(range.last());
+    }
+
+    public static Range range(DoubtRange range) {
+        return new Range(range.getFirst(), range.getLast());
+    }
+
+    public static boolean overlaps(Doubt doubt, Range range) {
+        return doubt.getRangesList().stream().map(Doubts::range).anyMatch(range::overlaps);
+    }
+
+    /** Whether buckets have yet to mark the keys for it. */
+    public static boolean awaitsReview(Doubt doubt) {
+        return doubt.getCause() == Doubt.Cause.TORN && doubt.getReviewed() == 0;
+    }
+
+    public static boolean awaitReview(RecoveryPlan plan) {
+        return plan.getDoubtsList().stream().anyMatch(Doubts::awaitsReview);
+    }
+
+    /** The rule that the recovery with that timestamp has added, unless it is settled. */
+    public static Optional<Doubt> ofRecovery(RecoveryPlan last, long timestamp) {
+        return last.getDoubtsList().stream()
+                .filter(doubt -> doubt.getCause() == Doubt.Cause.TORN && doubt.getUntil() == timestamp)
+                .findFirst();
+    }
+
+    /** Whether it says that this transaction has lost a write. */
+    public static boolean tears(Doubt doubt, long start, long commit, ByteString footprint) {
+        if (doubt.getCause() != Doubt.Cause.TORN || start >= doubt.getUntil()) {
+            return false;
+        }
+        for (DoubtRange lost : doubt.getRangesList()) {
+            if (commit >= lost.getSince()
+                    && Footprints.touches(footprint, range(lost))
+                    && Collections.binarySearch(lost.getWholeList(), start) < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** For people. */
+    public static String describe(Doubt.Cause cause) {
+        return switch (cause) {
+            case TORN -> "a transaction that wrote it has lost its write of another key";
+            case UNDECIDED -> "a transaction that may have committed has lost its write of it";
+            case REVIVED -> "a sweep may have deleted it";
+            case STALE, UNRECOGNIZED -> "its bucket has lost writes";
+        };
+    }
+
+    /** For a lock whose outcome nobody can tell. */
+    public static DoubtMark undecided(Command lock, Doubt doubt) {
+        DoubtMark.Builder mark = DoubtMark.newBuilder()
+                .setKey(lock.getKey())
+                .setDoubt(doubt.getId())
+                .setCause(Doubt.Cause.UNDECIDED)
+                .setTransaction(lock.getStart());
+        return (lock.hasValue() ? mark.setWrite(lock.getValue()) : mark).build();
+    }
+}
