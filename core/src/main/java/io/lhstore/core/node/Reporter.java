@@ -56,6 +56,8 @@ final class Reporter {
     private final Map<Integer, GroupFact> told = new HashMap<>();
     private long controlTerm;
     private long toldVersion;
+    private long syncingVersion;
+    private long storedVersion;
     private long reports;
     private boolean reliesOnRelay;
     private int unanswered;
@@ -91,6 +93,7 @@ final class Reporter {
         probes.tick();
         relayed.tick();
         tellImpaired();
+        noteStored();
         if (!period.isDue()) {
             return;
         }
@@ -105,6 +108,14 @@ final class Reporter {
         }
         if (!reliesOnRelay || (report.getWantsPadding() && !(hearing.asksFirstTime() && relayed.askForPadding()))) {
             sendToLeader(report);
+        }
+    }
+
+    private void noteStored() {
+        long version = context.layout.version();
+        if (version != syncingVersion) {
+            syncingVersion = version;
+            context.log.afterSync(() -> storedVersion = version);
         }
     }
 
@@ -320,6 +331,7 @@ final class Reporter {
                 .setMember(membership.self())
                 .setNumber(reports)
                 .setTableVersion(context.layout.version())
+                .setStoredVersion(storedVersion)
                 .setTablePage(membership.tables.wantedPage())
                 .setOldestView(router.oldestView())
                 .setDiskFull(context.disk.isFull())
