@@ -55,14 +55,18 @@ class Observers:
         self._cluster = cluster
         self._attempts = attempts
 
-    async def define(self, name: str, column_prefix: Name | None = None) -> None:
+    async def define(self, name: str, column_prefix: Name | None = None, *, with_recipes: bool = False) -> None:
         """From its return on, every write of a column with the prefix notifies it. Without one, only triggers do.
 
+        The keys of indexes, queues and combiners notify it only `with_recipes`.
         To repeat a definition changes nothing, and needs no admin certificate.
         """
         wanted = Request(admin={"define_observer": {"name": checked_name(name)}}).admin.define_observer
         if column_prefix is not None:
             wanted.column_prefix = encode(column_prefix)
+            wanted.with_recipes = with_recipes
+        elif with_recipes:
+            raise ValueError("with_recipes needs a column prefix, which may be empty")
         if len(wanted.column_prefix) > _PREFIX_BYTES:
             raise LimitError(f"a column prefix has {len(wanted.column_prefix)} bytes, and the limit is {_PREFIX_BYTES}")
         try:

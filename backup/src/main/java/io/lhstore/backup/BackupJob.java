@@ -32,7 +32,6 @@ import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -333,14 +332,7 @@ final class BackupJob {
     }
 
     private static List<Contents.Observer> toRecord(ObserverSet defined) {
-        return defined.getObserversList().stream()
-                .map(observer -> new Contents.Observer(
-                        observer.getName(),
-                        observer.hasColumnPrefix()
-                                ? HexFormat.of()
-                                        .formatHex(observer.getColumnPrefix().toByteArray())
-                                : null))
-                .toList();
+        return defined.getObserversList().stream().map(Contents.Observer::of).toList();
     }
 
     private static Errand.Builder errand(Range range, Plan plan, List<String> earlier) {

@@ -19,6 +19,7 @@ import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
@@ -156,7 +157,9 @@ final class PartSaver {
         Pager pages = store.admin().copying().changes(0, save.getTimestamp(), scan, true);
         for (List<Response.Entry> entries; (entries = pages.next(PAGES_AHEAD)) != null; ) {
             for (Response.Entry entry : entries) {
-                if (entry.getCommit() < backfill.getWrittenBefore()) {
+                if (entry.getCommit() < backfill.getWrittenBefore()
+                        && (backfill.getWithRecipes()
+                                || !RecipeKeys.isUnnamedBy(backfill.getRowPrefix(), entry.getKey()))) {
                     file.writeNotice(Notices.notice(backfill.getObserver(), entry.getKey()));
                 }
             }

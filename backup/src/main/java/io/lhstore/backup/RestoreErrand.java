@@ -1,6 +1,5 @@
 package io.lhstore.backup;
 
-import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
@@ -22,7 +21,6 @@ import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
 import io.lhstore.protocol.wire.KeyGap;
-import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.RestorePlan;
 import java.io.IOException;
 import java.util.List;
@@ -118,13 +116,7 @@ final class RestoreErrand {
             plan.clearRanges();
         }
         if (Restorations.isWhole(plan)) {
-            for (Contents.Observer observer : contents.observers()) {
-                ObserverDefinition.Builder definition =
-                        plan.addObserversBuilder().setName(observer.name());
-                if (observer.columnPrefix() != null) {
-                    definition.setColumnPrefix(ByteString.fromHex(observer.columnPrefix()));
-                }
-            }
+            contents.observers().forEach(observer -> plan.addObservers(observer.definition()));
         }
         return plan.build();
     }

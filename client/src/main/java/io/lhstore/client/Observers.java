@@ -28,7 +28,7 @@ public interface Observers {
     /**
      * Has every put or delete of a column that starts with the prefix notify this observer, whichever client makes it.
      * Returns once that holds in the whole cluster. Keys that exist already are not notified. To repeat a definition
-     * changes nothing, and needs no admin certificate.
+     * changes nothing, and needs no admin certificate. The keys of indexes, queues and combiners don't notify it.
      *
      * @param name 1 to 100 ASCII letters, digits or signs
      * @throws RefusedException if the name is defined with another prefix
@@ -37,6 +37,12 @@ public interface Observers {
 
     /** As {@link #define(String, byte[])}, from UTF-8. */
     void define(String name, String columnPrefix);
+
+    /** As {@link #define(String, byte[])}, but the keys of indexes, queues and combiners notify it too. */
+    void defineWithRecipes(String name, byte[] columnPrefix);
+
+    /** As {@link #defineWithRecipes(String, byte[])}, from UTF-8. */
+    void defineWithRecipes(String name, String columnPrefix);
 
     /**
      * Defines an observer that only {@link Transaction#trigger} notifies. If a combiner of this name has additions
@@ -120,7 +126,7 @@ public interface Observers {
     }
 
     /** An observer. It has no column prefix if only triggers notify it. */
-    record Definition(String name, Optional<byte[]> columnPrefix) {}
+    record Definition(String name, Optional<byte[]> columnPrefix, boolean withRecipes) {}
 
     record Notification(String observer, Key key) {}
 

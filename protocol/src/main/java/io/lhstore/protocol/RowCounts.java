@@ -12,6 +12,7 @@ public final class RowCounts {
 
     public static final String INDEX = "#index";
     public static final String COLUMN = "rows";
+    public static final int MOST = 1024;
 
     private static final ByteString QUEUE_END = ByteString.copyFromUtf8(QUEUE + COLUMN);
     private static final ByteString INDEX_END = ByteString.copyFromUtf8(INDEX + COLUMN);
@@ -19,8 +20,9 @@ public final class RowCounts {
     private RowCounts() {}
 
     public static boolean includes(ByteString key) {
-        ByteString names = key.substring(Keys.HEADER_BYTES);
-        return names.size() == Keys.rowLength(key) + COLUMN.length()
-                && (names.endsWith(QUEUE_END) || names.endsWith(INDEX_END));
+        return key.size() == Keys.HEADER_BYTES + Keys.rowLength(key) + COLUMN.length()
+                && key.size() >= Keys.HEADER_BYTES + QUEUE_END.size()
+                && key.byteAt(key.size() - QUEUE_END.size()) == '#'
+                && (key.endsWith(QUEUE_END) || key.endsWith(INDEX_END));
     }
 }

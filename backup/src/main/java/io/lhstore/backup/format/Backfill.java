@@ -1,5 +1,6 @@
 package io.lhstore.backup.format;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.SweepPlans;
@@ -16,7 +17,13 @@ import java.util.List;
  * @param rowPrefix in hexadecimal, as is the other prefix
  * @param position it had done all below this before the snapshot
  */
-public record Backfill(String observer, String rowPrefix, String columnPrefix, long writtenBefore, long position) {
+public record Backfill(
+        String observer,
+        String rowPrefix,
+        String columnPrefix,
+        long writtenBefore,
+        long position,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withRecipes) {
 
     /** The jobs are as they were before the snapshot if {@code fresh}, and otherwise as at any later time. */
     public static List<Backfill> of(List<ClusterJob> jobs, long snapshot, boolean fresh) {
@@ -34,7 +41,8 @@ public record Backfill(String observer, String rowPrefix, String columnPrefix, l
                         HexFormat.of()
                                 .formatHex(plan.getTask().getColumnPrefix().toByteArray()),
                         plan.getWrittenBefore() == 0 ? snapshot : SweepPlans.bound(plan),
-                        fresh ? plan.getPosition() : 0))
+                        fresh ? plan.getPosition() : 0,
+                        plan.getTask().getWithRecipes()))
                 .toList();
     }
 
@@ -48,6 +56,7 @@ public record Backfill(String observer, String rowPrefix, String columnPrefix, l
                 .setRowPrefix(ByteString.fromHex(rowPrefix))
                 .setColumnPrefix(ByteString.fromHex(columnPrefix))
                 .setWrittenBefore(writtenBefore)
+                .setWithRecipes(withRecipes)
                 .setFirst(part.contains(position) ? position : part.first())
                 .build();
     }

@@ -2,6 +2,7 @@ package io.lhstore.backup.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -16,6 +17,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.ObserverDefinition;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -61,7 +63,21 @@ public record Contents(
         List<String> revoked,
         List<Part> parts) {
     /** Its column prefix is in hexadecimal, and null if only triggers notify it. */
-    public record Observer(String name, @Nullable String columnPrefix) {}
+    public record Observer(
+            String name,
+            @Nullable String columnPrefix,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withRecipes) {
+        public static Observer of(ObserverDefinition defined) {
+            String prefix = HexFormat.of().formatHex(defined.getColumnPrefix().toByteArray());
+            return new Observer(defined.getName(), defined.hasColumnPrefix() ? prefix : null, defined.getWithRecipes());
+        }
+
+        public ObserverDefinition definition() {
+            ObserverDefinition.Builder defined =
+                    ObserverDefinition.newBuilder().setName(name).setWithRecipes(withRecipes);
+            return (columnPrefix == null ? defined : defined.setColumnPrefix(ByteString.fromHex(columnPrefix))).build();
+        }
+    }
 
     /** Its keys are as its writer counted them, and -1 before format 3. */
     public record Part(String file, String sha256, long keys) {

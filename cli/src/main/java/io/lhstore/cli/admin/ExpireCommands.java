@@ -69,6 +69,7 @@ public final class ExpireCommands {
                         Sweep.format(rule.after()),
                         Escapes.escape(rule.columnPrefix()),
                         Escapes.escape(rule.rowPrefix())));
+                SweepOptions.recipesLeft(rule.sweep()).ifPresent(System.err::println);
             }
             return Exit.DONE;
         }

@@ -1,12 +1,12 @@
 package io.lhstore.cli.admin;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Table;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Store;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -65,10 +65,7 @@ public final class ObserversCommand implements Callable<Integer> {
                     .sum();
             table.add(
                     name,
-                    status.definition()
-                            .columnPrefix()
-                            .<Object>map(ObserversCommand::pattern)
-                            .orElse("(triggers only)"),
+                    columns(status.definition()),
                     status.backlog(),
                     "%.1fs".formatted(status.age().toMillis() / 1000.0),
                     Math.round(Math.max(0, status.runs() - earlierRuns) / seconds),
@@ -79,10 +76,11 @@ public final class ObserversCommand implements Callable<Integer> {
         table.print();
     }
 
-    private static byte[] pattern(byte[] prefix) {
-        byte[] pattern = Arrays.copyOf(prefix, prefix.length + 1);
-        pattern[prefix.length] = '*';
-        return pattern;
+    private static Object columns(Observers.Definition observer) {
+        ByteString rest = ByteString.copyFromUtf8(observer.withRecipes() ? "* (with recipes)" : "*");
+        return observer.columnPrefix()
+                .<Object>map(prefix -> ByteString.copyFrom(prefix).concat(rest).toByteArray())
+                .orElse("(triggers only)");
     }
 
     private static void printFailures(List<Observers.Status> observers) {

@@ -59,6 +59,9 @@ public final class SweepCommands {
                 .filter(sweep -> !sweep.failure().isEmpty())
                 .map(sweep -> "sweep " + sweep.id() + " failed: " + sweep.failure())
                 .toList());
+        StatusCommand.printSentences(sweeps.stream()
+                .flatMap(sweep -> SweepOptions.recipesLeft(sweep).stream())
+                .toList());
     }
 
     @Command(

@@ -1,10 +1,16 @@
 package io.lhstore.cli.shared;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.lhstore.cli.text.Escapes;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.Sweeps;
+import io.lhstore.protocol.RecipeKeys;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
@@ -27,6 +33,9 @@ public final class SweepOptions {
             description = "Only columns that start so.")
     String columnPrefix = "";
 
+    @Option(names = "--with-recipes", description = "Also the keys of indexes, queues and combiners.")
+    boolean withRecipes;
+
     @Option(names = "--dry-run", description = "Only count the keys, and change nothing.")
     public boolean dryRun;
 
@@ -44,13 +53,30 @@ public final class SweepOptions {
     }
 
     public boolean isGiven() {
-        return dryRun || !rowPrefix.isEmpty() || !columnPrefix.isEmpty();
+        return dryRun || withRecipes || !rowPrefix.isEmpty() || !columnPrefix.isEmpty();
     }
 
     public Sweep.Task narrow(Sweep.Task task) {
         Sweep.Task ofRows = rowPrefix.isEmpty() ? task : task.rowPrefix(rowPrefix);
         Sweep.Task narrowed = columnPrefix.isEmpty() ? ofRows : ofRows.columnPrefix(columnPrefix);
-        return dryRun ? narrowed.dryRun() : narrowed;
+        Sweep.Task chosen = withRecipes ? narrowed.withRecipes() : narrowed;
+        return dryRun ? chosen.dryRun() : chosen;
+    }
+
+    /** Says which keys a sweep has not acted on although they match, if there are any. */
+    public static Optional<String> recipesLeft(Sweep sweep) {
+        List<String> recipes = sweep.recipesLeft();
+        if (recipes.isEmpty()) {
+            return Optional.empty();
+        }
+        return Optional.of(("sweep %d leaves alone the rows that are named as an index's, queue's or combiner's: %s%s."
+                        + " To include them, give one of those as --row-prefix, or add --with-recipes")
+                .formatted(
+                        sweep.id(),
+                        recipes.stream()
+                                .map(recipe -> Escapes.escape(recipe.getBytes(UTF_8)))
+                                .collect(joining(", ")),
+                        recipes.size() < RecipeKeys.MOST_NAMED ? "" : " and maybe more"));
     }
 
     /** Starts or joins the sweep, and waits for its end. The verbs say what it would do to the keys, or has done. */
@@ -74,6 +100,7 @@ public final class SweepOptions {
                 keys,
                 keys == 1 ? "key" : "keys",
                 dryRun ? "" : " in %.1f s".formatted((System.nanoTime() - began) / 1e9));
+        recipesLeft(done).ifPresent(System.err::println);
         return Exit.DONE;
     }
 

@@ -9,6 +9,7 @@ import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -20,6 +21,8 @@ import java.util.concurrent.TimeUnit;
  * @param keys that it has acted on, or in a dry run would. Until its end, this lags.
  * @param failure why it has failed, or empty
  * @param undercounted it may have acted on more keys, as in a bucket that was lost, or had no quorum at a stop
+ * @param recipesLeft up to 8 indexes, queues and combiners whose keys it has left alone although they match, each as the
+ *     start of its rows. See {@link Task#withRecipes}.
  */
 public record Sweep(
         long id,
@@ -29,9 +32,10 @@ public record Sweep(
         int percent,
         long keys,
         String failure,
-        boolean undercounted) {
+        boolean undercounted,
+        List<String> recipesLeft) {
     public Sweep(long id, String task, State state, long timestamp, int percent, long keys, String failure) {
-        this(id, task, state, timestamp, percent, keys, failure, false);
+        this(id, task, state, timestamp, percent, keys, failure, false, List.of());
     }
 
     /** Where a sweep is in its life. */
@@ -99,6 +103,14 @@ public record Sweep(
             return ByteString.copyFrom(prefix);
         }
 
+        /**
+         * Also acts on the keys of indexes, queues and combiners. Otherwise it does so only if its row prefix names them, by
+         * beginning with {@code NAME#} or {@code combiner:}.
+         */
+        public Task withRecipes() {
+            return new Task(wire.toBuilder().setWithRecipes(true));
+        }
+
         /** Only counts the keys, once. */
         public Task dryRun() {
             return new Task(wire.toBuilder().setDryRun(true));
@@ -121,6 +133,7 @@ public record Sweep(
             return command
                     + option("row", wire.getRowPrefix())
                     + option("column", wire.getColumnPrefix())
+                    + (wire.getWithRecipes() ? " --with-recipes" : "")
                     + (wire.getDryRun() ? " --dry-run" : "");
         }
 
@@ -171,6 +184,10 @@ public record Sweep(
                 plan.getPosition() == -1 ? 100 : (int) (((plan.getPosition() >>> 32) * 100) >>> 32),
                 job.getProgress().getKeys(),
                 job.getFailure(),
-                plan.getUndercounted());
+                plan.getUndercounted(),
+                plan.getRecipesLeftList().stream()
+                        .filter(recipe -> !recipe.isEmpty())
+                        .map(ByteString::toStringUtf8)
+                        .toList());
     }
 }

@@ -6,7 +6,9 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Orders;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -67,6 +69,9 @@ public final class Sweeps {
         String problem = SweepPlans.problem(task.wire);
         if (problem != null) {
             throw new IllegalArgumentException(problem);
+        } else if (task.wire.getWithRecipes()
+                && !FeatureLevel.isSupportedByAll(RecipeKeys.LEVEL, cluster.confirmedLayout())) {
+            throw new RefusedException(FeatureLevel.advice(RecipeKeys.LEVEL));
         }
 
         SweepTask wanted = task.wire.getAction() == SweepTask.Action.BACKFILL
@@ -115,11 +120,14 @@ public final class Sweeps {
     }
 
     /** To the observer's own columns. */
-    private static SweepTask narrowed(SweepTask backfill, Layout layout) {
+    private static SweepTask narrowed(SweepTask task, Layout layout) {
         ObserverDefinition observer = layout.observers().getObserversList().stream()
-                .filter(defined -> defined.getName().equals(backfill.getName()))
+                .filter(defined -> defined.getName().equals(task.getName()))
                 .findAny()
-                .orElseThrow(() -> new RefusedException("no observer is named " + backfill.getName()));
+                .orElseThrow(() -> new RefusedException("no observer is named " + task.getName()));
+        SweepTask backfill = task.toBuilder()
+                .setWithRecipes(task.getWithRecipes() || observer.getWithRecipes())
+                .build();
         if (!observer.hasColumnPrefix()
                 && backfill.getRowPrefix().isEmpty()
                 && backfill.getColumnPrefix().isEmpty()) {

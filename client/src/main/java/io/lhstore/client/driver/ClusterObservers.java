@@ -79,10 +79,25 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public void define(String name, byte[] columnPrefix) {
+        define(name, columnPrefix, false);
+    }
+
+    @Override
+    public void defineWithRecipes(String name, byte[] columnPrefix) {
+        define(name, columnPrefix, true);
+    }
+
+    @Override
+    public void defineWithRecipes(String name, String columnPrefix) {
+        defineWithRecipes(name, columnPrefix.getBytes(UTF_8));
+    }
+
+    private void define(String name, byte[] columnPrefix, boolean withRecipes) {
         LimitExceededException.check("a column prefix", columnPrefix.length, Limits.OBSERVED_PREFIX_BYTES, "bytes");
         define(ObserverDefinition.newBuilder()
                 .setName(checked(name))
                 .setColumnPrefix(ByteString.copyFrom(columnPrefix))
+                .setWithRecipes(withRecipes)
                 .build());
     }
 
@@ -276,7 +291,8 @@ public final class ClusterObservers implements Observers {
                 defined.getName(),
                 defined.hasColumnPrefix()
                         ? Optional.of(defined.getColumnPrefix().toByteArray())
-                        : Optional.empty());
+                        : Optional.empty(),
+                defined.getWithRecipes());
     }
 
     private List<BucketBacklog> survey() {

@@ -8,6 +8,7 @@ import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.NoticeList;
@@ -409,7 +410,8 @@ public final class Pending implements BucketListener {
     private boolean observes(ObserverDefinition observer, ByteString key) {
         return observer.hasColumnPrefix()
                 && Keys.columnStartsWith(key, observer.getColumnPrefix())
-                && !(shelf.isInUse() && KeyKind.of(key) == KeyKind.STAND_IN);
+                && !(shelf.isInUse() && KeyKind.of(key) == KeyKind.STAND_IN)
+                && !(observers.getSparesRecipes() && !observer.getWithRecipes() && RecipeKeys.includes(key));
     }
 
     /** Nothing leaves the memory here: the leader may have let a run take its lock, further on in the log. */

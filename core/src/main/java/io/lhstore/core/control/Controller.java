@@ -264,6 +264,7 @@ public final class Controller {
     private @Nullable Table delta() {
         List<Member> members = roster.takeChanges();
         int featureLevel = Math.max(layout.featureLevel(), roster.featureLevel());
+        catalog.followLevel();
         if (members.isEmpty()
                 && plan.changes().isEmpty()
                 && holds.all().equals(layout.holds())

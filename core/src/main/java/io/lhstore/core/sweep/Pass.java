@@ -14,6 +14,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.Period;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.table.SweptSpans;
@@ -386,6 +387,16 @@ final class Pass {
             } else if (!SweepPlans.isRule(plan.getTask())) {
                 report.setFailure("it passed over the keys of which no replica has a sound copy, such as some of "
                         + KeyText.of(span));
+            }
+        }
+
+        @Override
+        public void leftToRecipe(ByteString key) {
+            ByteString recipe = RecipeKeys.recipeOf(key);
+            if (context.layout.featureLevel() >= RecipeKeys.LEVEL
+                    && report.getRecipesLeftCount() < RecipeKeys.MOST_NAMED
+                    && !report.getRecipesLeftList().contains(recipe)) {
+                report.addRecipesLeft(recipe);
             }
         }
 

@@ -43,6 +43,9 @@ public interface SweepStep {
     /** The step has left out keys that it needs, and that no replica has. */
     void skipped(KeyGap lost);
 
+    /** The step has left that key alone only because it is a recipe's. */
+    void leftToRecipe(ByteString key);
+
     /** The history that the sweep needs is gone. */
     void doomed(String reason);
 }

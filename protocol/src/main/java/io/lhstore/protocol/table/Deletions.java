@@ -254,8 +254,7 @@ public final class Deletions {
     public Stream<SweepPlan> lessRewinds(SweepPlan sweep, long snapshot) {
         SweepTask.Builder task = sweep.getTask().toBuilder();
         for (SweepTask rewind : rewindsOf(sweep, snapshot)) {
-            if (task.getRowPrefix().startsWith(rewind.getRowPrefix())
-                    && task.getColumnPrefix().startsWith(rewind.getColumnPrefix())) {
+            if (SweepPlans.takesAllOf(rewind, sweep.getTask())) {
                 return Stream.of();
             } else if (!task.getSparedList().contains(rewind)) {
                 task.addSpared(rewind);

@@ -1,10 +1,10 @@
 package io.lhstore.protocol.table;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.RowCounts;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -75,20 +75,35 @@ public final class SweepPlans {
                 .reduce(plan.getWrittenBefore(), Math::max);
     }
 
-    /** Whether the task may change that key. A combiner's queue has additions for any keys, so its prefix must name it. */
+    /** Whether the task may change that key. */
     public static boolean takes(SweepTask task, ByteString key) {
         int columnAt = Keys.HEADER_BYTES + Keys.rowLength(key);
         ByteString row = key.substring(Keys.HEADER_BYTES, columnAt);
         return row.startsWith(task.getRowPrefix())
                 && key.substring(columnAt).startsWith(task.getColumnPrefix())
                 && (task.getAction() == SweepTask.Action.REWIND || !RowCounts.includes(key))
-                && (!CombinerQueues.includes(row) || CombinerQueues.includes(task.getRowPrefix()))
+                && !leavesToRecipe(task, key)
                 && KeyKind.of(key) == KeyKind.USER
                 && (!isPartial(task)
                         || Long.compareUnsigned(Keys.position(key), task.getBelow()) < 0
                         || SweptSpans.include(task.getWithinList(), key))
                 && (task.getSparedCount() == 0
                         || task.getSparedList().stream().noneMatch(rewind -> takes(rewind, key)));
+    }
+
+    /** Whether a key that has the task's prefixes is left alone, since it is a recipe's that the task does not ask for. */
+    public static boolean leavesToRecipe(SweepTask task, ByteString key) {
+        return !task.getWithRecipes() && RecipeKeys.isUnnamedBy(task.getRowPrefix(), key);
+    }
+
+    /** Whether the rewind is sure to take every key that the other task does. */
+    public static boolean takesAllOf(SweepTask rewind, SweepTask other) {
+        return other.getRowPrefix().startsWith(rewind.getRowPrefix())
+                && other.getColumnPrefix().startsWith(rewind.getColumnPrefix())
+                && (rewind.getWithRecipes()
+                        || (!other.getWithRecipes()
+                                && (other.getRowPrefix().equals(rewind.getRowPrefix())
+                                        || !RecipeKeys.mayBeNamedBy(other.getRowPrefix()))));
     }
 
     /** Whether it repeats what a stopped deletion had done. */

@@ -20,8 +20,10 @@ class DeletionsTest {
 
     @Test
     void noRuleNorItsRepetitionTakesANumberOfRows() {
-        SweepTask rule =
-                SweepTask.newBuilder().setAction(SweepTask.Action.EXPIRE).build();
+        SweepTask rule = SweepTask.newBuilder()
+                .setAction(SweepTask.Action.EXPIRE)
+                .setWithRecipes(true)
+                .build();
         SweepPlan repeated = Deletions.reach(rule, 20, List.of());
         RestorePlan refill =
                 RestorePlan.newBuilder().addDeletions(repeated.getTask()).build();

@@ -91,7 +91,9 @@ final class ObserverCheck {
         if (KeyKind.of(key) == KeyKind.STAND_IN || KeyKind.of(key) == KeyKind.TALLY) {
             return;
         } else if (!KeyKind.of(key).isInternal()) {
-            applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
+            if (!Sweeping.isTerm(key)) {
+                applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
+            }
         } else if (KeyKind.of(key) == KeyKind.SHELVED) {
             Shelved row = Shelved.of(key);
             if (!row.isHistory() && version.value() == null) {

@@ -154,6 +154,7 @@ final class SweepCheck {
                 .build();
         Version last = at(key, snapshot);
         return ScanFilters.accepts(filter, key)
+                && (task.getWithRecipes() || !Sweeping.isTerm(key))
                 && last != null
                 && last.commit() < writtenBefore
                 && !Objects.equals(last.value(), wanted(task, key));

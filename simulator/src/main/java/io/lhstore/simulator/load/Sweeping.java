@@ -39,6 +39,7 @@ import java.util.function.Function;
  */
 public final class Sweeping {
     private static final ByteString ROWS = ByteString.copyFromUtf8("swept");
+    private static final String INDEX_ROW = "#index//0";
 
     private final Cluster cluster;
     private final World world;
@@ -65,6 +66,11 @@ public final class Sweeping {
 
     public static boolean owns(ByteString key) {
         return key.substring(Keys.HEADER_BYTES).startsWith(ROWS);
+    }
+
+    /** Whether it is in one of the rows that stand for an index's. No sweep's row prefix names those. */
+    static boolean isTerm(ByteString key) {
+        return ByteString.copyFrom(Keys.row(key)).endsWith(ByteString.copyFromUtf8(INDEX_ROW));
     }
 
     public void start() {
@@ -101,8 +107,10 @@ public final class Sweeping {
     private void write(int most, long gap) {
         Writes writes = new Writes();
         for (int i = dice.between((most + 1) / 2, most); i > 0; i--) {
-            ByteString key = Recorded.encode(
-                    "swept" + dice.nextInt(scenario.rows() / 4 + 2) + "/" + dice.pick(List.of("x", "xy", "y")));
+            int row = dice.nextInt(scenario.rows() / 4 + 2);
+            ByteString key = Keys.encode(
+                    Keys.utf8("swept" + row + (row % 4 == 3 ? INDEX_ROW : "")),
+                    Keys.utf8(dice.pick(List.of("x", "xy", "y"))));
             if (dice.chance(0.15)) {
                 writes.delete(key);
             } else {
@@ -140,6 +148,7 @@ public final class Sweeping {
             }
             task.setAction(dice.pick(actions))
                     .setDryRun(dice.chance(0.2))
+                    .setWithRecipes(number == 2)
                     .setRowPrefix(ByteString.copyFromUtf8(dice.pick(List.of("", "swept", "swept", "swept1"))))
                     .setColumnPrefix(
                             ByteString.copyFromUtf8(task.getRowPrefix().isEmpty() || dice.chance(0.3) ? "x" : ""));

@@ -187,6 +187,9 @@ final class SweepSteps {
             for (Response.Entry entry : page.getEntriesList()) {
                 if (!isRewind() && !SweepPlans.covers(step.plan(), entry.getCommit())) {
                     continue;
+                } else if (SweepPlans.leavesToRecipe(task, entry.getKey())) {
+                    step.leftToRecipe(entry.getKey());
+                    continue;
                 } else if (task.getAction() == SweepTask.Action.BACKFILL) {
                     writes.delete(
                             tallied

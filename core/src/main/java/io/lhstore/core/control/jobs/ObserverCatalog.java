@@ -1,6 +1,8 @@
 package io.lhstore.core.control.jobs;
 
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.RecipeKeys;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
@@ -10,14 +12,27 @@ import org.jspecify.annotations.Nullable;
 
 /** The observers as they will be in the next change of the table. */
 public final class ObserverCatalog {
+    private final Layout layout;
     private ObserverSet observers;
 
     public ObserverCatalog(Layout layout) {
+        this.layout = layout;
         observers = layout.observers();
     }
 
     public ObserverSet observers() {
         return observers;
+    }
+
+    /** Has the observers that an older release defined spare the recipes' keys, once every replica can. */
+    public void followLevel() {
+        if (observers.getObserversCount() > 0 && !observers.getSparesRecipes() && canSpareRecipes()) {
+            observers = next().build();
+        }
+    }
+
+    private boolean canSpareRecipes() {
+        return layout.featureLevel() >= RecipeKeys.LEVEL;
     }
 
     /** Returns the objection, if there is one. */
@@ -47,6 +62,9 @@ public final class ObserverCatalog {
                     ? null
                     : "the observer " + wanted.getName() + " is defined for other columns: drop it first";
         }
+        if (wanted.getWithRecipes() && !FeatureLevel.isSupportedByAll(RecipeKeys.LEVEL, layout)) {
+            return FeatureLevel.advice(RecipeKeys.LEVEL);
+        }
         if (observers.getObserversCount() >= Limits.OBSERVERS) {
             return "a cluster has at most " + Limits.OBSERVERS + " observers";
         }
@@ -73,6 +91,6 @@ public final class ObserverCatalog {
     }
 
     private ObserverSet.Builder next() {
-        return observers.toBuilder().setVersion(observers.getVersion() + 1);
+        return observers.toBuilder().setVersion(observers.getVersion() + 1).setSparesRecipes(canSpareRecipes());
     }
 }

@@ -1,6 +1,8 @@
 package io.lhstore.core.control.jobs;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.table.SweptSpans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.SweepReport;
@@ -18,6 +20,7 @@ final class SweepTally {
     private final NavigableMap<Long, SweepReport.Part> ahead = new TreeMap<>(Long::compareUnsigned);
     private final Map<Long, Long> counters = new HashMap<>();
     private List<SweptSpan> swept;
+    private List<ByteString> recipesLeft;
     private long position;
     private long keysBehind;
     private boolean whole;
@@ -27,6 +30,7 @@ final class SweepTally {
         timestamp = job.getSweep().getTimestamp();
         position = job.getSweep().getPosition();
         swept = job.getSweep().getSweptList();
+        recipesLeft = position == 0 ? List.of() : job.getSweep().getRecipesLeftList();
         whole = position == Range.ALL.last();
         keysBehind = job.getSweep().getTallied()
                 ? job.getSweep().getKeysBehind()
@@ -40,6 +44,7 @@ final class SweepTally {
         counters.merge(report.getCounter(), report.getKeys(), Math::max);
         failure = failure.isEmpty() ? report.getFailure() : failure;
         swept = SweptSpans.union(Stream.concat(swept.stream(), report.getSweptList().stream()));
+        recipesLeft = RecipeKeys.named(recipesLeft, report.getRecipesLeftList());
         report.getPartsList().forEach(part -> ahead.putIfAbsent(part.getFirst(), part));
         for (SweepReport.Part part; !whole && (part = ahead.remove(position)) != null; ) {
             keysBehind += part.getKeys();
@@ -72,6 +77,10 @@ final class SweepTally {
                 job.getProgress().getKeys(),
                 counters.values().stream().mapToLong(Long::longValue).sum());
         job.getSweepBuilder().setPosition(position).setKeysBehind(tallied ? keysBehind : 0);
+        // Until a rule's pass is whole, what its last one has left stays in view.
+        List<ByteString> left =
+                RecipeKeys.named(recipesLeft, whole ? List.of() : job.getSweep().getRecipesLeftList());
+        job.getSweepBuilder().clearRecipesLeft().addAllRecipesLeft(left);
         boolean exact = job.getSweep().getTask().getDryRun() || (tallied && whole && failure.isEmpty());
         job.getProgressBuilder()
                 .setKeys(exact ? keysBehind : Math.max(actedOn, job.getSweep().getKeysBehind()));

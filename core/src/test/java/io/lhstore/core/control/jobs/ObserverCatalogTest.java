@@ -9,6 +9,24 @@ import org.junit.jupiter.api.Test;
 
 class ObserverCatalogTest {
     @Test
+    void anOlderReleasesObserversSpareRecipesInANewVersionOnceTheLevelHasRisen() {
+        Layout layout = new Layout();
+        layout.apply(Table.newBuilder().setVersion(1).setFeatureLevel(6).build());
+        ObserverCatalog catalog = new ObserverCatalog(layout);
+        catalog.define(ObserverDefinition.newBuilder().setName("old").build());
+        catalog.followLevel();
+        assertThat(catalog.observers().getSparesRecipes()).isFalse();
+
+        layout.apply(
+                layout.since(1).toBuilder().setVersion(2).setFeatureLevel(7).build());
+        catalog.followLevel();
+        catalog.followLevel();
+
+        assertThat(catalog.observers().getSparesRecipes()).isTrue();
+        assertThat(catalog.observers().getVersion()).isEqualTo(2);
+    }
+
+    @Test
     void birthsAreRecordedInAnOlderTableToo() {
         Layout layout = new Layout();
         layout.apply(Table.newBuilder().setVersion(1).setFeatureLevel(3).build());
