@@ -132,6 +132,24 @@ final class Attendance {
                                 > raft.tuning().appendBytes());
     }
 
+    /** Of the committed entries that the log can give it. A replica on a full disk is left behind on purpose. */
+    long owedBytes(Progress follower) {
+        long match = follower.match.any;
+        return match == 0 || match < log.oldest() || match >= raft.commit() || host.isFull(follower.node)
+                ? 0
+                : log.bytes(match, raft.commit());
+    }
+
+    void tally(Leader.Tally tally) {
+        for (Progress follower : followers) {
+            boolean isKnown = follower.match.any > 0 && follower.match.any >= log.oldest();
+            long reached = isKnown ? log.offset(follower.match.any) : -1;
+            long taken = follower.tallied < 0 ? 0 : Math.max(0, reached - follower.tallied);
+            follower.tallied = reached;
+            tally.add(follower.node, follower.voter ? owedBytes(follower) : 0, taken);
+        }
+    }
+
     /**
      * Whether a full disk may keep it from catching up. A new leader has yet to hear, and keeps the bench meanwhile. But
      * a replica is asked only while a quorum has room.

@@ -124,6 +124,12 @@ public final class Pace {
         return peer == null ? 0 : allowance(peer.roundTrip);
     }
 
+    /** How much longer a round trip to that node takes than one on this node's quickest link. */
+    public long queueMillis(int node) {
+        Peer peer = peers.get(node);
+        return peer == null ? 0 : peer.roundTrip - shortestRoundTrip;
+    }
+
     /** For a round trip between any two nodes, going by this one's slowest. */
     public long linkAllowance() {
         return allowance(longestRoundTrip);

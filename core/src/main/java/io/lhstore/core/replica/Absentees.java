@@ -27,12 +27,14 @@ final class Absentees {
 
     private final Context context;
     private final Beats beats;
+    private final Laggards laggards;
     private final long startedAt;
     private final Int2LongMap givenUpAt = new Int2LongOpenHashMap();
 
-    Absentees(Context context, Beats beats) {
+    Absentees(Context context, Beats beats, Laggards laggards) {
         this.context = context;
         this.beats = beats;
+        this.laggards = laggards;
         startedAt = context.now();
     }
 
@@ -52,7 +54,11 @@ final class Absentees {
                 : silence >= (lastChance ? 1 : SILENCE) * downMillis && isDown(node);
     }
 
-    boolean isDeaf(int node) {
+    boolean takesNoEntries(int node) {
+        return isDeaf(node) || beats.hangs(node) || laggards.isClogged(node);
+    }
+
+    private boolean isDeaf(int node) {
         return beats.isDeaf(node) && isDown(node);
     }
 
@@ -73,7 +79,9 @@ final class Absentees {
         int heard = Votes.count(
                 group,
                 node -> node == context.self()
-                        || (beats.heardAt(node) > leavingSince && !isBenchedAndFull(node, replica)));
+                        || (beats.heardAt(node) > leavingSince
+                                && !takesNoEntries(node)
+                                && !isBenchedAndFull(node, replica)));
         List<List<Integer>> votes = Votes.of(group);
         int majority = votes.size() / 2 + 1;
         if (running < majority || majority == votes.size() || !mayCommit(raft)) {

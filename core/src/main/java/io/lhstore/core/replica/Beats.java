@@ -5,6 +5,7 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.wire.Hang;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.raft.Tuning;
@@ -50,12 +51,14 @@ final class Beats {
         boolean parting;
 
         long deafSince = Long.MAX_VALUE;
+        boolean hangs;
     }
 
     private final Context context;
     private final Tuning tuning;
     private final IntConsumer changed;
     private final IntConsumer lost;
+    private final IntConsumer timed;
     private final RaftMessage beat;
     private final Int2ObjectMap<Partner> partners = new Int2ObjectLinkedOpenHashMap<>();
     private List<Integer> newlySilent = List.of();
@@ -64,12 +67,14 @@ final class Beats {
     /**
      * @param changed is told of a node whose beats have begun or stopped
      * @param lost is told of a node whose process seems to have ended: its beats come from a new one, or stopped abruptly
+     * @param timed is told of a node to which a round trip has ended
      */
-    Beats(Context context, Tuning tuning, IntConsumer changed, IntConsumer lost) {
+    Beats(Context context, Tuning tuning, IntConsumer changed, IntConsumer lost, IntConsumer timed) {
         this.context = context;
         this.tuning = tuning;
         this.changed = changed;
         this.lost = lost;
+        this.timed = timed;
         beat = RaftMessage.newBuilder()
                 .setKind(RaftMessage.Kind.BEAT)
                 .setBoot(context.random.nextLong())
@@ -87,6 +92,13 @@ final class Beats {
     void receive(int node, RaftMessage heard) {
         long boot = heard.getBoot();
         Partner partner = partner(node);
+        if (partner.hangs != (heard.getHang() != Hang.NO_HANG)) {
+            partner.hangs = !partner.hangs;
+            changed.accept(node);
+        }
+        if (heard.getHang() == Hang.LOG_HANGS) {
+            return;
+        }
         if (partner.boot != boot && partner.heardAt != NEVER) {
             partner.restartedAt = context.now();
             lost.accept(node);
@@ -112,6 +124,7 @@ final class Beats {
         if (heard.getEcho() > 0 && heard.getEcho() <= context.now()) {
             trip = context.now() - heard.getEcho();
             context.pace.timed(node, trip);
+            timed.accept(node);
         }
         long paused = context.clock.pausedSince(context.now() - trip - BACKLOG_MILLIS);
         partner.wallAt = context.clock.monotonic() - trip - paused;
@@ -138,24 +151,31 @@ final class Beats {
         return partner != null && partner.deafSince <= partner.heardAt - context.settings.get(Setting.DOWN_MILLIS);
     }
 
+    /** Whether, by its last word, its disk hangs. */
+    boolean hangs(int node) {
+        Partner partner = partners.get(node);
+        return partner != null && partner.hangs;
+    }
+
     /** The partners that have been given up for silent, until the table has had time to tell everybody. */
     List<Integer> newlySilent() {
         return newlySilent;
     }
 
-    /** Call every heartbeat period. A node whose log hangs sends none: it can neither lead nor follow. */
-    void tick() {
-        boolean sends = !context.log.isStalled();
+    /** Call every heartbeat period. A node whose log hangs sends none that counts: it can neither lead nor follow. */
+    void tick(Hang hang) {
+        boolean sends = !context.log.isStalled() || hang == Hang.LOG_HANGS;
         context.pace.review();
         findSilent();
         if (context.pace.answerAllowance() > 0) {
             context.count(Counter.SLOW_PACE_BEATS);
         }
-        RaftMessage.Builder timed = beat.toBuilder()
+        RaftMessage.Builder dated = beat.toBuilder()
                 .setIndex(context.clock.wall())
                 .setAgreedMillis(context.clock.isAgreed() ? context.clock.timeOfDay() : 0)
                 .setSentAt(context.now())
                 .setDeaf(context.peers.isSelfDeaf())
+                .setHang(hang)
                 .setSyncMillis((int) context.pace.syncMillis());
         // A candidate waits for this node's vote only while the beats go on.
         long sharedMillis = 2 * tuning.restMillis() + context.pace.diskAllowance();
@@ -167,7 +187,7 @@ final class Beats {
                 boolean parting = context.now() - partner.sharedAt > sharedMillis - tuning.restMillis() / 2;
                 context.outbox.send(
                         entry.getIntKey(),
-                        timed.setEcho(echo).setParting(parting).build());
+                        dated.setEcho(echo).setParting(parting).build());
             }
         }
         compareClocks();

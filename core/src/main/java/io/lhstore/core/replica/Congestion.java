@@ -2,6 +2,8 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.Hang;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
@@ -18,6 +20,9 @@ final class Congestion {
 
     /** Whether entries from beyond the limit are still on their way to the disk. */
     private boolean isOverdrawn;
+
+    private long stalledSince = Long.MAX_VALUE;
+    private long blockedSince = Long.MAX_VALUE;
 
     Congestion(Context context) {
         this.context = context;
@@ -40,6 +45,25 @@ final class Congestion {
             waiting.remove(group);
         }
         return false;
+    }
+
+    /**
+     * Call every heartbeat period. A log that hangs counts for as much as a process that has ended. Rows get longer, since a
+     * heavy load can hold them up for seconds.
+     */
+    Hang reviewHang() {
+        long now = context.now();
+        boolean isBlocked = context.disk.isStuck() && context.backlogBytes() > backlogLimit;
+        stalledSince = context.log.isStalled() ? Math.min(stalledSince, now) : Long.MAX_VALUE;
+        blockedSince = isBlocked ? Math.min(blockedSince, now) : Long.MAX_VALUE;
+        long downMillis = context.settings.get(Setting.DOWN_MILLIS);
+        if (context.layout.featureLevel() < FeatureLevel.TOLD_HANGS) {
+            return Hang.NO_HANG;
+        } else if (context.log.isStalled()) {
+            long hungMillis = now - stalledSince + context.settings.get(Setting.DISK_STALL_MILLIS);
+            return hungMillis >= downMillis ? Hang.LOG_HANGS : Hang.NO_HANG;
+        }
+        return blockedSince <= now - downMillis ? Hang.ROWS_HANG : Hang.NO_HANG;
     }
 
     private int longestWaiting() {

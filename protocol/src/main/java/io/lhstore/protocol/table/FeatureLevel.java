@@ -28,6 +28,9 @@ public final class FeatureLevel {
     /** From here on, locks have footprints, and the keys that a recovery leaves in doubt are refused. */
     public static final int DOUBTS = 7;
 
+    /** From here on, a node whose disk hangs says so in its beats. */
+    public static final int TOLD_HANGS = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */
