@@ -1,5 +1,6 @@
 package io.lhstore.raft;
 
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
 
@@ -60,7 +61,8 @@ final class Rounds {
     }
 
     void confirmedBy(Progress follower, RaftMessage message) {
-        if (!message.getProven() && follower.round.meet(message.getBoot(), startedRound + 1)) {
+        if (!message.getProven()
+                && follower.round.meet(message.getBoot(), Plants.isOn("late-confirmations") ? 0 : startedRound + 1)) {
             // Only a later round can count on that start, and it stands in for all earlier ones.
             roundWanted |= isAwaited();
         }

@@ -8,6 +8,7 @@ import io.lhstore.client.engine.calls.Chain;
 import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
@@ -187,7 +188,9 @@ final class Oracle {
         private void preview(long first) {
             long next = first;
             for (Wish wish : wishes) {
-                if (wish.preview && !wish.ended) {
+                if (Plants.isOn("preview-becomes-start") && wish.preview && wish.end()) {
+                    wish.waiter.issued(next);
+                } else if (wish.preview && !wish.ended) {
                     wish.waiter.previewed(next);
                 }
                 next += wish.count;
@@ -234,7 +237,7 @@ final class Oracle {
         boolean lasting = oldestOpen != 0 && oldestOpen <= newestAtCheck;
         newestAtCheck = newest;
         boolean covered = reported != 0 && reported <= oldestOpen && timers.now() - reportedAt < REPORT_MILLIS;
-        if (lasting && !covered && waiting.isEmpty()) {
+        if (lasting && !covered && waiting.isEmpty() && !Plants.isOn("snapshot-is-not-reported")) {
             waiting.add(new Wish(new Promise(), 1, false, timers.now() + REPORT_MILLIS));
         }
         return !isIdle();

@@ -1,6 +1,7 @@
 package io.lhstore.client.engine;
 
 import io.lhstore.client.engine.calls.Chain;
+import io.lhstore.protocol.Plants;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
@@ -137,7 +138,8 @@ public final class Start extends Chain.Link<Start> implements Oracle.Waiter {
 
         @SuppressWarnings("FutureReturnValueIgnored")
         void take() {
-            (early != null && preview == timestamp ? early : actAt(timestamp)).whenComplete(this);
+            (early != null && (preview == timestamp || Plants.isOn("preview-read-kept")) ? early : actAt(timestamp))
+                    .whenComplete(this);
         }
 
         private CompletableFuture<T> actAt(long snapshot) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Transport;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
@@ -285,7 +286,7 @@ public final class Linked implements Transport {
             if (++silentTicks == PING_TICKS) {
                 send(Kind.PING, 0, "");
             }
-            if (silentTicks < SILENT_TICKS) {
+            if (silentTicks < SILENT_TICKS || (Plants.isOn("link-hang-unnoticed") && isGreeted())) {
                 expectAnswer();
             } else {
                 close("no answer");

@@ -4,6 +4,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.table.Loops;
@@ -76,7 +77,7 @@ public final class BucketAdmission {
                 : context.layout.members().stream()
                         .filter(member -> context.layout.bucketsOn(member.getId()) > 0)
                         .count();
-        long needed = (bytes + unobserved) * Math.max(1, sharers);
+        long needed = (bytes + unobserved) * (Plants.isOn("standby-leaders-share-no-room") ? 1 : Math.max(1, sharers));
         return needed <= node.reserve.spareBytes()
                 && tenure.areMajority(
                         voter -> voter == context.self() || needed <= context.peers.spareBytes(voter, context.now()));

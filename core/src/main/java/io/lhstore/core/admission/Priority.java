@@ -1,5 +1,6 @@
 package io.lhstore.core.admission;
 
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.Operation;
 
 /**
@@ -32,7 +33,11 @@ enum Priority {
             case READ -> operation == Operation.RECHECK ? LOCK : READ;
             case LOCK -> LOCK;
             case FINISH -> FINISH;
-            case OTHER -> operation == Operation.RECOVER || operation == Operation.RECOVERY_REPORT ? RECOVERY : OTHER;
+            case OTHER ->
+                (operation == Operation.RECOVER || operation == Operation.RECOVERY_REPORT)
+                                && !Plants.isOn("recovery-is-shed")
+                        ? RECOVERY
+                        : OTHER;
         };
     }
 }

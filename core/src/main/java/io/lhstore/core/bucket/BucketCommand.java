@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Messages;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
@@ -154,6 +155,7 @@ public sealed interface BucketCommand {
                         .setCommit(commit)
                         .setValue(page)
                         .setLock(noticesId)
+                        .setStart(Plants.isOn("restore-hash-as-timestamp") ? noticesId : 0)
                         .build();
             case Put(long start, long commit, ByteString page, long millis) ->
                 of(Kind.PUT)

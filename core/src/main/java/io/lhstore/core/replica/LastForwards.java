@@ -2,6 +2,7 @@ package io.lhstore.core.replica;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Plants;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
@@ -55,7 +56,7 @@ public final class LastForwards {
     /** Returns whether the bucket may change now. If not, it accepts no more of them while the caller keeps asking. */
     boolean close(int group) {
         Bucket bucket = buckets.get(group);
-        if (bucket == null || bucket.expected.isEmpty()) {
+        if (bucket == null || bucket.expected.isEmpty() || Plants.isOn("hand-over-ignores-last-forward")) {
             buckets.remove(group);
             return true;
         }

@@ -14,6 +14,7 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Counters;
 import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Excused;
 import io.lhstore.protocol.table.Layout;
@@ -112,7 +113,7 @@ public final class SharedRows {
 
     /** See {@link Rows#mayRegain}. */
     public boolean mayRegain(Span span) {
-        return environment.rows().mayRegain(span);
+        return environment.rows().mayRegain(span) && !Plants.isOn("unreadable-value-moves-away");
     }
 
     public List<KeptRows.Copy> keptAtStart() {
@@ -158,8 +159,9 @@ public final class SharedRows {
         Excused excused = layout.excused();
         if (excused.isInForce()
                 && (primary.equals(version.key())
-                        ? excusal < excused.excusal().getVersion()
-                        : excused.contains(Keys.position(primary)))) {
+                        ? excusal < excused.excusal().getVersion() && !Plants.isOn("excuse-trusts-silence")
+                        : excused.contains(
+                                Keys.position(Plants.isOn("excuse-forgets-proof") ? version.key() : primary)))) {
             change(version.marker());
         }
         change(version);
@@ -192,7 +194,9 @@ public final class SharedRows {
         return received -> {
             List<RowChange> all = new ArrayList<>();
             for (RowChange change : received) {
-                if (change instanceof RowChange.Version version && excused.concerns(version.start())) {
+                if (change instanceof RowChange.Version version
+                        && excused.concerns(version.start())
+                        && !Plants.isOn("excuse-trusts-snapshot")) {
                     all.add(version.marker());
                 }
                 all.add(change);

@@ -13,6 +13,7 @@ import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
 import io.lhstore.core.txn.view.Sweeping;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
@@ -94,7 +95,10 @@ final class PageLocks {
                 return true;
             }
             Cleared cleared = without(slice.rest());
-            cells.proposals.afterWritten(newest, call, () -> then.accept(cleared));
+            cells.proposals.afterWritten(
+                    Plants.isOn("scan-before-rows") && newest.applied ? Batch.PAST : newest,
+                    call,
+                    () -> then.accept(cleared));
             return false;
         });
     }

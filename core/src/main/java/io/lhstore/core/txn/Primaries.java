@@ -16,6 +16,7 @@ import io.lhstore.core.txn.view.Owner;
 import io.lhstore.core.txn.view.SafePoint;
 import io.lhstore.core.txn.view.Turns;
 import io.lhstore.core.txn.view.Waiters;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -102,7 +103,7 @@ final class Primaries {
             cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
         } else if (call.request().getCheck().getRecovering() && cells.hasForgotten(start)) {
             cells.readPinned(cell, call, rows -> hasOlderValue(rows, cell.key, start), (Boolean older) -> {
-                if (older) {
+                if (older && !Plants.isOn("recovery-ignores-older-primary")) {
                     call.reply(Code.ROLLED_BACK);
                 } else {
                     var _ = SafePoint.refuses(call, cells.oldest(), context);
@@ -125,7 +126,7 @@ final class Primaries {
 
     private boolean neverCommits(Request request) {
         long start = request.getTimestamp();
-        return (wouldFindItsCommit(request) && cells.rulesOut(start))
+        return ((wouldFindItsCommit(request) || Plants.isOn("excuse-rules-out-for-clients")) && cells.rulesOut(start))
                 || cells.rulesOutAbove(start, request.getCheck().getCommitAbove());
     }
 
@@ -222,11 +223,14 @@ final class Primaries {
     }
 
     private void tell(Call call, Batch batch, long outcome) {
-        if (outcome == Rows.ROLLED_BACK && isFromOwner(call.request()) && refusesInDoubt(call)) {
+        if (outcome == Rows.ROLLED_BACK
+                && isFromOwner(call.request())
+                && !Plants.isOn("recovery-rollback-told-to-owner")
+                && refusesInDoubt(call)) {
             return;
         }
         cells.proposals.afterApplied(
-                batch,
+                Plants.isOn("outcome-before-commit") ? Batch.PAST : batch,
                 call,
                 () -> call.reply(
                         outcome == Rows.ROLLED_BACK

@@ -16,6 +16,7 @@ import io.lhstore.core.txn.view.Lease;
 import io.lhstore.core.txn.view.ReadMarks;
 import io.lhstore.core.txn.view.SafePoint;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
@@ -65,9 +66,9 @@ final class Rechecks {
         if (recheck.span.end() == null) {
             marks.get(recheck.span.from(), recheck.commit);
         } else {
-            marks.scan(recheck.span.from(), recheck.commit);
+            marks.scan(recheck.span.from(), Plants.isOn("recheck-leaves-no-mark") ? recheck.start : recheck.commit);
         }
-        if (lease.covers(recheck.commit)) {
+        if (lease.covers(recheck.commit) || Plants.isOn("recheck-without-lease")) {
             recheck.searchMemory();
         } else {
             lease.confirm(recheck::searchMemory);
@@ -102,7 +103,7 @@ final class Rechecks {
         private void searchSlices(Span rest, ByteString end) {
             cells.search(rest, false, call, slice -> {
                 boolean clear = areClear(slice.cells(), () -> searchSlices(slice.sought(), end));
-                if (clear && slice.rest() == null) {
+                if (clear && (slice.rest() == null || Plants.isOn("recheck-ends-with-its-slice"))) {
                     searchRows(span.from(), end);
                 }
                 return clear;
@@ -115,9 +116,10 @@ final class Rechecks {
             Batch undecided = Batch.PAST;
             for (Cell cell : some) {
                 Cell.Outcome version = cell.versionBelow(commit);
-                long rival = cell.blocks(commit) && cell.lockNumber() <= lastLock
-                        ? Objects.requireNonNull(cell.lock).getStart()
-                        : start;
+                long rival =
+                        cell.blocks(commit) && cell.lockNumber() <= lastLock && !Plants.isOn("recheck-passes-locks")
+                                ? Objects.requireNonNull(cell.lock).getStart()
+                                : start;
                 if ((version != null && version.commit > start) || rival < start) {
                     found(true);
                     return false;
@@ -169,7 +171,7 @@ final class Rechecks {
                 if (page.versions().isEmpty() && page.resume() != null) {
                     searchRows(page.resume(), end);
                 } else {
-                    found(!page.versions().isEmpty());
+                    found(!page.versions().isEmpty() && !Plants.isOn("recheck-misses-columns"));
                 }
             };
             tenure.read(call, rows -> rows.changes(query), _ -> 0, found, () -> {});

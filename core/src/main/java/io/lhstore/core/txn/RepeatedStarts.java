@@ -3,6 +3,7 @@ package io.lhstore.core.txn;
 import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.wire.Generation;
@@ -16,7 +17,7 @@ final class RepeatedStarts {
     /** Answers a check that may name another transaction than the one that is meant. */
     static boolean refuses(Call call, Basics context) {
         long generation = call.request().getCheck().getGeneration();
-        if (generation == 0) {
+        if (generation == 0 || Plants.isOn("outcome-of-repeated-start")) {
             return false;
         }
         boolean ungauged = false;
@@ -44,6 +45,9 @@ final class RepeatedStarts {
                             && call.request().getTimestamp() > plan.getHighest())) {
                 call.reply(Code.TOO_OLD, "only lost nodes may have known the transaction, so its outcome is unknown");
                 return true;
+            }
+            if (!gauged && Plants.isOn("takeover-hides-repeated-start")) {
+                return false;
             }
             ungauged |= !gauged;
         }

@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -9,6 +10,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
 import io.lhstore.core.txn.view.Owner;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -181,7 +183,8 @@ final class Resolver {
 
     private void ask(Cell cell) {
         Command lock = Objects.requireNonNull(cell.lock);
-        Owner owner = Owner.of(lock);
+        Owner owner =
+                Plants.isOn("resolver-by-start-alone") ? new Owner(lock.getStart(), ByteString.EMPTY) : Owner.of(lock);
         cell.askedAt = context.now();
         Set<Cell> locked = asking.computeIfAbsent(owner, _ -> new LinkedHashSet<>());
         if (locked.isEmpty()) {
@@ -211,7 +214,7 @@ final class Resolver {
                 .setCheck(Request.Check.newBuilder()
                         .setAbort(expired ? Request.Check.Abort.IF_EXPIRED_OR_ABSENT : Request.Check.Abort.IF_EXPIRED)
                         // A rebuilt bucket may have missed the end of a lock that was long gone.
-                        .setHeld(lock.getStart() >= cells.doubt())
+                        .setHeld(lock.getStart() >= cells.doubt() && !Plants.isOn("excuse-never-rules-out"))
                         .setWait(wait))
                 .build();
         context.questions.add(new PeerContext.Question(check, tenure.whileLasting(told -> believe(told, answer))));
@@ -223,7 +226,7 @@ final class Resolver {
      * take that from its log.
      */
     private void believe(Response.Builder told, Consumer<Response.Builder> answer) {
-        if (told.getCode() == Code.ROLLED_BACK) {
+        if (told.getCode() == Code.ROLLED_BACK && !Plants.isOn("deposed-leader-believes-rollback")) {
             tenure.confirm(() -> answer.accept(told));
         } else {
             answer.accept(told);

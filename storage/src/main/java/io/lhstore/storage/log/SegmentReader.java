@@ -3,6 +3,7 @@ package io.lhstore.storage.log;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lhstore.core.io.DamagedException;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.parity.Parity;
@@ -54,8 +55,9 @@ final class SegmentReader implements AutoCloseable {
     @Nullable
     LogFrame frameAt(long offset) throws IOException {
         LogFrame first = LogFrame.parse(read(offset, LogFrame.HEADER_BYTES), salt);
-        LogFrame second =
-                LogFrame.parse(read(offset + LogFrame.BLOCK, LogFrame.HEADER_BYTES), LogFrame.secondSalt(salt));
+        LogFrame second = LogFrame.parse(
+                read(offset + LogFrame.BLOCK, LogFrame.HEADER_BYTES),
+                Plants.isOn("log-block-unrepaired") ? salt + 77 : LogFrame.secondSalt(salt));
         // A block whose write was lost may have a header from the segment's last use.
         return first == null || (second != null && second.sequence() > first.sequence()) ? second : first;
     }

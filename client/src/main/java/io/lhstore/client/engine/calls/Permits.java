@@ -6,6 +6,7 @@ import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.waiting.Gates;
 import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.wire.Request;
@@ -143,7 +144,7 @@ public final class Permits {
                 return;
             }
             int rank = Math.max(CALM, rank(node));
-            free.removeIf(permit -> permit.until <= timers.now());
+            free.removeIf(permit -> permit.until <= timers.now() && !Plants.isOn("permits-never-expire"));
             for (Backlog oldest; !free.isEmpty() && (oldest = oldestUpTo(rank)) != null; ) {
                 Waiter next = oldest.waiters.element();
                 Peer busiest = next.ticket.busiest(next.keys, next.isNew);

@@ -1,6 +1,7 @@
 package io.lhstore.client.engine.calls;
 
 import io.lhstore.client.engine.waiting.Timers;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import io.lhstore.protocol.wire.Response;
 import java.util.Collection;
@@ -40,7 +41,9 @@ public final class Voided {
         used.addAll(open.get());
         pending.forEach(call -> used.add(call.request.getTimestamp()));
         used.remove(0L);
-        starts.addAll(used);
+        if (!Plants.isOn("generation-keeps-open-work")) {
+            starts.addAll(used);
+        }
         forgetting.wake();
     }
 

@@ -18,6 +18,7 @@ import io.lhstore.client.engine.calls.HostedCalls;
 import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.SweepStep;
@@ -410,7 +411,9 @@ public final class EngineCoordinator implements Coordinator {
             throw new IllegalStateException(failure);
         }
         if (cause instanceof CommitUnknownException) {
-            return refusal(Code.UNDECIDED, String.valueOf(cause.getCause()))
+            return refusal(
+                            Plants.isOn("shared-commit-unknown-as-abort") ? Code.CONFLICT : Code.UNDECIDED,
+                            String.valueOf(cause.getCause()))
                     .setReason(cause.reason().orElse(""));
         }
         Code code = otherwise;

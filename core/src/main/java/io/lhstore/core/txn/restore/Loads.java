@@ -12,6 +12,7 @@ import io.lhstore.core.txn.view.Batch;
 import io.lhstore.core.txn.view.Proposals;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.RefillCommits;
@@ -56,6 +57,14 @@ public final class Loads {
         RestoreStep step = bucket.availability().step();
         ClusterJob job = Restorations.running(context.layout.jobs());
         if (round < step.getRound() || (round == step.getRound() && step.getKind() != RestoreStep.Kind.CLOSED)) {
+            if (Plants.isOn("restore-takes-late-loads")) {
+                commit(
+                        call,
+                        RestorePlan.newBuilder()
+                                .setTimestamp(bucket.newest() + 1)
+                                .build());
+                return;
+            }
             call.reply(Code.INVALID, "the restore that these keys belong to has ended, or has started over");
         } else if (job == null
                 || job.getRound() != round

@@ -13,6 +13,7 @@ import io.lhstore.core.txn.view.Gate;
 import io.lhstore.core.txn.view.Lease;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -105,7 +106,7 @@ public final class Restoring {
         if (kind == Kind.OPENED && job.getRestore().hasStandby()) {
             step = step.toBuilder().setCopy(promotion(StandbyPlans.whole(job))).build();
         }
-        boolean spares = bucket.pending().shelf().isInUse();
+        boolean spares = bucket.pending().shelf().isInUse() && !Plants.isOn("restore-clears-the-shelf");
         cells.proposals.add(spares ? new BucketCommand.SparingStep(step) : new BucketCommand.Step(step), null);
         return true;
     }
@@ -141,12 +142,12 @@ public final class Restoring {
                 && (job.getRestore().hasStandby()
                         ? !job.getRestore().getStandby().getPromoting()
                                 || availability.step().getCopy().getWhole() != 0
-                        : bucket.doubt() < job.getRestore().getTimestamp());
+                        : bucket.doubt() < job.getRestore().getTimestamp() || Plants.isOn("restore-ignores-rebuild"));
     }
 
     /** The running one, unless a recovery has set the bucket back to before the end of a whole restore. */
     private @Nullable ClusterJob job() {
-        if (bucket.doubt() != 0) {
+        if (bucket.doubt() != 0 && !Plants.isOn("restore-forgotten-by-survivor")) {
             for (ClusterJob job : context.layout.jobs()) {
                 if (Restorations.hasOpenedWhole(job) && hasMissed(job)) {
                     return job;
@@ -174,7 +175,8 @@ public final class Restoring {
         }
         return switch (plan.getPhase()) {
             case CLOSING -> {
-                boolean mayClose = Restorations.isWhole(plan) || (availability.isClosed() && isWithin(plan));
+                boolean mayClose = Restorations.isWhole(plan)
+                        || ((availability.isClosed() || Plants.isOn("refill-after-opening")) && isWithin(plan));
                 yield waiting ? Kind.NONE : mayClose ? Kind.CLOSED : Kind.OCCUPIED;
             }
             case LOADING -> isIntactFor(job) ? Kind.NONE : Kind.SPOILED;
@@ -212,14 +214,14 @@ public final class Restoring {
     /** Null until no transaction is at work here, no earlier leader can answer, and it is known whether there is a key. */
     private @Nullable Kind close() {
         gate.shut();
-        if (!leasesOver) {
+        if (!leasesOver && !Plants.isOn("restore-ignores-leases")) {
             if (lease.floor() != 0) {
                 oracle.pass(tenure, lease.floor(), _ -> leasesOver = true);
             }
             return null;
         } else if (availability.isClosed()) {
             return Kind.CLOSED;
-        } else if (!searching && cells.isIdle()) {
+        } else if (!searching && (cells.isIdle() || Plants.isOn("restore-ignores-locks"))) {
             searching = true;
             search(Keys.startOf(bucket.range().first()));
         }
@@ -240,7 +242,7 @@ public final class Restoring {
                 tenure.whileLasting((Rows.Page page) -> {
                     ByteString resume = page.resume();
                     if (!page.versions().isEmpty()) {
-                        found = Kind.OCCUPIED;
+                        found = Plants.isOn("restore-ignores-keys") ? Kind.CLOSED : Kind.OCCUPIED;
                     } else if (resume == null) {
                         found = Kind.CLOSED;
                     } else {

@@ -3,6 +3,7 @@ package io.lhstore.core.txn.view;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.KeyText;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.wire.Command;
 import java.util.List;
@@ -111,7 +112,7 @@ public final class Cell {
      * read has left its mark by then, and the transaction commits above the {@link ReadMarks} of its keys.
      */
     public boolean blocks(long snapshot) {
-        return lock != null && lock.getStart() < snapshot && lockBatch.applied;
+        return lock != null && lock.getStart() < snapshot && lockBatch.applied && !Plants.isOn("read-ignores-locks");
     }
 
     public @Nullable Outcome versionBelow(long snapshot) {

@@ -10,6 +10,7 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Command;
@@ -83,7 +84,7 @@ public final class Cells {
         byKey = new CellTable(context.searches.sliceKeys());
         proposals = new Proposals(bucket, tenure, this::shareBytes, this::tidy);
         turns = new Turns(context, this);
-        inherited = bucket.newest();
+        inherited = Plants.isOn("new-leader-skips-conflicts") ? 0 : bucket.newest();
         fence = bucket.fence();
         silences.beginTenure(context.now());
     }
@@ -226,7 +227,8 @@ public final class Cells {
     public boolean rulesOut(long start) {
         // Only a recovery loses the record of a commit that has locks left: none was left when a restore closed the
         // buckets.
-        long remembersFrom = bucket.doubt();
+        long remembersFrom =
+                Plants.isOn("refill-strands-locks") ? bucket.availability().horizon() : bucket.doubt();
         boolean marked = context.layout.excused().concerns(start) && start < bucket.fence();
         return start >= remembersFrom && (start >= context.safePoint() || marked);
     }
@@ -236,7 +238,7 @@ public final class Cells {
      * version would be here, and the fence, which even a deposed leader knows to be in the log, stops any later lock.
      */
     public boolean rulesOutAbove(long start, long timestamp) {
-        return timestamp >= oldest()
+        return (timestamp >= oldest() || (timestamp != 0 && Plants.isOn("outcome-trusts-old-bound")))
                 && start < bucket.fence()
                 && start >= Math.max(bucket.doubt(), bucket.availability().readableFrom());
     }

@@ -5,6 +5,7 @@ import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.Request;
@@ -47,7 +48,7 @@ public final class Gate {
     /** If true, the call has been answered. */
     public boolean refuses(Call call) {
         boolean closed = shut
-                || availability.isClosed()
+                || (availability.isClosed() && !Plants.isOn("restore-serves-early"))
                 || isLeftEmpty()
                 || (isHalfRestored() && !call.request().getKey().equals(ReservedRows.RESTORE_MARK));
         if (!closed && availability.horizon() == 0) {

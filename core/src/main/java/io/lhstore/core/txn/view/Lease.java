@@ -8,6 +8,7 @@ import io.lhstore.core.runtime.Basics;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Timestamps;
 
 /**
@@ -47,7 +48,11 @@ public final class Lease {
         span = Timestamps.ofMillis(context.settings.get(Setting.LEASE_MILLIS));
         inheritedSpan = bucket.leaseSpan();
         proposedSpan = inheritedSpan;
-        oracle.fresh(tenure, this::setFloor);
+        if (Plants.isOn("lease-stale-floor")) {
+            setFloor(oracle.newest() + 1);
+        } else {
+            oracle.fresh(tenure, this::setFloor);
+        }
     }
 
     private void setFloor(long fresh) {
@@ -59,7 +64,7 @@ public final class Lease {
 
     /** No earlier tenure has answered or will answer a snapshot above this. 0 until it is known. */
     public long floor() {
-        return floor;
+        return Plants.isOn("read-mark-without-span") && floor != 0 ? floor - inheritedSpan : floor;
     }
 
     /** Whether a read at this snapshot may be answered with no round. If not, it must {@link #confirm}. */
@@ -76,9 +81,12 @@ public final class Lease {
         }
         if (snapshot > end) {
             oracle.refresh();
+            if (Plants.isOn("lease-from-client-timestamp")) {
+                confirm(() -> end = snapshot + span);
+            }
             return false;
         }
-        if (bucket.leaseSpan() < span) {
+        if (bucket.leaseSpan() < span && !Plants.isOn("lease-before-logged")) {
             return false;
         }
         context.count(Counter.LEASED_READS);
@@ -88,7 +96,7 @@ public final class Lease {
     /** The same for a read that is no reason to take or keep a lease. */
     public boolean coversInPassing(long snapshot) {
         long until = keptUntil;
-        boolean covered = isKept() && covers(snapshot);
+        boolean covered = isKept() ? covers(snapshot) : Plants.isOn("changes-without-round");
         keptUntil = until;
         return covered;
     }
@@ -106,7 +114,7 @@ public final class Lease {
     private Runnable renewal(Runnable action) {
         long issued = oracle.newest();
         return () -> {
-            end = Math.max(end, issued + span);
+            end = Math.max(end, (Plants.isOn("lease-from-late-timestamp") ? oracle.newest() : issued) + span);
             action.run();
         };
     }
@@ -120,13 +128,16 @@ public final class Lease {
         if (isKept()) {
             tenure.leases().renewed();
             tenure.confirmUnhurried(renewal(() -> {}));
+            if (Plants.isOn("lease-used-after-surrender")) {
+                surrender();
+            }
             oracle.refresh();
         }
     }
 
     /** Runs the action once any timestamp that is asked for will be above all the leases of earlier tenures. */
     public void afterEarlierLeases(Call call, Runnable action) {
-        if (areEarlierLeasesOver()) {
+        if (areEarlierLeasesOver() || Plants.isOn("lease-no-wait")) {
             action.run();
             return;
         }
@@ -147,7 +158,7 @@ public final class Lease {
 
     /** Spares the successor its wait. The tenure must end in this step, and only the log may tell of it. */
     public void surrender() {
-        if (proposedSpan != 0 && areEarlierLeasesOver()) {
+        if (proposedSpan != 0 && (areEarlierLeasesOver() || Plants.isOn("lease-surrendered-early"))) {
             propose(0);
         }
     }

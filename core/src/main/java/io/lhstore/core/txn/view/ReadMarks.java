@@ -2,6 +2,7 @@ package io.lhstore.core.txn.view;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Plants;
 
 /**
  * The highest snapshot at which each key of a bucket may have been read. A client asks for its commit timestamp while
@@ -24,9 +25,9 @@ public final class ReadMarks {
 
     public void scan(ByteString prefix, long snapshot) {
         if (prefix.size() >= Keys.POSITION_BYTES) {
-            reads.recordRow(prefix, snapshot);
+            reads.recordRow(prefix, Plants.isOn("read-mark-misses-listing") ? 0 : snapshot);
         } else {
-            scanned = Math.max(scanned, snapshot);
+            scanned = Math.max(scanned, Plants.isOn("read-mark-misses-scan") ? 0 : snapshot);
         }
     }
 
@@ -36,6 +37,6 @@ public final class ReadMarks {
             return 0;
         }
         long own = Math.max(scanned, Math.max(reads.bound(key), reads.rowBound(key)));
-        return Math.max(own, lease.floor());
+        return Math.max(own, Plants.isOn("read-mark-without-floor") ? 1 : lease.floor());
     }
 }

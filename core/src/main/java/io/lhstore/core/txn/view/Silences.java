@@ -1,5 +1,6 @@
 package io.lhstore.core.txn.view;
 
+import io.lhstore.protocol.Plants;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
@@ -22,6 +23,9 @@ public final class Silences {
     void beginTenure(long now) {
         tenureBegan = now;
         ledBeforeTenure = led;
+        if (Plants.isOn("tenure-renews-locks")) {
+            awaitedFrom.clear();
+        }
     }
 
     /** For an owner that this tenure has not heard: when its silence began, had the replica led without a break. */

@@ -10,6 +10,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
@@ -39,7 +40,7 @@ public final class Sweeping {
      * Any thread may use the test.
      */
     static Predicate<Version> hidden(Bucket bucket, Layout table) {
-        if (bucket.doubt() == 0) {
+        if (bucket.doubt() == 0 || Plants.isOn("recovery-shows-deleted-keys")) {
             return NONE_HIDDEN;
         }
         List<SweepPlan> deletions = RecoveryPlans.all(table.recovery())

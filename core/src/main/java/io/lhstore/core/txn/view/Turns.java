@@ -7,6 +7,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.wire.Request;
@@ -224,7 +225,8 @@ public final class Turns {
                 } else {
                     queue.holder = ticket;
                     queue.expiresAt = context.now() + turnMillis();
-                    granted.setTimestamp(next.grantMet == queue.grant ? 0 : queue.spare);
+                    granted.setTimestamp(
+                            next.grantMet == queue.grant && !Plants.isOn("spare-for-late-waiter") ? 0 : queue.spare);
                     queue.grant = context.random.nextLong() | 1;
                     granted.setGrant(queue.grant);
                 }
