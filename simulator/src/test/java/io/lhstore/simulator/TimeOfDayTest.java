@@ -163,24 +163,6 @@ class TimeOfDayTest extends Script {
         assertThatThrownBy(() -> times.at(disputed)).hasMessageContaining("wrong clock");
     }
 
-    /** A key's age counts from its commit's timestamp. */
-    @KnownIssue("the time from which the key ages")
-    void aFastClockOfTwoDoesNotDelayExpiry() {
-        Host down = followers(Groups.ORACLE).getFirst();
-        Host fast = followers(Groups.ORACLE).getLast();
-        down.crash();
-        seconds(2);
-        fast.clock().shiftWall(HOUR);
-        seconds(2);
-        long commit = await(write(someone, "value", "k/"));
-        fast.clock().correctWall();
-        down.start();
-
-        assertThat(Timestamps.millis(commit))
-                .as("the time from which the key ages")
-                .isLessThan(trueMillis() + 10_000);
-    }
-
     @Test
     void noLeaseGoesByTheTimeIfTwoStartWithDifferentClocks() {
         Host down = followers(Groups.ORACLE).getFirst();

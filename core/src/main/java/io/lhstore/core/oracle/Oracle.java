@@ -39,6 +39,10 @@ public final class Oracle implements Machine {
         return ceiling.getMarksList();
     }
 
+    List<Ceiling.Mark> ages() {
+        return ceiling.getAgesList();
+    }
+
     List<Ceiling.Offer> offers() {
         return ceiling.getOffersList();
     }

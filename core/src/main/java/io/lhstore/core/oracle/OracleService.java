@@ -37,6 +37,7 @@ public final class OracleService implements Service {
     private final Retention retention;
     private final SteadyClock steady;
     private final Timeline timeline;
+    private final Ages ages;
 
     /** Until then it may wait to hear other clocks, so that it does not begin by a wrong one. */
     private final long comparedBy;
@@ -76,6 +77,7 @@ public final class OracleService implements Service {
         }
         steady = new SteadyClock(context.now());
         timeline = new Timeline(oracle.marks());
+        ages = new Ages(oracle.ages(), context.clock, context.layout);
         boolean alone = context.layout.replicas(Groups.ORACLE).size() <= 1;
         comparedBy = context.now() + (alone ? 0 : 3 * context.settings.get(Setting.HEARTBEAT_MILLIS));
         retention = new Retention(context, oracle, skips, timeline, steady);
@@ -148,6 +150,7 @@ public final class OracleService implements Service {
         tickedAt = context.now();
         compareWithTime();
         noteTime();
+        ages.tick(next);
         retention.tick();
         waiting.removeIf(Call::isAnswered);
         issue();
@@ -212,6 +215,7 @@ public final class OracleService implements Service {
                     .setShownVersion(shown == oracle.shown() ? oracle.shownVersion() : context.layout.version())
                     .addAllSkips(skips.above(context.layout.safePoint(), next, lead))
                     .addAllMarks(timeline.from(context.layout.deletionsFrom()))
+                    .addAllAges(ages.marks())
                     .addAllOffers(retention.offers(next));
             if (margin > 0) {
                 // A successor takes only the usual lead for unused.
@@ -248,7 +252,9 @@ public final class OracleService implements Service {
     }
 
     private Response.Builder tell(Request.TellTime asked) {
-        if (asked.hasTimestamp()) {
+        if (asked.getSurely()) {
+            return Response.newBuilder().setTimestamp(ages.olderThan(asked.getAgoMillis()));
+        } else if (asked.hasTimestamp()) {
             // Without a time the caller takes the timestamp's, which follows the later clock and so is never too early.
             Ceiling.Mark mark = timeline.of(asked.getTimestamp());
             return Response.newBuilder()

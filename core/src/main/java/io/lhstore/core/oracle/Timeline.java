@@ -19,6 +19,9 @@ final class Timeline {
     private static final int PRECISION_MILLIS = 10;
     private static final double MILLI = (double) Timestamps.ofMillis(1);
 
+    private final int most;
+    private final int precisionMillis;
+
     /** Timestamps rise from each to the next. The last is the present, and moves on while its line fits all since. */
     private final List<Mark> marks;
 
@@ -33,6 +36,12 @@ final class Timeline {
     private long lastDispute;
 
     Timeline(List<Mark> inherited) {
+        this(inherited, MOST, PRECISION_MILLIS);
+    }
+
+    Timeline(List<Mark> inherited, int most, int precisionMillis) {
+        this.most = most;
+        this.precisionMillis = precisionMillis;
         marks = new ArrayList<>(inherited);
         lastDispute = !marks.isEmpty() && isDisputed(present()) ? present().getDoubtMillis() : 0;
     }
@@ -97,11 +106,11 @@ final class Timeline {
             steepest = Double.POSITIVE_INFINITY;
         }
         if (!marks.isEmpty()) {
-            flattest = Math.max(flattest, slope(present(), mark, -PRECISION_MILLIS));
-            steepest = Math.min(steepest, slope(present(), mark, PRECISION_MILLIS));
+            flattest = Math.max(flattest, slope(present(), mark, -precisionMillis));
+            steepest = Math.min(steepest, slope(present(), mark, precisionMillis));
         }
         marks.add(mark);
-        if (marks.size() > MOST) {
+        if (marks.size() > most) {
             thin();
         }
     }
@@ -112,7 +121,7 @@ final class Timeline {
 
     /** Leaves out the mark of the older half that says least. */
     private void thin() {
-        int spare = IntStream.range(1, MOST / 2)
+        int spare = IntStream.range(1, most / 2)
                 .boxed()
                 .min(Comparator.comparingLong(this::doubtWithout))
                 .orElseThrow();
@@ -170,6 +179,20 @@ final class Timeline {
                 .mapToLong(mark -> Math.abs(mark.getMillis() - millis))
                 .reduce(found.getDoubtMillis(), Math::max);
         return found.toBuilder().setDoubtMillis(doubt).build();
+    }
+
+    /** A timestamp that had been reached by then, however far its line is off, or 0. Only if the times never go back. */
+    long reachedBy(long millis) {
+        for (int index = marks.size() - 1; index > 0; index--) {
+            Mark end = marks.get(index);
+            long sure = millis - end.getDoubtMillis() - precisionMillis;
+            if (sure >= end.getMillis()) {
+                return end.getTimestamp();
+            } else if (sure >= marks.get(index - 1).getMillis()) {
+                return after(index - 1, sure).getTimestamp();
+            }
+        }
+        return 0;
     }
 
     /** That time on the line which begins at that mark. */

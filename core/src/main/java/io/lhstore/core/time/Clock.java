@@ -56,6 +56,7 @@ public final class Clock {
     private long accompaniedUntil;
     private boolean agreed;
     private boolean knowsOtherMachines;
+    private boolean hearsOtherMachines;
     private long spread;
     private long resumedAt;
 
@@ -147,6 +148,11 @@ public final class Clock {
         return agreed;
     }
 
+    /** Whether another machine's clock had a say in {@link #median} and {@link #latest}. */
+    public boolean hearsOtherMachines() {
+        return hearsOtherMachines;
+    }
+
     /** By how much the clocks differ, if nothing says which is right. Otherwise 0. */
     public long dispute() {
         return agreed ? 0 : spread;
@@ -174,6 +180,8 @@ public final class Clock {
         witnessed = others.isEmpty()
                 ? 0
                 : others.stream().mapToLong(Reading::millis).reduce(wall, Math::min);
+        hearsOtherMachines =
+                others.stream().anyMatch(other -> !other.machine.equals(ownMachine) && believed(other.millis) > 0);
         if (!knowsOtherMachines && others.stream().anyMatch(other -> !other.machine.equals(ownMachine))) {
             // Processes that read one clock have only agreed with themselves.
             knowsOtherMachines = true;

@@ -109,6 +109,9 @@ public final class Validation {
 
     static @Nullable String tellTime(RequestOrBuilder request) {
         Request.TellTime asked = request.getTellTime();
+        if (asked.getSurely()) {
+            return asked.getAgoMillis() > 0 ? null : "not an age";
+        }
         return asked.getAt() > 0 || asked.getAgoMillis() > 0 || Timestamps.isValid(asked.getTimestamp())
                 ? null
                 : "not a time after 1970, an age or a timestamp";

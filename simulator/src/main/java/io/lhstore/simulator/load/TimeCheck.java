@@ -6,6 +6,7 @@ import io.lhstore.checker.History;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.core.oracle.Ages;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Request.TellTime;
 import io.lhstore.protocol.wire.Response;
@@ -64,7 +65,24 @@ public final class TimeCheck {
                         })
                 .thenCompose(_ -> dice.nextBoolean()
                         ? checkTimeOf(dice.pick(issued))
-                        : checkSnapshotAt(dice.nextLong(issued.getFirst().from, asked + 1)));
+                        : checkSnapshotAt(dice.nextLong(issued.getFirst().from, asked + 1)))
+                .thenCompose(_ -> checkOlderThan(dice.scaled(1, 20_000)));
+    }
+
+    private CompletableFuture<Void> checkOlderThan(long millis) {
+        if (cluster.layout.featureLevel() < Ages.FEATURE_LEVEL) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return tell(TellTime.newBuilder().setAgoMillis(millis).setSurely(true), answer -> {
+            for (Issued one : issued) {
+                if (one.timestamp < answer.getTimestamp()) {
+                    world.count("sure ages checked", 1);
+                    Violation.unless(
+                            Clock.trueMillis(world) - one.from >= millis,
+                            () -> one + " is said to be " + millis + " ms old");
+                }
+            }
+        });
     }
 
     private CompletableFuture<Void> checkTimeOf(Issued one) {

@@ -1,6 +1,7 @@
 package io.lhstore.core.control.jobs;
 
 import io.lhstore.core.control.retention.Horizons;
+import io.lhstore.core.oracle.Ages;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
@@ -70,6 +71,9 @@ public final class SweepPasses implements JobKind {
 
         /** The oracle's answer, until the next review. */
         long timestamp;
+
+        /** For a rule: the oracle has said that all timestamps below this are old enough. */
+        long aged;
 
         /** Whether it has found the pass whole, and then the first version of the table to say so. */
         boolean ended;
@@ -226,10 +230,11 @@ public final class SweepPasses implements JobKind {
         if (job.getState() != State.RUNNING) {
             watches.remove(job.getRound());
         } else if (plan.getStage() == Stage.STOPPING) {
-            askForTimestamp(watch, STOPPING_POLL_MILLIS, ask);
+            askForTimestamp(watch, 0, STOPPING_POLL_MILLIS, ask);
         } else if (!RecoveryPlans.isRunning(layout.recovery())) {
             askForTimestamp(
                     watch,
+                    layout.featureLevel() >= Ages.FEATURE_LEVEL ? plan.getTask().getAfterMillis() : 0,
                     watch.tally.isWhole() && !watch.ended && job.getSweep().getStage() == Stage.SWEEPING
                             ? 0
                             : RENEWAL_MILLIS,
@@ -255,7 +260,7 @@ public final class SweepPasses implements JobKind {
         SweepTask task = job.getSweep().getTask();
         long ordered = SweepPlans.countsFromOrder(task) ? job.getSweep().getWrittenBefore() : 0;
         long timestamp = ordered == 0 ? fresh : Math.min(ordered, fresh);
-        long writtenBefore = task.getAction() == Action.EXPIRE ? expiredBefore(task, timestamp) : timestamp;
+        long writtenBefore = task.getAction() == Action.EXPIRE ? expiredBefore(task, watch, timestamp) : timestamp;
         if (writtenBefore == 0) {
             return;
         } else if (task.getAction() == Action.REWIND && task.getTo() > timestamp) {
@@ -284,12 +289,12 @@ public final class SweepPasses implements JobKind {
         watch.tally = new SweepTally(job);
     }
 
-    /** 0 while the time of day is unknown. */
-    private long expiredBefore(SweepTask rule, long timestamp) {
+    /** 0 while the time of day is unknown. A key is old by its timestamp's time or, if that was ahead, by the oracle's count. */
+    private long expiredBefore(SweepTask rule, Watch watch, long timestamp) {
         long wall = wallMillis.getAsLong();
         // Timestamps may be far ahead of the time, and that must not make every key old.
         long millis = Math.min(Timestamps.millis(timestamp), wall) - rule.getAfterMillis();
-        return wall == 0 ? 0 : Timestamps.ofMillis(Math.max(1, millis));
+        return wall == 0 ? 0 : Math.max(watch.aged, Timestamps.ofMillis(Math.max(1, millis)));
     }
 
     /** Progress goes into the table only with a renewal, since every client fetches each change of that. */
@@ -323,7 +328,7 @@ public final class SweepPasses implements JobKind {
             tally.record(job);
             plan.setLease(Math.max(plan.getLease(), fresh + lease()));
             long due = Math.max(plan.getTimestamp(), plan.getLapTimestamp()) + period(job.getSweep());
-            long expired = rule && fresh >= due ? expiredBefore(plan.getTask(), fresh) : 0;
+            long expired = rule && fresh >= due ? expiredBefore(plan.getTask(), watch, fresh) : 0;
             if (expired != 0) {
                 plan.setLapTimestamp(fresh).setLapWrittenBefore(expired);
             }
@@ -396,7 +401,8 @@ public final class SweepPasses implements JobKind {
                         && !job.getFailure().isEmpty());
     }
 
-    private void askForTimestamp(Watch watch, int everyMillis, Consumer<Question> ask) {
+    /** @param ageMillis if above 0, it first asks which timestamps are older than that */
+    private void askForTimestamp(Watch watch, long ageMillis, int everyMillis, Consumer<Question> ask) {
         if (watch.asking || clock.getAsLong() < watch.askedAt + everyMillis) {
             return;
         }
@@ -406,9 +412,23 @@ public final class SweepPasses implements JobKind {
         Request one = Request.newBuilder()
                 .setTimestamps(Request.Timestamps.newBuilder().setCount(1))
                 .build();
-        ask.accept(new Question(one, answer -> {
+        Question now = new Question(one, answer -> {
             watch.asking = false;
-            watch.timestamp = answer.getCode() == Response.Code.OK ? answer.getTimestamp() : 0;
+            watch.timestamp = timestampOf(answer);
+        });
+        if (ageMillis <= 0) {
+            ask.accept(now);
+            return;
+        }
+        Request.Builder older = Request.newBuilder();
+        older.getTellTimeBuilder().setAgoMillis(ageMillis).setSurely(true);
+        ask.accept(new Question(older.build(), answer -> {
+            watch.aged = Math.max(watch.aged, timestampOf(answer));
+            ask.accept(now);
         }));
+    }
+
+    private static long timestampOf(Response.Builder answer) {
+        return answer.getCode() == Response.Code.OK ? answer.getTimestamp() : 0;
     }
 }
