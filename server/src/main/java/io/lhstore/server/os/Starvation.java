@@ -37,6 +37,11 @@ final class Starvation {
     private final Map<Integer, Double> owedMillis = new HashMap<>();
     private int calmLooks = CALM_LOOKS;
 
+    /** It then threatens for as long as after a true shortage. */
+    void presume() {
+        calmLooks = 0;
+    }
+
     boolean threatens(List<Look> looks) {
         double dueMillis = LOOK_MILLIS * (calmLooks < CALM_LOOKS ? AMPLE_SHARE : LEAST_SHARE);
         calmLooks = Math.min(calmLooks + 1, CALM_LOOKS);

@@ -7,13 +7,10 @@ import io.lhstore.storage.os.Disk;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.SymbolLookup;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -26,11 +23,6 @@ import org.rocksdb.DBOptions;
 final class FailedJobs {
     /** RocksDB's {@code BackgroundErrorReason}. */
     private static final int COMPACTION = 1;
-
-    /** A listener has a state, a destructor, and ten functions, of which the eighth gets errors. */
-    private static final int LISTENER_PARTS = 12;
-
-    private static final int ON_ERROR_AT = 9;
 
     /** Among the functions of a {@code JavaVM}. */
     private static final int DETACH_AT = 5;
@@ -47,13 +39,14 @@ final class FailedJobs {
     void listenTo(DBOptions options, Arena arena) {
         try {
             MethodHandle onError = MethodHandles.lookup().bind(this, "onError", ON_ERROR.toMethodType());
-            addListener(options, MemorySegment.NULL, Linker.nativeLinker().upcallStub(onError, ON_ERROR, arena));
+            NativeListener.BACKGROUND_ERROR.add(
+                    options, Linker.nativeLinker().upcallStub(onError, ON_ERROR, arena), MemorySegment.NULL);
             // That call leaves RocksDB's thread attached to the JVM. At an exit, RocksDB waits for its threads to end,
-            // and
-            // this one would wait for a JVM that has stopped. So a second listener is JNI's own DetachCurrentThread.
+            // and this one would wait for a JVM that has stopped. So a second listener is JNI's own
+            // DetachCurrentThread.
             MemorySegment jvm = jvm(arena).reinterpret(ADDRESS.byteSize());
             MemorySegment functions = jvm.get(ADDRESS, 0).reinterpret((DETACH_AT + 1) * ADDRESS.byteSize());
-            addListener(options, jvm, functions.getAtIndex(ADDRESS, DETACH_AT));
+            NativeListener.BACKGROUND_ERROR.add(options, functions.getAtIndex(ADDRESS, DETACH_AT), jvm);
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call RocksDB", e);
         }
@@ -68,22 +61,6 @@ final class FailedJobs {
                         FunctionDescriptor.ofVoid(ADDRESS, JAVA_INT, ADDRESS))
                 .invokeExact(jvm, 1, MemorySegment.NULL);
         return jvm.get(ADDRESS, 0);
-    }
-
-    /** The state is the function's first argument. */
-    private static void addListener(DBOptions options, MemorySegment state, MemorySegment onError) throws Throwable {
-        // No function may be left out. This one ignores its arguments, and does nothing.
-        MemorySegment nothing = Linker.nativeLinker().defaultLookup().findOrThrow("getpid");
-        List<MemorySegment> parts = new ArrayList<>(Collections.nCopies(LISTENER_PARTS, nothing));
-        parts.set(0, state);
-        parts.set(ON_ERROR_AT, onError);
-        FunctionDescriptor create = FunctionDescriptor.of(
-                ADDRESS, Collections.nCopies(LISTENER_PARTS, ADDRESS).toArray(MemoryLayout[]::new));
-        MemorySegment listener = (MemorySegment)
-                NativeLibrary.function("rocksdb_eventlistener_create", create).invokeWithArguments(parts);
-        // The C interface's options begin with those that the Java object holds.
-        NativeLibrary.function("rocksdb_options_add_eventlistener", FunctionDescriptor.ofVoid(ADDRESS, ADDRESS))
-                .invokeExact(MemorySegment.ofAddress(options.getNativeHandle()), listener);
     }
 
     @SuppressWarnings({"UnusedMethod", "UnusedVariable"}) // RocksDB calls it.

@@ -19,9 +19,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.AbstractEventListener;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.CompactionJobInfo;
 import org.rocksdb.CompactionOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.RocksDB;
@@ -35,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * anything is deleted because of it: the log after a flush, or the old tables after a compaction. It may have one that
  * the manifest had not synced yet, which a crash might have kept just as well.
  */
-final class ManifestCopy extends AbstractEventListener {
+final class ManifestCopy implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ManifestCopy.class);
     private static final String PREFIX = "COPY-";
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
@@ -52,13 +50,8 @@ final class ManifestCopy extends AbstractEventListener {
     private @Nullable FileChannel manifest;
 
     ManifestCopy(Path folder) {
-        super(EnabledEventCallback.ON_COMPACTION_COMPLETED);
-        this.folder = folder;
-    }
 
-    @Override
-    public void onCompactionCompleted(RocksDB rocks, CompactionJobInfo compaction) {
-        catchUp();
+        this.folder = folder;
     }
 
     /** RocksDB tells no listener of such a compaction. An iterator keeps the old tables until the copy has its record. */
@@ -105,7 +98,6 @@ final class ManifestCopy extends AbstractEventListener {
     @Override
     public void close() {
         release();
-        super.close();
     }
 
     private synchronized void release() {
