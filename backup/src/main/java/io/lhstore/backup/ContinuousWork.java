@@ -20,6 +20,7 @@ import io.lhstore.protocol.wire.PointsProgress;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -57,10 +58,17 @@ final class ContinuousWork implements Carrier.Work {
     public void run(ClusterJob job, Tally tally) throws IOException {
         ContinuousPlan plan = job.getContinuous();
         tally.use(plan.getUrl());
-        PointArchive archive = new PointArchive(Archive.at(plan.getUrl()));
+        Archive place = Archive.at(plan.getUrl());
+        PointArchive archive = new PointArchive(place);
         PointTaker points = new PointTaker(store, archive, crew, job, tally);
         Pruner pruner = new Pruner(archive, System::nanoTime, marksSeen);
-        Chore pruning = new Chore("dropping old points", _ -> show(pruner.prune(plan.getKeepMillis(), nowMillis)));
+        Chore pruning = new Chore("dropping old points", _ -> {
+            show(pruner.prune(plan.getKeepMillis(), nowMillis));
+            Optional<String> kept = place.keepsDeleted();
+            if (kept.isPresent()) {
+                throw new IOException(kept.get());
+            }
+        });
         taker = points;
         chores = List.of(
                 pruning,

@@ -18,9 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -32,6 +34,7 @@ import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 
 /** Against SeaweedFS on loopback. It is skipped unless {@code weed} is on the path, where {@code .ci/run} puts it. */
 @Timeout(300)
@@ -76,12 +79,7 @@ class S3BackupTest {
             command.add("-" + part + ".port.grpc=" + port++);
         }
         start(new ProcessBuilder(command).directory(folder.toFile()), "weed.log");
-        try (S3Client s3 = S3Client.builder()
-                .endpointOverride(URI.create(endpoint))
-                .forcePathStyle(true)
-                .region(Region.US_EAST_1)
-                .credentialsProvider(() -> AwsBasicCredentials.create(KEY, SECRET))
-                .build()) {
+        try (S3Client s3 = client()) {
             await().atMost(Duration.ofMinutes(2))
                     .ignoreExceptions()
                     .until(() -> s3.createBucket(bucket -> bucket.bucket("backups")) != null);
@@ -91,6 +89,15 @@ class S3BackupTest {
                                     put -> put.bucket("backups").key("of/monday2/other"), RequestBody.fromString("x"))
                             != null);
         }
+    }
+
+    private S3Client client() {
+        return S3Client.builder()
+                .endpointOverride(URI.create(endpoint))
+                .forcePathStyle(true)
+                .region(Region.US_EAST_1)
+                .credentialsProvider(() -> AwsBasicCredentials.create(KEY, SECRET))
+                .build();
     }
 
     @AfterEach
@@ -157,6 +164,35 @@ class S3BackupTest {
                         .isEqualTo(500);
                 assertThat(end.warnings()).singleElement().asString().contains(bad, "403");
             }
+        }
+    }
+
+    @Test
+    void droppedPointsFreeTheirRoomInABucketWithVersions() throws IOException {
+        try (Store store = node(SECRET);
+                S3Client s3 = client()) {
+            s3.putBucketVersioning(
+                    put -> put.bucket("backups").versioningConfiguration(versioning -> versioning.status("Enabled")));
+            BackupTest.fill(store, 1);
+            store.admin().continuousBackup().start("s3://backups/live", Duration.ofSeconds(1), Duration.ofSeconds(1));
+            Set<String> seen = new HashSet<>();
+            await().atMost(Duration.ofMinutes(2)).untilAsserted(() -> {
+                List<String> stored =
+                        s3
+                                .listObjectVersionsPaginator(
+                                        list -> list.bucket("backups").prefix("live/"))
+                                .versions()
+                                .stream()
+                                .map(ObjectVersion::key)
+                                .toList();
+                seen.addAll(stored);
+                assertThat(seen.stream().filter(key -> !stored.contains(key)))
+                        .anyMatch(key -> key.endsWith(".keys"))
+                        .anyMatch(key -> key.endsWith(".json.gz"));
+            });
+            store.admin().continuousBackup().stop();
+            assertThat(store.admin().backups().check("s3://backups/live").keys())
+                    .isPositive();
         }
     }
 

@@ -3,6 +3,7 @@ package io.lhstore.backup.archive;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.Set;
 
 /** The flat set of files at a backup's URL. What the user must mend is an {@link IllegalArgumentException}. */
@@ -44,6 +45,11 @@ public interface Archive {
 
     /** Removes a place that has only files, with them all. It need not exist. */
     void erase() throws IOException;
+
+    /** Why the files that were deleted through this or its children still take their room, if they do. */
+    default Optional<String> keepsDeleted() {
+        return Optional.empty();
+    }
 
     /** Removes what writers left that died, and makes the place itself durable. */
     default void finish() throws IOException {}

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
@@ -21,6 +22,7 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.DeleteObjectResponse;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
@@ -37,18 +39,24 @@ final class S3Archive implements Archive {
     private final String bucket;
     private final String prefix;
     private final LongToIntFunction pieceBytes;
+    private final S3Versions versions;
 
     S3Archive(String url, S3Connection connection) {
         this(url, connection, S3Archive::pieceBytes);
     }
 
     S3Archive(String url, S3Connection connection, LongToIntFunction pieceBytes) {
+        this(url, connection, pieceBytes, null);
+    }
+
+    private S3Archive(String url, S3Connection connection, LongToIntFunction pieceBytes, @Nullable S3Versions shared) {
         this.pieceBytes = pieceBytes;
         this.connection = connection;
         this.url = url;
         String[] parts = (url + "/").substring("s3://".length()).split("/+", 2);
         bucket = parts[0];
         prefix = parts[1].replaceFirst("/+$", "/");
+        versions = shared == null ? new S3Versions(connection, url, bucket, prefix) : shared;
     }
 
     /** A file may have 10,000 pieces, so they grow with the file. */
@@ -109,7 +117,7 @@ final class S3Archive implements Archive {
 
     @Override
     public Archive child(String name) {
-        return new S3Archive(url() + "/" + name, connection, pieceBytes);
+        return new S3Archive(url() + "/" + name, connection, pieceBytes, versions);
     }
 
     /** Its ballots go first, since no listing would lead to them afterwards. */
@@ -117,11 +125,28 @@ final class S3Archive implements Archive {
     public void delete(String name) throws IOException {
         deleteAll(list(name + ".").stream().filter(Ballots::isBallot).toList());
         deleteAll(List.of(name));
+        if (versions.hides()) {
+            String key = prefix + name;
+            versions.remove(
+                    key,
+                    found -> found.equals(key)
+                            || (found.startsWith(key + ".") && Ballots.isBallot(found.substring(prefix.length()))));
+        }
     }
 
     @Override
     public void erase() throws IOException {
-        deleteAll(list(""));
+        // Of a place whose files an earlier try has all hidden, only a deletion's answer tells.
+        Set<String> names = list("");
+        deleteAll(names.isEmpty() ? Set.of("probe") : names);
+        if (versions.hides()) {
+            versions.remove(prefix, _ -> true);
+        }
+    }
+
+    @Override
+    public Optional<String> keepsDeleted() {
+        return versions.refusal();
     }
 
     /** One request for each, since servers differ in the checksum that they want of a request for many. */
@@ -137,7 +162,11 @@ final class S3Archive implements Archive {
 
     private String deleted(String name) {
         try {
-            ask(s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+            DeleteObjectResponse answer =
+                    ask(s3 -> s3.deleteObject(delete -> delete.bucket(bucket).key(prefix + name)));
+            if (Boolean.TRUE.equals(answer.deleteMarker())) {
+                versions.noteHidden();
+            }
             return name;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -32,6 +32,7 @@ final class FakeS3 implements AutoCloseable {
     volatile boolean heedsConditions = true;
     volatile boolean listsNewFiles = true;
     volatile String key = "key";
+    volatile String lifecycleRules = "";
 
     /** Runs before each request takes effect. */
     volatile Runnable beforeRequest = () -> {};
@@ -81,6 +82,14 @@ final class FakeS3 implements AutoCloseable {
             error(x, 503, "SlowDown");
         } else if (x.getRequestMethod().equals("PUT")) {
             put(x, name, query, body);
+        } else if (query.startsWith("versions")) {
+            error(x, 403, "AccessDenied");
+        } else if (query.startsWith("lifecycle")) {
+            send(x, 200, "<LifecycleConfiguration>" + lifecycleRules + "</LifecycleConfiguration>");
+        } else if (x.getRequestMethod().equals("DELETE") && query.isEmpty()) {
+            objects.remove(name);
+            x.getResponseHeaders().add("x-amz-delete-marker", "true");
+            send(x, 204, "");
         } else if (query.startsWith("uploads")) {
             send(x, 200, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>");
         } else if (query.startsWith("uploadId")) {

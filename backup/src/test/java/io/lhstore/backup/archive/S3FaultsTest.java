@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.profiles.internal.ProfileFileReader;
@@ -161,6 +162,24 @@ class S3FaultsTest {
     private Path writeKeys(String name) throws IOException {
         return Files.writeString(
                 folder.resolve(name), "[default]\naws_access_key_id=" + server.key + "\naws_secret_access_key=s\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', Enabled, false", "mon, Enabled, false", "tuesday, Enabled, true", "'', Disabled, true"})
+    void versionsThatMayNotBeDeletedAreReportedUnlessARuleExpiresThem(String prefix, String status, boolean reported)
+            throws IOException {
+        Archive archive = archive();
+        Archive link = archive.child("link");
+        assertThat(archive.keepsDeleted()).isEmpty();
+        link.write("file", out -> out.write(1));
+        link.erase();
+        assertThat(archive.keepsDeleted()).get().asString().contains("no space is freed", "s3:DeleteObjectVersion");
+
+        server.lifecycleRules = """
+        <Rule><Status>%s</Status><Filter><Prefix>%s</Prefix></Filter>
+        <NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays></NoncurrentVersionExpiration></Rule>""".formatted(status, prefix);
+        link.erase();
+        assertThat(archive.keepsDeleted().isPresent()).isEqualTo(reported);
     }
 
     private Archive archive() throws IOException {
