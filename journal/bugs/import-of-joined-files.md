@@ -14,4 +14,5 @@ The JDK decodes base64, after line breaks are taken out and `-_` become `+/`.
 
 **Cost.** One more pass over the characters. Spaces in base64, and padding in its middle, were read and are now a bad line. A space may be a `+` that was lost in a URL, and without padding nothing else would show that.
 
-**Not covered.** Unpadded base64 that was cut short reads as a shorter value, in three cases of four.
+**Since 0.7.0** padding is demanded again. Unpadded base64 that was cut short read as a shorter value, and no check of its bits could show that. Now only a cut after a whole group of four passes, and that is the valid base64 of the shorter value.
+Those whose tools leave the padding out get an error that says so. `JsonLinesTest.aBadLineIsNamedByItsNumber` has the case.

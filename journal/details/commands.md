@@ -60,7 +60,7 @@ back and the exit code is 2. A conflict is exit code 3: `txn` does not rerun a t
 To save a whole cluster, use [`backup`](../../docs/backup.md) and [`restore`](../../docs/restore.md). [`export --from-backup`](../../docs/continuous-backup.md#undo-a-mistake) reads a backup with no cluster.
 
 The file is UTF-8, with one object a line. Every field is a string, and `column` is optional. `rowBase64`, `columnBase64` and `valueBase64` carry bytes that are not text, and may be URL-safe,
-unpadded or have escaped line breaks. Unknown fields are errors. CRLF, blank lines and byte-order marks are ignored, so files can be joined. Text is stored without Unicode normalization.
+or have escaped line breaks. Unknown fields are errors. CRLF, blank lines and byte-order marks are ignored, so files can be joined. Text is stored without Unicode normalization.
 
 An import is many transactions, which observers and feeds see like any others. It overwrites existing keys, and of two lines for one key, the later wins. If a node fails, or a bucket splits or moves, a line may be written twice. At a bad line it exits 2, having imported exactly the lines before it.
 It also takes what [`changes`](../../docs/changes.md) prints: it deletes the keys with `"deleted":true`, and commits all that it has at each `complete` line.

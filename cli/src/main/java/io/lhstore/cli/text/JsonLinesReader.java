@@ -190,7 +190,7 @@ public final class JsonLinesReader implements Closeable {
         }
     }
 
-    /** Either alphabet, padded or not, in any lines. A space may be a lost "+", so it is not skipped. */
+    /** Either alphabet, in any lines. A space may be a lost "+", so it is not skipped. */
     private byte[] readBase64(String name) throws IOException {
         String text = json.getText()
                 .replace("\n", "")
@@ -204,9 +204,10 @@ public final class JsonLinesReader implements Closeable {
             throw new BadInputException("\"" + name + "\" is not base64, which has only letters, digits and + / or - _,"
                     + " and = only to fill its last group of four");
         }
-        // The decoder ignores left-over bits, which no encoder sets.
-        if (text.length() % 4 != 0 && !Base64.getEncoder().encodeToString(bytes).startsWith(text)) {
-            throw new BadInputException("\"" + name + "\" is cut short: its base64 ends in the middle of a byte");
+        // The decoder does without padding, so a value that was cut off would read as a shorter one.
+        if (text.length() % 4 != 0) {
+            throw new BadInputException(
+                    "\"" + name + "\" is cut short, or lacks the = that fills its last group of four");
         }
         return bytes;
     }

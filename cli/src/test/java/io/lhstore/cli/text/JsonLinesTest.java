@@ -65,7 +65,7 @@ class JsonLinesTest {
             for (Base64.Encoder encoder :
                     List.of(Base64.getEncoder(), Base64.getUrlEncoder(), Base64.getMimeEncoder())) {
                 String padded = encoder.encodeToString(bytes);
-                for (String text : List.of(padded, padded.replace("=", ""), padded.replaceAll(".{7}", "$0\n"))) {
+                for (String text : List.of(padded, padded.replaceAll(".{7}", "$0\n"))) {
                     String line = "{\"row\":\"a\",\"valueBase64\":\"%s\"}"
                             .formatted(text.replace("\r", "\\r").replace("\n", "\\n"));
                     assertThat(read(line.getBytes(UTF_8)).getFirst().value()).isEqualTo(bytes);
@@ -95,6 +95,7 @@ class JsonLinesTest {
             {"row":"a","valueBase64":"?"}                | "valueBase64" is not base64
             {"row":"a","valueBase64":"YW Jj"}            | "valueBase64" is not base64
             {"row":"a","valueBase64":"MTIzNDU2Nz"}       | "valueBase64" is cut short
+            {"row":"a","valueBase64":"MTIzNDU2Nw"}       | "valueBase64" is cut short
             {"row":"a","valueBase64":"YWJjZ"}            | "valueBase64" is not base64
             {"row":"a","valueBase64":"YQ==YQ=="}         | "valueBase64" is not base64
             {"row":"a","value":"\\ud800"}                | surrogate
