@@ -49,10 +49,13 @@ import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.util.IPAddress;
 
-/** Makes a cluster's TLS files: the folders {@code authority}, {@code node}, {@code admin} and {@code client}. */
+/** Makes a cluster's TLS files: the folders {@code authority}, {@code node}, {@code admin}, {@code client} and {@code monitor}. */
 public final class Certificates {
     /** The client's identity in the form that browsers import. Its password is empty. */
     static final String BROWSER_FILE = "browser.p12";
+
+    /** For Prometheus and health checks. It reaches no row. */
+    private static final Rights MONITOR = new Rights("monitor", List.of(), List.of());
 
     private static final String AUTHORITY_KEY_FILE = "ca.key";
     private static final Duration AUTHORITY_VALIDITY = Duration.ofDays(30 * 365);
@@ -79,12 +82,13 @@ public final class Certificates {
         List<Role> missing = Stream.of(Role.values())
                 .filter(role -> !Files.exists(folder.resolve(role.toString())))
                 .toList();
-        if (missing.isEmpty()) {
+        Path monitor = folder.resolve(MONITOR.name());
+        if (missing.isEmpty() && Files.exists(monitor)) {
             throw new IllegalArgumentException(
                     folder + " has its certificates already: to renew one, move its folder away first");
         }
         boolean fresh = !Files.exists(authorityFolder);
-        if (fresh && missing.size() < Role.values().length) {
+        if (fresh && (missing.size() < Role.values().length || Files.exists(monitor))) {
             throw new IllegalArgumentException(
                     "put " + authorityFolder + " back: the cluster would refuse a new authority's certificates");
         }
@@ -97,6 +101,9 @@ public final class Certificates {
             Certificates issuer = issuer(authorityFolder);
             for (Role role : missing) {
                 made.add(issuer.issue(folder.resolve(role.toString()), role, role.subject(), hosts, validity));
+            }
+            if (!Files.exists(monitor)) {
+                made.add(issuer.issue(monitor, Role.CLIENT, Subjects.of(MONITOR), List.of(), validity));
             }
             return made.build().toList();
         });

@@ -367,6 +367,21 @@ class LimitedClientsTest {
         }
     }
 
+    @Test
+    void theMonitorsCertificateShowsMetricsAndReachesNoKey() throws Exception {
+        try (Store store = builder(tls("monitor")).connect();
+                HttpClient prometheus = browser(tls("monitor"))) {
+            assertThat(status(prometheus, "/metrics")).isEqualTo(200);
+            assertThat(status(prometheus, "/health")).isIn(200, 503);
+            assertThatThrownBy(() -> has(store, "any-row")).hasMessageContaining("reaches no rows");
+            assertThatThrownBy(() -> store.transact(tx -> {
+                        tx.put(Key.of("any-row", ""), new byte[1]);
+                        return null;
+                    }))
+                    .hasMessageContaining("reaches no rows");
+        }
+    }
+
     private static HttpClient browser(Path tls) throws Exception {
         var context = (JdkSslContext) SslContextBuilder.forClient()
                 .sslProvider(SslProvider.JDK)

@@ -25,8 +25,8 @@ import picocli.CommandLine.Parameters;
         description = {
             "Make the TLS files of a cluster.",
             "",
-            "It makes the folders authority, node, admin and client, where they are missing. Give one of the last"
-                    + " three to --tls. To renew one, move it away and run this again.",
+            "It makes the folders authority, node, admin, client and monitor, where they are missing. Give node, admin"
+                    + " or client to --tls, and monitor, which reaches no row, to Prometheus. To renew one, move it away and run this again.",
             "",
             "With --client it makes the folder client-NAME, whose holder reaches only the rows with the given prefixes."
         },
