@@ -8,8 +8,8 @@
 
 **Options that lost.** The table's version would do for batches, but a saved cursor can't be compared with it. A timestamp serves both, and also stops saved cursors from clients of 0.5.0.
 
-**What is left,** by reading. A follower of 0.5.0 that goes on with `next()` is not caught, nor is anybody if a program of 0.5.0 creates both feeds.
-A bare cursor passes if the drop and the creation both fall between a reader's question for the position and its snapshot, which are one round trip apart.
+**What was left.** A bare cursor passed if the drop and the creation both fell between a reader's question for the position and its snapshot. Since 0.7.0 [a cursor names its feed's creation](../feed-readers.md#cursors).
+`test_a_batch_skips_nothing_of_a_feed_that_replaces_its_own_as_it_opens` forces that order. By reading, nobody is caught if a program of 0.5.0 creates both feeds from 0.
 
 **Tests.** `FeedTest.aFeedThatIsCreatedAgainTakesNoWordOfItsEarlierReaders`, and its twin in `test_feeds.py`. Both failed without the fix.
 

@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Still open.** A later model tester acknowledged such a cursor through a new `store.feed(name)`, and the feed's real reader missed a key. `test_a_bare_cursor_of_a_reader_of_fewer_keys_skips_nothing` is expected to fail.
-No fix was built. A cursor is a point in time, with no prefixes, so the nodes get the same request as from a reader of all keys that saved its cursor. To refuse every bare cursor on a tied feed would break that reader.
-The prefixes would have to be in the cursor's text, which users store and older programs parse.
+**Later,** a model tester acknowledged such a cursor through a new `store.feed(name)`, and the feed's real reader missed a key. Java had the same gap.
+A cursor was a point in time, so the nodes got the same request as from a reader of all keys. Since 0.7.0 [a cursor says what was read](../feed-readers.md#cursors), which also replaces the fix above.
+`test_a_bare_cursor_of_a_reader_of_fewer_keys_skips_nothing` failed until then. Its Java twin is `FeedReadersTest.aSavedCursorMovesOnlyWhatItWasReadFrom`.

@@ -1,5 +1,9 @@
 import asyncio
 import contextlib
+import json
+import signal
+import subprocess
+import sys
 
 import pytest
 
@@ -45,20 +49,24 @@ def test_a_feed_that_is_created_again_takes_no_word_of_its_earlier_readers(clust
     assert take(feed, row) == [(row, b"2")]
 
 
-def test_no_batch_is_newer_than_a_feed_that_replaces_its_own_as_it_opens(cluster, store, row, monkeypatch):
+def test_a_batch_skips_nothing_of_a_feed_that_replaces_its_own_as_it_opens(cluster, store, row, monkeypatch):
+    store.transact(lambda tx: tx.put(row, "", b"1"))
     cluster.run("feed", "create", row, "--cluster", cluster.addresses)
-    state = Position.state
+    ask = Position.ask
 
-    async def overtaken(position):
+    async def overtaken(position, request):
         monkeypatch.undo()
-        old = await state(position)
+        old = await ask(position, request)
         for order in (("drop", row), ("create", row, "--from", "0")):
             await asyncio.to_thread(cluster.run, "feed", *order, "--cluster", cluster.addresses)
         return old
 
-    monkeypatch.setattr(Position, "state", overtaken)
-    with pytest.raises(lhstore.RefusedError, match="read it again"), store.feed(row).read():
-        pass
+    monkeypatch.setattr(Position, "ask", overtaken)
+    with store.feed(row).read() as batch:
+        for acknowledge in (batch.acknowledge, lambda: store.feed(row).acknowledge(batch.cursor())):
+            with pytest.raises(lhstore.RefusedError, match="read it again"):
+                acknowledge()
+    assert take(store.feed(row), row) == [(row, b"1")]
 
 
 def test_nobody_reads_keys_that_an_acknowledgement_has_passed_over(cluster, store, row):
@@ -102,16 +110,15 @@ def test_asyncio_acknowledges_a_saved_cursor(cluster, store, row):
                 assert [change async for change in batch.changes(row_prefix=row)] == [(row, "c", b"1")]
                 cursor = await batch.cursor()
             with pytest.raises(ValueError, match="future"):
-                await feed.acknowledge("3" + cursor[1:])
+                await feed.skip_to("3" + cursor.partition("+")[0][1:])
             await feed.acknowledge(cursor)
             return cursor
 
-    assert asyncio.run(read()) == store.feed(row).position()
+    assert asyncio.run(read()).partition("+")[0] == store.feed(row).position()
     with pytest.raises(lhstore.RefusedError, match="no feed"):
         store.feed("absent").read()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cursor does not say for which prefixes it was read")
 def test_a_bare_cursor_of_a_reader_of_fewer_keys_skips_nothing(cluster, store, row):
     cluster.run("feed", "create", row, "--cluster", cluster.addresses)
     take(store.feed(row), row, acknowledge=True)
@@ -121,3 +128,64 @@ def test_a_bare_cursor_of_a_reader_of_fewer_keys_skips_nothing(cluster, store, r
         with contextlib.suppress(lhstore.RefusedError):
             store.feed(row).acknowledge(batch.cursor())
     assert len(take(store.feed(row), row, acknowledge=False)) == 2
+
+
+def test_only_a_batchs_own_cursor_moves_a_feed(cluster, store, row):
+    for name in (row, row + "2"):
+        cluster.run("feed", "create", name, "--cluster", cluster.addresses)
+    store.transact(lambda tx: tx.put(row, "", b"1"))
+    with store.feed(row).read() as batch:
+        cursor = batch.cursor()
+        with pytest.raises(lhstore.RefusedError, match="after asking"):
+            batch.changes(row_prefix=row)
+    for feed, text, error in (
+        (store.feed(row), cursor.partition("+")[0], "could skip"),
+        (store.feed(row + "2"), cursor, "of the feed"),
+        (store.feed(row, part=(1, 2)), cursor, "another part"),
+    ):
+        with pytest.raises(lhstore.RefusedError, match=error):
+            feed.acknowledge(text)
+    with pytest.raises(ValueError, match="whole cursor"):
+        store.feed(row).acknowledge(cursor.replace("+", "+AAAA"))
+    assert take(store.feed(row), row, acknowledge=False) == [(row, b"1")]
+
+    cluster.run("feed", "ack", row, cursor, "--cluster", cluster.addresses)
+    assert take(store.feed(row), row, acknowledge=False) == []
+    store.feed(row).acknowledge(cursor.partition("+")[0])
+
+
+def test_a_second_reader_waits_for_the_first(cluster, store, row):
+    cluster.run("feed", "create", row, "--cluster", cluster.addresses)
+    with lhstore.connect(cluster.addresses, timeout=3) as hasty:
+        with store.feed(row, part=(1, 2)).read(), pytest.raises(lhstore.UnavailableError, match="another reader"):
+            hasty.feed(row).read()
+        hasty.feed(row).read().close()
+
+
+PAUSED_READER = """
+import json, sys, lhstore
+with lhstore.connect(sys.argv[1], timeout=120) as store, store.feed(sys.argv[2]).read() as batch:
+    changes = batch.changes(row_prefix=sys.argv[2])
+    print(json.dumps(next(changes)[0]), flush=True)
+    input()
+    try:
+        next(changes)
+    except lhstore.LeaseLostError:
+        print("lost")
+"""
+
+
+def test_what_a_paused_reader_may_have_overwritten_comes_again(cluster, store, row):
+    cluster.run("feed", "create", row, "--cluster", cluster.addresses)
+    store.transact(lambda tx: [tx.put(row + end, "", b"old") for end in "ab"])
+    command = [sys.executable, "-c", PAUSED_READER, cluster.addresses, row]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as reader:
+        in_hand = json.loads(reader.stdout.readline())
+        reader.send_signal(signal.SIGSTOP)
+        try:
+            store.transact(lambda tx: tx.delete(in_hand))
+            assert (in_hand, None) in take(store.feed(row), row)
+        finally:
+            reader.send_signal(signal.SIGCONT)
+        assert reader.communicate("\n")[0] == "lost\n"
+    assert take(store.feed(row), row) == [(in_hand, None)]

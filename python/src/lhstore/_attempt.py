@@ -78,7 +78,7 @@ class Attempt:
             if since > 0 and self._cluster.may_be_given_up(since):
                 raise TooOldError(f"nodes that a recovery gave up may have issued timestamp {since}: give its cursor")
             return since
-        timestamp, generation = read_cursor(since)
+        timestamp, generation, _ = read_cursor(since)
         await self.start(deadline)
         if timestamp and generation != self._generation:
             raise TooOldError(f"the cursor {since} is from another cluster, or from before a recovery")

@@ -137,7 +137,10 @@ class Transaction(Snapshot):
 
 
 class FeedBatch:
-    """A feed's changes up to one snapshot. Close it: an open one keeps old versions from being cleaned up."""
+    """A feed's changes up to one snapshot. Close it once you have applied them.
+
+    Until then it keeps other readers from its rows, and old versions from being cleaned up.
+    """
 
     def __init__(self, changes: Round, loop: LoopThread) -> None:
         self._round = changes
@@ -151,12 +154,15 @@ class FeedBatch:
         self, *, row_prefix: bytes = b"", column_prefix: bytes = b""
     ) -> Iterator[tuple[bytes, bytes, bytes | None]]: ...
     def changes(self, *, row_prefix: Name = "", column_prefix: Name = "") -> Iterator[tuple[Name, Name, bytes | None]]:
-        """As `Snapshot.changes` gives them. Each call begins again."""
+        """As `Snapshot.changes` gives them. Each call begins again.
+
+        They raise LeaseLostError if this reader was paused or cut off, and another has taken over.
+        """
         return BlockingListing(self._round.changes(row_prefix, column_prefix), self._loop.run)
 
     def cursor(self) -> str:
-        """The snapshot that these changes lead to."""
-        return self._snapshot.cursor()
+        """The snapshot that these changes lead to. It also names the feed, the part and the prefixes asked for."""
+        return self._loop.run(self._round.cursor)
 
     def acknowledge(self) -> None:
         """Says that all its changes have been dealt with, and returns once that is durable."""
@@ -164,6 +170,10 @@ class FeedBatch:
 
     def close(self) -> None:
         self._snapshot.close()
+        if self._loop.usable:
+            self._loop.run(self._round.close)
+        else:
+            self._loop.post(self._round.abandon)
 
     def __enter__(self) -> Self:
         return self
@@ -180,7 +190,7 @@ class Feed:
         self._loop = loop
 
     def read(self) -> FeedBatch:
-        """All that has changed from the last acknowledgement until now. It may be nothing."""
+        """All that has changed from the last acknowledgement until now. It waits while another reader has the rows."""
         return FeedBatch(self._loop.run(self._feed.read)._round, self._loop)
 
     def position(self) -> str:
@@ -188,8 +198,12 @@ class Feed:
         return self._loop.run(self._feed.position)
 
     def acknowledge(self, cursor: str) -> None:
-        """For a caller that no longer has the batch. An earlier cursor than the feed's changes nothing."""
+        """For a caller that has only the batch's cursor. Any other is refused, if it would move the feed."""
         self._loop.run(lambda: self._feed.acknowledge(cursor))
+
+    def skip_to(self, cursor: str) -> None:
+        """Moves this reader's rows to any snapshot's cursor. The changes up to there never come, read or not."""
+        self._loop.run(lambda: self._feed.skip_to(cursor))
 
 
 class Worker:

@@ -1,10 +1,12 @@
 """Keys, values and cursors as bytes, and their limits. Values must agree with the Java client's `ValueCodec`."""
 
+import base64
 import contextlib
 import re
 from collections.abc import Callable
 from typing import TypeAlias
 
+import google_crc32c
 import lz4.block
 
 from lhstore._errors import Error, LimitError
@@ -72,13 +74,20 @@ def unpack(stored: bytes) -> bytes:
     raise Error("a stored value is in a form that this client does not know")
 
 
-def write_cursor(timestamp: int, generation: int) -> str:
-    return f"{timestamp}@{generation:016x}"
+def write_cursor(timestamp: int, generation: int, origin: bytes = b"") -> str:
+    """The text must agree with the Java client's `Cursor`."""
+    text = f"{timestamp}@{generation:016x}"
+    if not origin:
+        return text
+    text += "+" + base64.urlsafe_b64encode(origin).decode().rstrip("=")
+    return f"{text}.{google_crc32c.value(text.encode()):08x}"
 
 
-def read_cursor(cursor: str) -> tuple[int, int]:
-    """Gives its timestamp and its generation."""
-    if not (parts := re.fullmatch("([0-9]+)@([0-9a-f]{16})", cursor)):
-        raise ValueError(f"{cursor!r} is not a whole cursor")
-    timestamp, generation = parts.groups()
-    return int(timestamp), int(generation, 16)
+def read_cursor(cursor: str) -> tuple[int, int, bytes]:
+    """Gives its timestamp, its generation and, if it is of a feed's batch, its origin."""
+    if parts := re.fullmatch(r"([0-9]+)@([0-9a-f]{16})(?:\+([\w-]+)\.[0-9a-f]{8})?", cursor):
+        with contextlib.suppress(ValueError):
+            read = int(parts[1]), int(parts[2], 16), base64.urlsafe_b64decode((parts[3] or "") + "==")
+            if not parts[3] or write_cursor(*read) == cursor:
+                return read
+    raise ValueError(f"{cursor!r} is not a whole cursor")

@@ -29,7 +29,7 @@ class RefusedError(Error):
 
 
 class LeaseLostError(Error):
-    """A claim on a queue's item no longer holds. Let it end the transaction: the work is another's now."""
+    """A queue's item, or a feed's part, is another's now. Let this end the transaction, or close the batch."""
 
 
 class UnknownOutcomeError(Error):

@@ -1,15 +1,18 @@
 """The logic of a feed's reader, under both the asyncio calls and the blocking ones."""
 
+import contextlib
+import secrets
 from functools import partial
 from typing import Any
 
 from lhstore._attempt import Attempt
 from lhstore._encoding import Name, encode, read_cursor, write_cursor
-from lhstore._errors import RefusedError
-from lhstore._listing import Listing
+from lhstore._errors import Error, RefusedError
+from lhstore._feed_lease import Lease
+from lhstore._listing import Paged
 from lhstore._net._cluster import Cluster
 from lhstore._parts import Stretch, positions
-from lhstore._schema import Message, Request
+from lhstore._schema import FeedOrder, Message, Request
 
 _MOST_PARTS = 1024
 
@@ -21,28 +24,45 @@ class Position:
         number, count = part
         if not 1 <= number <= count <= _MOST_PARTS:
             raise ValueError(f"there is no part {number} of {count}: parts count from 1, up to {_MOST_PARTS}")
-        self._cluster = cluster
+        self.cluster = cluster
         self._name = name
         first, last = positions(part)
-        self._bounds = {"first": first, "last": last}
-        #: The prefixes that were last read here. A bare cursor is taken to be for those.
-        self.filters: set[tuple[bytes, bytes]] = set()
+        self.bounds = {"first": first, "last": last}
+
+    def order(self, **fields: Any) -> Message:
+        return FeedOrder(name=self._name, **fields)
 
     async def state(self) -> Message:
-        return (await self._ask(read=self._bounds)).feeds[0]
+        return (await self.ask(self.order(read=self.bounds))).feeds[0]
 
     async def cursor(self) -> str:
         state = await self.state()
         return write_cursor(_oldest(state), state.generation)
 
-    async def acknowledge(self, cursor: str, filters: set[tuple[bytes, bytes]] | None = None, **reader: Any) -> None:
-        timestamp, generation = read_cursor(cursor)
-        read = self.filters if filters is None else filters
-        reader["filters"] = [{"row_prefix": rows, "column_prefix": columns} for rows, columns in read]
-        await self._ask(acknowledge={**self._bounds, "timestamp": timestamp}, generation=generation, **reader)
+    async def acknowledge(self, cursor: str, unfinished: bool = False) -> None:
+        timestamp, generation, origin = read_cursor(cursor)
+        if not origin:
+            state = await self.state()
+            if generation == state.generation and timestamp <= _oldest(state):
+                return
+            raise RefusedError(
+                f"the cursor {cursor} does not say what was read from the feed {self._name}, so it could skip changes: "
+                "read it again, and save the batch's whole cursor"
+            )
+        order = FeedOrder.FromString(origin)
+        if order.name != self._name:
+            raise RefusedError(f"the cursor is of the feed {order.name}, not of {self._name}")
+        if order.acknowledge != self.order(acknowledge=self.bounds).acknowledge:
+            raise RefusedError(f"the cursor is of another part of the feed {self._name}: give the part that was read")
+        order.generation, order.acknowledge.timestamp, order.reading.unfinished = generation, timestamp, unfinished
+        await self.ask(order)
 
-    async def _ask(self, **order: Any) -> Message:
-        return await self._cluster.ask(Request(admin={"feed": {"name": self._name, **order}}))
+    async def skip_to(self, cursor: str) -> None:
+        timestamp, generation, _ = read_cursor(cursor)
+        await self.ask(self.order(acknowledge={**self.bounds, "timestamp": timestamp}, generation=generation))
+
+    async def ask(self, order: Message) -> Message:
+        return await self.cluster.ask(Request(admin={"feed": order}))
 
 
 class Round:
@@ -52,19 +72,36 @@ class Round:
         self.attempt = attempt
         self._position = position
         self._state: Message = None
+        self._snapshot = (0, 0)
+        self._reading = {"reader": secrets.randbits(64) | 1}
+        #: None below feature level 7, without the right to move the feed, and once it is closed.
+        self._lease: Lease | None = None
         #: The prefixes of rows and columns that its reader has asked for.
         self._filters: set[tuple[bytes, bytes]] = set()
+        #: What a cursor says was read, if it was taken before any were asked for.
+        self._promised: set[tuple[bytes, bytes]] = set()
 
     async def open(self) -> None:
         # In this order, so that no position is above the snapshot.
         if self._state is None:
-            self._state = await self._position.state()
-        await self.attempt.start()
-        # After the snapshot, so that no cursor of this feed is as new as another feed of its name.
-        if (await self._position.state()).created != self._state.created:
-            raise RefusedError(f"the feed {self._state.name} has been dropped and created anew: read it again")
+            await self._take_part()
+        self._snapshot = read_cursor(await self.attempt.cursor())[:2]
 
-    def changes(self, row_prefix: Name, column_prefix: Name) -> Listing[tuple[Any, Any, bytes | None]]:
+    async def _take_part(self) -> None:
+        position = self._position
+        try:
+            opening = position.order(read=position.bounds, reading={**self._reading, "step": "OPEN"})
+            state = (await position.ask(opening)).feeds[0]
+        except RefusedError:
+            # One whose certificate may not move the feed only looks, and keeps nobody waiting. Other refusals recur.
+            state = await position.state()
+        self._state = state
+        self._reading["seen"] = max(part.acknowledgement for part in state.parts)
+        if state.HasField("lease"):
+            order = position.order(read=position.bounds, reading=self._reading, created=state.created)
+            self._lease = Lease(position.cluster, order)
+
+    def changes(self, row_prefix: Name, column_prefix: Name) -> Paged[tuple[Any, Any, bytes | None]]:
         state = self._opened()
         rows, columns = encode(row_prefix), encode(column_prefix)
         covered = (rows.startswith(f.row_prefix) and columns.startswith(f.column_prefix) for f in state.filters)
@@ -72,8 +109,9 @@ class Round:
             raise RefusedError(
                 f"the feed {state.name} is acknowledged by a reader of other prefixes: give these keys a feed of their own"
             )
+        if not all(wide[0].startswith(rows) and wide[1].startswith(columns) for wide in self._promised):
+            raise RefusedError("the batch's cursor says that more keys are read: take it after asking for the changes")
         self._filters.add((rows, columns))
-        self._position.filters = self._filters
         passes = [(part, part.timestamp, False) for part in state.parts]
         # An earlier reader may have taken keys that have been deleted since, and died before it acknowledged them.
         passes += [(part, state.kept_from, True) for part in state.parts if not part.timestamp]
@@ -94,12 +132,47 @@ class Round:
                 response.resume = (index + 1).to_bytes(2) if index + 1 < len(passes) else b""
             return response
 
-        return self.attempt.list_changes(fetch, row_prefix, column_prefix)
+        listing = self.attempt.list_changes(fetch, row_prefix, column_prefix)
+        return self._lease.guard(listing) if self._lease else listing
+
+    async def cursor(self) -> str:
+        await self.open()
+        if not self._filters:
+            self._promised = {(f.row_prefix, f.column_prefix) for f in self._state.filters} or {(b"", b"")}
+        return self._cursor(self._filters or self._promised)
+
+    def _cursor(self, filters: set[tuple[bytes, bytes]]) -> str:
+        state = self._opened()
+        acknowledgement = self._position.order(
+            acknowledge=self._position.bounds,
+            reading=self._reading,
+            created=state.created,
+            # Only its position tells a feed without that from a later one of its name.
+            since=0 if state.created else _oldest(state),
+            filters=[{"row_prefix": rows, "column_prefix": columns} for rows, columns in sorted(filters)],
+        )
+        return write_cursor(*self._snapshot, acknowledgement.SerializeToString())
 
     async def acknowledge(self) -> None:
-        state = self._opened()
-        cursor = await self.attempt.cursor()
-        await self._position.acknowledge(cursor, since=_oldest(state), created=state.created, filters=self._filters)
+        await self._position.acknowledge(self._cursor(self._filters))
+        if self._lease:
+            self._lease.unfinished = False
+
+    async def close(self) -> None:
+        self.attempt.close()
+        lease, self._lease = self._lease, None
+        if lease and not await lease.release() and lease.unfinished:
+            # Those changes may have been applied after another reader's newer ones.
+            await self._position.acknowledge(self._cursor(set()), unfinished=True)
+
+    def abandon(self) -> None:
+        """For a caller that can't wait."""
+
+        async def close() -> None:
+            with contextlib.suppress(Error):
+                await self.close()
+
+        self._position.cluster.spawn(close())
 
     def _opened(self) -> Message:
         if self._state is None:

@@ -13,6 +13,7 @@ for _file in descriptor_pb2.FileDescriptorSet.FromString((files("lhstore") / "sc
 
 Frame: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.Frame"))
 Request: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.Request"))
+FeedOrder: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.FeedOrder"))
 NoticeList: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.NoticeList"))
 Response: Any = message_factory.GetMessageClass(_pool.FindMessageTypeByName("lhstore.Response"))
 

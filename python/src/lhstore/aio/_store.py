@@ -67,13 +67,13 @@ class FeedBatch(Resource):
         return self._round.changes(row_prefix, column_prefix)
 
     async def cursor(self) -> str:
-        return await self._round.attempt.cursor()
+        return await self._round.cursor()
 
     async def acknowledge(self) -> None:
         await self._round.acknowledge()
 
     async def close(self) -> None:
-        self._round.attempt.close()
+        await self._round.close()
 
 
 class Feed:
@@ -90,10 +90,13 @@ class Feed:
         return await self._position.cursor()
 
     async def acknowledge(self, cursor: str) -> None:
+        await self._position.acknowledge(cursor)
+
+    async def skip_to(self, cursor: str) -> None:
         async with self._store.snapshot() as now:
             if read_cursor(cursor)[0] > await now.timestamp():
                 raise ValueError(f"the cursor {cursor} is in the future")
-        await self._position.acknowledge(cursor)
+        await self._position.skip_to(cursor)
 
 
 class Store(Resource):

@@ -162,7 +162,7 @@ final class PointTaker {
         if (!catalog.links().contains(link)) {
             throw new IOException("a new point does not follow the newest one in the catalog");
         }
-        store.feed(feed).acknowledge(cursor(sealed));
+        store.feed(feed).skipTo(cursor(sealed));
         return catalog;
     }
 

@@ -80,10 +80,9 @@ class FeedTest {
         assertThat(all).filteredOn(Change::isDeletion).map(Change::key).containsExactly(Key.of("parts7"));
         assertThat(take(feed)).isEmpty();
         Cursor at = feed.position();
-        assertThatThrownBy(() -> feed.acknowledge(new Cursor(2 * at.timestamp(), at.generation())))
+        assertThatThrownBy(() -> feed.skipTo(new Cursor(2 * at.timestamp(), at.generation())))
                 .hasMessageContaining("future");
-        assertThatThrownBy(() -> feed.acknowledge(new Cursor(at.timestamp(), 1)))
-                .hasMessageContaining("another cluster");
+        assertThatThrownBy(() -> feed.skipTo(new Cursor(at.timestamp(), 1))).hasMessageContaining("another cluster");
         assertThatThrownBy(() -> store.admin().feeds().drop("parts")).hasMessageContaining("admin certificate");
         assertThatThrownBy(() -> admin.admin().feeds().create("parts")).hasMessageContaining("already");
     }
@@ -122,9 +121,7 @@ class FeedTest {
         assertThatThrownBy(() -> take(feed.rowPrefix("filtered-ab"))).hasMessageContaining("a feed of their own");
         assertThat(take(feed.rowPrefix("filtered-a"))).isEmpty();
         run("client", "changes --from " + cursor).ok();
-        assertThatThrownBy(() -> Cursor.parse(cursor))
-                .as("a program would drop its prefixes")
-                .isInstanceOf(IllegalArgumentException.class);
+        assertThat(Cursor.parse(cursor)).as("a program keeps its prefixes").hasToString(cursor);
     }
 
     @Test
@@ -234,8 +231,8 @@ class FeedTest {
                 .ok();
         try (Snapshot now = store.snapshot()) {
             assertThat(now.scan(Scan.all().rowPrefix("copied"))).map(Entry::key).containsExactly(Key.of("copied1"));
-            run("client", "feed ack piped " + now.cursor()).fails(2, "--part");
-            run("client", "feed ack piped --part 1/1 " + now.cursor()).ok();
+            run("client", "feed ack piped " + now.cursor()).fails(2, "could skip changes");
+            run("client", "feed ack piped --skip " + now.cursor()).ok();
             assertThat(store.feed("piped").position()).isEqualTo(now.cursor());
         }
         assertThat(run("client", "status").ok()).containsPattern("piped .* 7.0d +deletions since");

@@ -10,7 +10,7 @@ class FeedHealthTest {
     @ParameterizedTest
     @CsvSource({"search, --from 0", "backup:7, replaces it", "standby-0123456789abcdef-7, started again"})
     void theAdviceForAnEndedFeedFitsItsOwner(String name, String advice) {
-        assertThat(new FeedHealth(name, 0, 0, 0, 0, "it was recovered")
+        assertThat(new FeedHealth(name, 0, 0, 0, 0, "it was recovered", 0)
                         .warning()
                         .orElseThrow())
                 .contains(advice);

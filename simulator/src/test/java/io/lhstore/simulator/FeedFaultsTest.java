@@ -10,8 +10,11 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.FeedLag;
+import io.lhstore.protocol.wire.FeedLease.Standing;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.FeedReading;
+import io.lhstore.protocol.wire.FeedReading.Step;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -145,6 +148,71 @@ class FeedFaultsTest extends Script {
         ids.forEach(_ -> cluster.add(Member.Role.ANY));
 
         assertThat(read().getDetail()).contains("too old", "recovered");
+    }
+
+    @Test
+    void aLeaseOutlastsTheControlGroupsLeaderButNotItsReadersSilence() {
+        start(3, 1);
+        create(timestamp(), HOUR, false);
+        assertThat(lease(1, Step.OPEN)).isEqualTo(Standing.UNBROKEN);
+        long leasedAt = world.now();
+        Host control = leader(Groups.CONTROL);
+        control.crash();
+        control.start();
+
+        assertThat(lease(2, Step.OPEN)).isEqualTo(Standing.UNBROKEN);
+        assertThat(world.now() - leasedAt).isGreaterThan(10_000 * World.MILLI);
+        for (int renewal = 0; renewal < 5; renewal++) {
+            seconds(5);
+            assertThat(lease(2, Step.GO_ON)).isEqualTo(Standing.UNBROKEN);
+            assertThat(lease(1, Step.GO_ON)).isEqualTo(Standing.REFUSED);
+        }
+        seconds(12);
+        assertThat(lease(3, Step.OPEN)).isEqualTo(Standing.UNBROKEN);
+        assertThat(lease(2, Step.CLOSE)).isEqualTo(Standing.BROKEN);
+        assertThat(lease(1, Step.GO_ON)).isEqualTo(Standing.REFUSED);
+    }
+
+    @Test
+    void itGoesBackForAPausedReaderForAnHourAndThenTellsIt() {
+        start(3, 1);
+        put("k/", "old");
+        create(timestamp(), 100 * HOUR, false);
+        long slow = timestamp();
+        await(write(someone, null, "k/"));
+        long fast = timestamp();
+        acknowledgeAs(1, 0, fast);
+        eventually("the safe point passes it", () -> cluster.layout.safePoint() > fast);
+        seconds(2);
+
+        acknowledgeAs(2, 0, slow);
+        assertThat(positions()).containsExactly(slow);
+        assertThat(changes(slow).getEntriesList())
+                .map(Response.Entry::getDeleted)
+                .containsExactly(true);
+        acknowledgeAs(1, 1, timestamp());
+        assertThat(positions()).as("a batch from before that moves nothing").containsExactly(slow);
+
+        pass(2 * HOUR);
+        long later = timestamp();
+        acknowledgeAs(1, 3, later);
+        assertThat(acknowledgeAs(3, 0, fast).getDetail()).contains("may have older values");
+        assertThat(positions()).containsExactly(later);
+    }
+
+    private Standing lease(long reader, Step step) {
+        return order(FeedOrder.newBuilder()
+                        .setRead(FeedPart.newBuilder().setLast(-1))
+                        .setReading(FeedReading.newBuilder().setReader(reader).setStep(step)))
+                .getFeeds(0)
+                .getLease()
+                .getStanding();
+    }
+
+    private Response acknowledgeAs(long reader, long seen, long timestamp) {
+        return order(FeedOrder.newBuilder()
+                .setAcknowledge(FeedPart.newBuilder().setLast(-1).setTimestamp(timestamp))
+                .setReading(FeedReading.newBuilder().setReader(reader).setSeen(seen)));
     }
 
     private void pass(long millis) {

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
-import io.lhstore.cli.shared.FeedCursor;
 import io.lhstore.cli.shared.Moment;
 import io.lhstore.cli.shared.Point;
 import io.lhstore.cli.shared.ScanOptions;
@@ -13,6 +12,7 @@ import io.lhstore.client.Cursor;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
+import io.lhstore.client.feed.Feed;
 import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.client.feed.Feeds;
 import java.io.IOException;
@@ -41,14 +41,15 @@ import picocli.CommandLine.Parameters;
         })
 public final class FeedCommands {
     static void print(List<FeedHealth> feeds) {
-        Table table = new Table("FEED", "LAG", "ENDS IN", "KEEPS");
+        Table table = new Table("FEED", "LAG", "ENDS IN", "KEEPS", "OVERLAPS");
         for (FeedHealth feed : feeds) {
             boolean live = feed.ended().isEmpty();
             table.add(
                     feed.name(),
                     FeedHealth.roughly(feed.lagMillis()),
                     live ? FeedHealth.roughly(feed.leftMillis()) : "too old",
-                    live ? "deletions since " + feed.keptFrom() : "nothing");
+                    live ? "deletions since " + feed.keptFrom() : "nothing",
+                    String.valueOf(feed.overlaps()));
         }
         table.print();
     }
@@ -123,12 +124,13 @@ public final class FeedCommands {
         @Parameters(index = "1", paramLabel = "CURSOR", description = "As `changes --feed NAME` printed it.")
         String cursor = "";
 
+        @Option(names = "--part", paramLabel = "I/N", description = "The part that was read. Default: all rows.")
+        String part = "1/1";
+
         @Option(
-                names = "--part",
-                required = true,
-                paramLabel = "I/N",
-                description = "The part that was read: 1/1 for all rows. A cursor does not say.")
-        String part = "";
+                names = "--skip",
+                description = "Take any snapshot's cursor, and skip the changes up to there, read or not.")
+        boolean skip;
 
         @Mixin
         final ClusterOptions cluster = new ClusterOptions();
@@ -136,7 +138,16 @@ public final class FeedCommands {
         @Override
         public Integer call() {
             try (Store store = cluster.connect()) {
-                FeedCursor.acknowledge(ScanOptions.inPart(part, store.feed(name)::part), cursor);
+                Feed feed = ScanOptions.inPart(part, store.feed(name)::part);
+                Cursor reached = Cursor.parse(cursor);
+                if (skip) {
+                    feed.skipTo(reached);
+                } else {
+                    feed.acknowledge(reached);
+                }
+                if (feed.position().timestamp() < reached.timestamp()) {
+                    System.err.println("another reader had these changes at the same time, so they will come again");
+                }
                 return Exit.DONE;
             }
         }

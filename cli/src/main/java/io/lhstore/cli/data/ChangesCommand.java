@@ -2,7 +2,6 @@ package io.lhstore.cli.data;
 
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.Exit;
-import io.lhstore.cli.shared.FeedCursor;
 import io.lhstore.cli.shared.Moment;
 import io.lhstore.cli.shared.Point;
 import io.lhstore.cli.shared.ScanOptions;
@@ -17,11 +16,13 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.feed.Feed;
+import io.lhstore.client.feed.PartLostException;
 import java.io.Closeable;
 import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.Iterator;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -151,7 +152,7 @@ public final class ChangesCommand implements Callable<Integer> {
                         "%,d changed up to timestamp %d, with gaps: the next run needs the same --from%n",
                         printed, later.timestamp());
             } else {
-                reportComplete(later.timestamp(), later.cursor().toString());
+                reportComplete(later.cursor());
             }
             which.reportGaps();
         }
@@ -166,10 +167,7 @@ public final class ChangesCommand implements Callable<Integer> {
         while (true) {
             try {
                 later = later == null ? store.snapshot() : later;
-                print(
-                        changes(earlier, later, last == null ? scan : scan.after(last), bare),
-                        later.cursor().toString(),
-                        out);
+                print(changes(earlier, later, last == null ? scan : scan.after(last), bare), later.cursor(), out);
                 bare = false;
 
                 if (earlier != null) {
@@ -193,10 +191,11 @@ public final class ChangesCommand implements Callable<Integer> {
         try (Feed.Batch batch = reader.read()) {
             print(batch.changes(), null, out);
             acknowledge(batch);
-            reportComplete(batch.cursor().timestamp(), FeedCursor.text(batch.cursor(), which.scan()));
+            reportComplete(batch.cursor());
         }
     }
 
+    /** A batch stays open until the next one is, so that no other reader gets in between. */
     private void followFeed(Feed reader, JsonLinesWriter out) throws IOException, InterruptedException {
         Feed.Batch done = null;
         Feed.Batch batch = null;
@@ -204,14 +203,12 @@ public final class ChangesCommand implements Callable<Integer> {
         while (true) {
             try {
                 if (batch == null) {
-                    batch = done == null ? reader.read() : done.next();
+                    try (Feed.Batch earlier = done) {
+                        batch = earlier == null ? reader.read() : earlier.next();
+                    }
                 }
-                print(
-                        last == null ? batch.changes() : batch.changesAfter(last),
-                        FeedCursor.text(batch.cursor(), which.scan()),
-                        out);
+                print(last == null ? batch.changes() : batch.changesAfter(last), batch.cursor(), out);
 
-                batch.close();
                 done = batch;
                 batch = null;
                 endRound();
@@ -219,6 +216,11 @@ public final class ChangesCommand implements Callable<Integer> {
                     acknowledge(done);
                     due = System.nanoTime() + ACKNOWLEDGE_NANOS;
                 }
+            } catch (PartLostException e) {
+                System.err.println("trying again: " + e.getMessage());
+                Objects.requireNonNull(batch).close();
+                batch = null;
+                last = null;
             } catch (UnavailableException e) {
                 System.err.println("trying again: " + e.getMessage());
             }
@@ -240,8 +242,8 @@ public final class ChangesCommand implements Callable<Integer> {
         last = null;
     }
 
-    private void reportComplete(long timestamp, String cursor) {
-        System.err.printf("%,d changed, complete up to timestamp %d, cursor %s%n", printed, timestamp, cursor);
+    private void reportComplete(Cursor cursor) {
+        System.err.printf("%,d changed, complete up to timestamp %d, cursor %s%n", printed, cursor.timestamp(), cursor);
     }
 
     /** Opening a snapshot at a bare timestamp does not show that this cluster issued it. */
@@ -253,12 +255,12 @@ public final class ChangesCommand implements Callable<Integer> {
     }
 
     /** @param complete the cursor for a last line, if the round is to have one */
-    private void print(Stream<Change> round, @Nullable String complete, JsonLinesWriter out) throws IOException {
+    private void print(Stream<Change> round, @Nullable Cursor complete, JsonLinesWriter out) throws IOException {
         try (var _ = AppendedFile.takeTurn();
                 Closeable _ = out::flush) {
             print(round, out);
             if (complete != null) {
-                out.writeComplete(FeedCursor.parse(complete).timestamp(), complete);
+                out.writeComplete(complete.timestamp(), complete.toString());
             }
         }
     }

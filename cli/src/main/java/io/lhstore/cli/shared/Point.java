@@ -23,7 +23,7 @@ public record Point(Moment moment, @Nullable Cursor cursor, boolean bare) {
                 return new Point(new Moment.Converter().convert(text), null, text.matches("[0-9]+"));
             }
             try {
-                Cursor cursor = FeedCursor.parse(text);
+                Cursor cursor = Cursor.parse(text);
                 return new Point(_ -> cursor.timestamp(), cursor, false);
             } catch (IllegalArgumentException e) {
                 throw new TypeConversionException(String.valueOf(e.getMessage()));

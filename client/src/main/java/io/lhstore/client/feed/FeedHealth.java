@@ -18,8 +18,10 @@ import java.util.stream.Stream;
  * @param limitMillis the lag at which it ends
  * @param leftMillis until it ends, unless it is acknowledged. Nearly full disks shorten it
  * @param ended why it is too old, or empty if it can be read
+ * @param overlaps how often changes had to come again, since two readers had them at once
  */
-public record FeedHealth(String name, long keptFrom, long lagMillis, long limitMillis, long leftMillis, String ended) {
+public record FeedHealth(
+        String name, long keptFrom, long lagMillis, long limitMillis, long leftMillis, String ended, long overlaps) {
     public static List<FeedHealth> of(List<FeedState> feeds, long nowMillis) {
         return feeds.stream()
                 .map(feed -> {
@@ -30,7 +32,8 @@ public record FeedHealth(String name, long keptFrom, long lagMillis, long limitM
                             lag.getLagMillis(),
                             feed.getLimitMillis(),
                             lag.getLeftMillis(),
-                            feed.getEnded());
+                            feed.getEnded(),
+                            feed.getOverlaps());
                 })
                 .toList();
     }

@@ -119,12 +119,12 @@ public final class RequestGuard {
         return keys.stream().allMatch(key -> rights.mayRead(Coordinator.keyOf(key)));
     }
 
-    /** A feed has one position for all rows. To move it takes changes from its reader, and so is a write. */
+    /** A feed has one position for all rows. To move or lease it takes changes from its reader, and so is a write. */
     private boolean mayUse(FeedOrder order) {
         ByteString right = ByteString.copyFromUtf8("feed:" + order.getName() + ":");
+        boolean writes = order.hasAcknowledge() || order.hasReading();
         return order.getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET
-                || (rights.readsAll()
-                        && (!order.hasAcknowledge() || rights.write().stream().anyMatch(right::startsWith)));
+                || (rights.readsAll() && (!writes || rights.write().stream().anyMatch(right::startsWith)));
     }
 
     /** Whoever folds a combiner's queue may have more rights, and writes the keys that its records name. */

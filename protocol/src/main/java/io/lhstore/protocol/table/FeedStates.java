@@ -4,6 +4,7 @@ import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.FeedReading;
 import io.lhstore.protocol.wire.FeedState;
 import java.time.Duration;
 import java.util.Collection;
@@ -13,6 +14,12 @@ import org.jspecify.annotations.Nullable;
 /** What the table's feeds mean, for nodes and clients alike. Times are Unix times. */
 public final class FeedStates {
     public static final Duration DEFAULT_LIMIT = Duration.ofDays(7);
+
+    /** From this feature level on, readers lease their parts, and acknowledgements say whose they are. */
+    public static final int READERS_LEVEL = 7;
+
+    /** How long a part stays a silent reader's. */
+    public static final long LEASE_MILLIS = 10_000;
 
     private static final long LONGEST_LIMIT_MILLIS = TimeUnit.DAYS.toMillis(365);
     /** The limit while many disks are nearly full. */
@@ -49,6 +56,20 @@ public final class FeedStates {
                 .setLagMillis(Math.max(0, nowMillis - feed.getKeptMillis()))
                 .setLeftMillis(isLive(feed) ? Math.max(0, endMillis(feed) - nowMillis) : 0)
                 .build();
+    }
+
+    /** Whether another reader has acknowledged the part since that batch was opened. */
+    public static boolean overtakes(FeedPart part, FeedReading reading) {
+        return lastOfOthers(part, reading) > reading.getSeen();
+    }
+
+    public static long lastOfOthers(FeedPart part, FeedReading reading) {
+        boolean own = reading.getReader() != 0 && part.getReader() == reading.getReader();
+        return own ? part.getOthersAcknowledgement() : part.getAcknowledgement();
+    }
+
+    public static long lastAcknowledgement(Collection<FeedPart> parts) {
+        return parts.stream().mapToLong(FeedPart::getAcknowledgement).max().orElse(0);
     }
 
     /** Whether it is an administrator's order, and not a reader's. */

@@ -11,6 +11,7 @@ import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
@@ -29,10 +30,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps a copy of the store from a feed, as readers would that share it in changing parts, and that often die. */
+/**
+ * Keeps a copy of the store from a feed, as readers would that share it in changing parts, and that often die. Some are
+ * paused with their changes in hand, and write them over newer ones when they wake.
+ */
 final class FeedReader {
     private static final String NAME = "copy";
+    private static final long ORDINARY_READER = 1;
+
+    /** Its changes have null for a deletion. */
+    private record Paused(Map<ByteString, @Nullable ByteString> changes, FeedOrder acknowledgement) {}
 
     private final Worker worker;
     private final Client client;
@@ -46,6 +55,11 @@ final class FeedReader {
 
     private final List<FeedPart> acknowledged = new ArrayList<>();
     private boolean exists;
+    private long overlaps;
+    private long readers = ORDINARY_READER;
+    private @Nullable Paused paused;
+    /** That reader has written to the copy, and the cluster may not know yet. */
+    private boolean woken;
 
     FeedReader(Worker worker, boolean mayEnd, long duration) {
         this.worker = worker;
@@ -61,7 +75,7 @@ final class FeedReader {
             if (stopped.getAsBoolean()) {
                 return;
             }
-            worker.launch(() -> exists ? round() : create(), _ -> start(stopped));
+            worker.launch(() -> !exists ? create() : woken ? wake() : round(), _ -> start(stopped));
         });
     }
 
@@ -69,6 +83,8 @@ final class FeedReader {
         copy.clear();
         applied.clear();
         acknowledged.clear();
+        paused = null;
+        woken = false;
         return order(FeedOrder.newBuilder().setDrop(true))
                 .thenCompose(_ -> atSnapshot(cursor -> {
                     FeedOrder.Builder order = FeedOrder.newBuilder().setGeneration(cursor.generation());
@@ -90,6 +106,10 @@ final class FeedReader {
                 .build();
         return ask(FeedOrder.newBuilder().setRead(bounds)).thenCompose(answer -> {
             FeedState feed = answer.getFeeds(0);
+            if (overlaps != feed.getOverlaps()) {
+                overlaps = feed.getOverlaps();
+                acknowledged.clear();
+            }
             feed.getPartsList().forEach(this::checkPosition);
             return atSnapshot(cursor -> take(
                     feed, bounds.toBuilder().setTimestamp(cursor.timestamp()).build(), cursor));
@@ -100,15 +120,27 @@ final class FeedReader {
         if (cursor.generation() != feed.getGeneration()) {
             throw new SnapshotTooOldException("the cluster was recovered");
         }
+        boolean pauses = paused == null && client.engine.featureLevel() >= FeedStates.READERS_LEVEL && dice.chance(0.3);
+        FeedOrder.Builder done =
+                FeedOrder.newBuilder().setGeneration(cursor.generation()).setAcknowledge(reached);
+        done.getReadingBuilder()
+                .setReader(pauses ? ++readers : ORDINARY_READER)
+                .setSeen(FeedStates.lastAcknowledgement(feed.getPartsList()))
+                .setUnfinished(pauses && dice.chance(0.5));
+        Map<ByteString, @Nullable ByteString> inHand = new TreeMap<>(Keys.ORDER);
+        Changes changes = pauses ? inHand::put : into(copy);
         CompletableFuture<?> read = CompletableFuture.completedFuture(null);
         for (FeedPart part : feed.getPartsList()) {
-            read = read.thenCompose(_ -> apply(copy, part, part.getTimestamp(), cursor));
+            read = read.thenCompose(_ -> apply(changes, part, part.getTimestamp(), cursor));
             if (part.getTimestamp() == 0) {
-                read = read.thenCompose(_ -> apply(copy, part, feed.getKeptFrom(), cursor));
+                read = read.thenCompose(_ -> apply(changes, part, feed.getKeptFrom(), cursor));
             }
         }
+        if (pauses) {
+            return read.thenRun(() -> paused = new Paused(inHand, done.build()));
+        }
         Map<ByteString, ByteString> scanned = new TreeMap<>(Keys.ORDER);
-        return read.thenCompose(_ -> apply(scanned, reached, 0, cursor))
+        return read.thenCompose(_ -> apply(into(scanned), reached, 0, cursor))
                 .thenCompose(_ -> atSnapshot(now -> {
                     if (now.generation() != cursor.generation()) {
                         throw new SnapshotTooOldException("the cluster was recovered");
@@ -119,13 +151,36 @@ final class FeedReader {
                     Violation.unless(own.equals(scanned), () -> "a feed's copy differs from snapshot " + cursor);
                     world.count("feed rounds", 1);
                     applied.add(reached);
-                    return dice.chance(0.3)
-                            ? CompletableFuture.completedFuture(null)
-                            : ask(FeedOrder.newBuilder()
-                                            .setGeneration(cursor.generation())
-                                            .setAcknowledge(reached))
-                                    .thenRun(() -> acknowledged.add(reached));
+                    boolean dies = dice.chance(0.3);
+                    CompletableFuture<Void> other = dice.chance(0.3) ? wake() : CompletableFuture.completedFuture(null);
+                    return other.thenCompose(_ -> dies
+                                    ? CompletableFuture.completedFuture(null)
+                                    : ask(done).thenRun(() -> acknowledged.add(reached)))
+                            .<Void>thenCompose(_ -> dice.chance(0.3) ? wake() : other);
                 }));
+    }
+
+    private CompletableFuture<Void> wake() {
+        Paused reader = paused;
+        if (reader == null) {
+            return CompletableFuture.completedFuture(null);
+        }
+        woken = true;
+        reader.changes.forEach(into(copy)::take);
+        applied.add(reader.acknowledgement.getAcknowledge());
+        world.count("feed readers woken", 1);
+        return ask(reader.acknowledgement.toBuilder()).thenRun(() -> {
+            paused = null;
+            woken = false;
+        });
+    }
+
+    private interface Changes {
+        void take(ByteString key, @Nullable ByteString value);
+    }
+
+    private static Changes into(Map<ByteString, ByteString> keys) {
+        return (key, value) -> keys.compute(key, (_, _) -> value);
     }
 
     private void checkPosition(FeedPart part) {
@@ -146,14 +201,14 @@ final class FeedReader {
         return new Range(part.getFirst(), part.getLast());
     }
 
-    private CompletableFuture<?> apply(Map<ByteString, ByteString> keys, FeedPart part, long since, Cursor to) {
+    private CompletableFuture<?> apply(Changes keys, FeedPart part, long since, Cursor to) {
         Request.Builder request =
                 Request.newBuilder().setKey(Keys.startOf(part.getFirst())).setTimestamp(to.timestamp());
         request.getChangesBuilder().setSince(since).getFilterBuilder().setLast(part.getLast());
         return apply(keys, range(part), request);
     }
 
-    private CompletableFuture<Void> apply(Map<ByteString, ByteString> keys, Range range, Request.Builder request) {
+    private CompletableFuture<Void> apply(Changes keys, Range range, Request.Builder request) {
         return call(request).thenCompose(page -> {
             if (page.getCode() != Response.Code.OK) {
                 Violation.unless(
@@ -162,8 +217,8 @@ final class FeedReader {
                 throw Engine.failure(page);
             }
             for (Response.Entry entry : page.getEntriesList()) {
-                keys.compute(
-                        entry.getKey(), (key, _) -> entry.getDeleted() || Sweeping.owns(key) ? null : entry.getValue());
+                keys.take(
+                        entry.getKey(), entry.getDeleted() || Sweeping.owns(entry.getKey()) ? null : entry.getValue());
             }
             return page.getResume().isEmpty() || !range.contains(Keys.position(page.getResume()))
                     ? CompletableFuture.completedFuture(null)
@@ -192,7 +247,10 @@ final class FeedReader {
     }
 
     private SnapshotTooOldException ended(String why) {
-        Violation.unless(mayEnd, () -> "nothing has happened to the feed, and yet: " + why);
+        // Timestamps that jump by an hour leave a paused reader no way back.
+        Violation.unless(
+                mayEnd || (woken && why.contains("long passed")),
+                () -> "nothing has happened to the feed, and yet: " + why);
         exists = false;
         world.count("feeds ended", 1);
         return new SnapshotTooOldException(why);

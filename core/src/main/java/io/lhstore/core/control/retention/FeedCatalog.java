@@ -6,13 +6,16 @@ import io.lhstore.protocol.table.FeedFilters;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.wire.FeedLease;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.FeedReading;
 import io.lhstore.protocol.wire.FeedState;
 import io.lhstore.protocol.wire.Response;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -23,20 +26,24 @@ import org.jspecify.annotations.Nullable;
 public final class FeedCatalog {
     /** Every delta of the table carries them all. */
     private static final int MOST = 32;
-    /** Enough for 1,024 readers to take over from as many with other bounds. */
-    private static final int MOST_PARTS = 2048;
+    /** Deletions are kept for so long behind the readers, so that the feed can go back for one that was paused. */
+    private static final long WAY_BACK = Timestamps.ofMillis(TimeUnit.HOURS.toMillis(1));
     /** Timestamps may be a few seconds ahead of the time of day as a matter of course. */
     private static final long AHEAD_MILLIS = 10_000;
     /** Once the time of day has gone so much further than the time that has passed, or less far, it has jumped. */
     private static final long JUMP_MILLIS = 3000;
 
     private final Map<String, FeedState> feeds = new TreeMap<>();
+    private final Map<String, FeedLeases> leases = new TreeMap<>();
     private final Layout layout;
     private final Holds holds;
     private final LongSupplier horizon;
 
     /** When the tenure began, by the clocks that the feeds' times go by. 0 if that is not known. */
     private long origin;
+
+    /** Since the tenure began. */
+    private long reviewedAt;
 
     /** @param horizon below it, a restore or a recovery has replaced keys and left no record */
     public FeedCatalog(Layout layout, Holds holds, LongSupplier horizon) {
@@ -45,6 +52,7 @@ public final class FeedCatalog {
         this.horizon = horizon;
         origin = layout.writtenMillis();
         layout.feeds().forEach(feed -> feeds.put(feed.getName(), feed));
+        feeds.keySet().forEach(name -> leases.put(name, new FeedLeases(true)));
     }
 
     public List<FeedState> all() {
@@ -59,6 +67,9 @@ public final class FeedCatalog {
      * @param squeezed many disks are nearly full
      */
     public void review(long wallMillis, long passedMillis, BooleanSupplier squeezed) {
+        reviewedAt = passedMillis;
+        leases.entrySet()
+                .removeIf(of -> !feeds.containsKey(of.getKey()) && of.getValue().isIdle(passedMillis));
         long jump = wallMillis - passedMillis - origin;
         if (wallMillis != 0 && Math.abs(jump) > JUMP_MILLIS) {
             feeds.replaceAll((_, feed) -> origin == 0 ? feed : moved(feed, jump));
@@ -137,10 +148,41 @@ public final class FeedCatalog {
                 .filter(feed -> feed.getName().equals(order.getName()))
                 .findFirst()
                 .orElse(null);
-        return ifLive(
-                named,
-                order,
-                feed -> answer.addFeeds(feed.toBuilder().clearParts().addAllParts(partsOf(feed, order.getRead()))));
+        return ifLive(named, order, feed -> read(feed, order));
+    }
+
+    private Response.Builder read(FeedState feed, FeedOrder order) {
+        List<FeedPart> parts = partsOf(feed, order.getRead());
+        FeedState.Builder state = feed.toBuilder().clearParts().addAllParts(parts);
+        FeedReading reading = readingOf(order);
+        if (reading.getStep() != FeedReading.Step.NONE) {
+            if (isOfAnother(order, feed) && reading.getStep() != FeedReading.Step.CLOSE) {
+                return replaced(feed);
+            }
+            boolean overtaken = parts.stream().anyMatch(part -> FeedParts.overlaps(part, reading));
+            FeedLease.Standing standing = leases.computeIfAbsent(feed.getName(), _ -> new FeedLeases(false))
+                    .serve(reading, order.getRead(), overtaken, reviewedAt);
+            if (standing == FeedLease.Standing.REFUSED && reading.getStep() == FeedReading.Step.OPEN) {
+                return refusal("another reader has this part of the feed " + feed.getName()
+                                + ". It is free once that closes its batch, or has been silent for "
+                                + FeedStates.LEASE_MILLIS / 1000 + " s")
+                        .setCode(Response.Code.RETRY);
+            }
+            state.getLeaseBuilder().setStanding(standing);
+        }
+        return Response.newBuilder().addFeeds(state);
+    }
+
+    private boolean knowsReaders() {
+        return layout.featureLevel() >= FeedStates.READERS_LEVEL;
+    }
+
+    private FeedReading readingOf(FeedOrder order) {
+        return knowsReaders() ? order.getReading() : FeedReading.getDefaultInstance();
+    }
+
+    private static boolean isOfAnother(FeedOrder order, FeedState feed) {
+        return order.hasCreated() && order.getCreated() != feed.getCreated();
     }
 
     private Response.Builder ifLive(
@@ -187,35 +229,49 @@ public final class FeedCatalog {
 
     private Response.Builder acknowledge(FeedState feed, FeedOrder order) {
         FeedPart done = order.getAcknowledge();
+        FeedReading reading = readingOf(order);
+        long number = knowsReaders() ? FeedStates.lastAcknowledgement(feed.getPartsList()) + 1 : 0;
+        List<FeedPart> parts = FeedParts.advanced(feed.getPartsList(), done, reading, number);
+        boolean overlaps = partsOf(feed, done).stream().anyMatch(part -> FeedParts.overlaps(part, reading));
         long behind = FeedParts.oldest(partsOf(feed, done));
         if (order.getGeneration() != feed.getGeneration()) {
             return tooOld("the cursor is too old: it is from another cluster, or from before a recovery");
-        } else if (behind >= done.getTimestamp()) {
+        } else if (behind >= done.getTimestamp() && !overlaps && !reading.getUnfinished()) {
             return Response.newBuilder();
-        } else if (behind < order.getSince()
-                || done.getTimestamp() < Math.max(feed.getKeptFrom(), feed.getCreated())
-                || (order.hasCreated() && order.getCreated() != feed.getCreated())) {
-            return refusal("these changes were read before the feed " + feed.getName() + " was created: read it again");
-        } else if (!FeedFilters.cover(order.getFiltersList(), feed.getFiltersList())) {
+        } else if (behind < order.getSince() || done.getTimestamp() < feed.getCreated() || isOfAnother(order, feed)) {
+            return replaced(feed);
+        } else if (done.getTimestamp() < feed.getKeptFrom()) {
+            return !overlaps
+                    ? replaced(feed)
+                    : tooOld("these changes are too old: another reader of the feed " + feed.getName()
+                            + " has long passed them. If you applied them after that, your copy may have older values:"
+                            + " drop the feed, create it again from 0, and start with an empty copy");
+        } else if (!reading.getUnfinished() && !FeedFilters.cover(order.getFiltersList(), feed.getFiltersList())) {
             return refusal(FeedFilters.refusal(feed.getName()));
-        }
-        List<FeedPart> parts = FeedParts.advanced(feed.getPartsList(), done);
-        if (parts.size() > MOST_PARTS) {
-            return refusal("the feed " + feed.getName() + " has " + MOST_PARTS + " parts already: read it in fewer");
+        } else if (parts.size() > FeedParts.MOST) {
+            return refusal(
+                    "the feed " + feed.getName() + " has " + FeedParts.MOST + " parts already: read it in fewer");
         }
         FeedState.Builder next = feed.toBuilder().clearParts().addAllParts(parts);
+        next.setOverlaps(feed.getOverlaps() + (overlaps ? 1 : 0));
         if (order.getHasRevocations()) {
             next.setRevocationsUntil(done.getTimestamp());
         }
-        if (feed.getFiltersCount() == 0) {
+        if (feed.getFiltersCount() == 0 && !reading.getUnfinished()) {
             next.addAllFilters(order.getFiltersList());
         }
         long oldest = FeedParts.oldest(parts);
-        if (oldest > feed.getKeptFrom()) {
-            next.setKeptFrom(oldest).setKeptMillis(Math.max(feed.getKeptMillis(), Timestamps.millis(oldest)));
+        if (oldest > FeedParts.oldest(feed.getPartsList())) {
+            long wayBack = reading.getReader() == 0 ? 0 : WAY_BACK;
+            next.setKeptFrom(Math.max(feed.getKeptFrom(), oldest - wayBack))
+                    .setKeptMillis(Math.max(feed.getKeptMillis(), Timestamps.millis(oldest)));
         }
         feeds.put(feed.getName(), next.build());
         return Response.newBuilder();
+    }
+
+    private static Response.Builder replaced(FeedState feed) {
+        return refusal("these changes were read before the feed " + feed.getName() + " was created: read it again");
     }
 
     private static List<FeedPart> partsOf(FeedState feed, FeedPart bounds) {
