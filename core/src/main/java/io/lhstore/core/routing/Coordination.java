@@ -181,7 +181,7 @@ public final class Coordination {
     private Response.@Nullable Builder answerAtOnce(Request request) {
         Operation operation = Operation.of(request);
         if (operation.featureLevel() > context.layout.featureLevel()) {
-            return router.refusalUntilUpgraded(operation.featureLevel());
+            return Screening.untilUpgraded(operation.featureLevel(), context.layout);
         }
         String problem = operation.problem(request);
         if (problem != null) {

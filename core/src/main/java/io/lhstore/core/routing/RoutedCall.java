@@ -50,26 +50,12 @@ final class RoutedCall extends Claim implements Runnable {
 
     int viaEpoch;
 
-    /** The node that it was passed on to, or 0, with the id, time and table version of that. */
-    int forwardedTo;
-
-    long forwardId;
-    long forwardedAt;
-    long view;
-
-    /** Only its announcement has gone to that node so far. */
-    boolean announcing;
+    Whereabouts where = Whereabouts.Here.ARRIVED;
 
     int announcements;
 
     /** A sibling passed it to this loop. */
     boolean fromSibling;
-
-    /** It was passed on to a sibling, and that counted as no forward. */
-    boolean passed;
-
-    /** It has used up its forwards, and come back unserved. */
-    boolean takenBack;
 
     RoutedCall(
             Request request,
@@ -84,6 +70,11 @@ final class RoutedCall extends Claim implements Runnable {
         this.router = router;
         this.sender = sender;
         this.listener = listener;
+    }
+
+    /** The one whose answer it waits for, or 0. */
+    int awaitedNode() {
+        return where instanceof Whereabouts.Away away ? away.trip().node() : 0;
     }
 
     /** Whether it is no request, but another node's announcement of one. */
@@ -164,7 +155,7 @@ final class RoutedCall extends Claim implements Runnable {
     /** Its bucket may have found another leader meanwhile. */
     @Override
     protected void resume() {
-        if (forwardedTo == 0) {
+        if (where instanceof Whereabouts.Here) {
             router.route(this);
         }
     }
