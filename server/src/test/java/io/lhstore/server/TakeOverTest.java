@@ -114,8 +114,8 @@ class TakeOverTest {
                 .filter(line -> line.startsWith("Cpus_allowed_list:"))
                 .findFirst()
                 .orElseThrow();
-        return Arrays.stream(allowed.split("\\s+")[1].split(","))
-                .map(range -> range.split("-"))
+        return Arrays.stream(allowed.replaceAll(".*\\s", "").split(",", -1))
+                .map(range -> range.split("-", -1))
                 .flatMapToInt(ends ->
                         IntStream.rangeClosed(Integer.parseInt(ends[0]), Integer.parseInt(ends[ends.length - 1])))
                 .limit(4)

@@ -1,6 +1,7 @@
 package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Footprints;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +41,10 @@ public final class WriteList {
     int valueBytes(int index) {
         ByteString value = values.get(index);
         return value == null ? 0 : value.size();
+    }
+
+    ByteString footprint() {
+        return Footprints.of(keys);
     }
 
     void makePrimary(int index) {

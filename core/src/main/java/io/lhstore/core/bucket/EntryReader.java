@@ -47,7 +47,7 @@ public final class EntryReader {
             if (entryBytes >= LARGE_BYTES) {
                 detach();
             }
-            command.setPrimary(primary.share(command.getPrimary()));
+            primary.share(command);
         }
         return BucketCommand.decode(command);
     }
@@ -65,6 +65,9 @@ public final class EntryReader {
 
     private void detach() {
         command.setKey(copy(command.getKey())).setPrimary(copy(command.getPrimary()));
+        if (command.hasFootprint()) {
+            command.setFootprint(copy(command.getFootprint()));
+        }
         if (command.hasValue() && command.getValue().size() < entryBytes - entryBytes / 8) {
             command.setValue(copy(command.getValue()));
         }

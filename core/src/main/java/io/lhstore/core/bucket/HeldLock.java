@@ -2,6 +2,7 @@ package io.lhstore.core.bucket;
 
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.runtime.Locks;
+import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.wire.Command;
 import org.jspecify.annotations.NullMarked;
@@ -19,6 +20,11 @@ record HeldLock(Command command, int bytes, int rowBytes, boolean isInternal) {
 
     RowChange.Version committedAt(long commit) {
         return new RowChange.Version(
-                command.getKey(), command.getStart(), commit, command.hasValue() ? command.getValue() : null, rowBytes);
+                command.getKey(),
+                command.getStart(),
+                commit,
+                command.hasValue() ? command.getValue() : null,
+                Footprints.of(command),
+                rowBytes);
     }
 }

@@ -1,18 +1,24 @@
 package io.lhstore.core.bucket;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.Command;
 import org.jspecify.annotations.NullMarked;
 
-/** Lets the locks that a transaction takes in a row share one copy of its primary's key. */
+/** Lets the locks that a transaction takes in a row share one copy of its primary's key, and of its footprint. */
 @NullMarked
 public final class LastPrimary {
-    private ByteString last = ByteString.EMPTY;
+    private ByteString primary = ByteString.EMPTY;
+    private ByteString footprint = ByteString.EMPTY;
 
-    /** The last key if it is the same, or else this one, which must keep no other bytes alive. */
-    public ByteString share(ByteString key) {
-        if (!last.equals(key)) {
-            last = key;
+    /** Gives the lock the last one's bytes where they are the same. Its own must keep no others alive. */
+    public Command.Builder share(Command.Builder lock) {
+        if (!primary.equals(lock.getPrimary())) {
+            primary = lock.getPrimary();
         }
-        return last;
+        if (lock.hasFootprint() && footprint.equals(lock.getFootprint())) {
+            lock.setFootprint(footprint);
+        }
+        footprint = lock.getFootprint();
+        return lock.setPrimary(primary);
     }
 }

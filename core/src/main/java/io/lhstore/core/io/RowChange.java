@@ -19,10 +19,6 @@ public sealed interface RowChange {
             this(key, start, commit, value, footprint, key.size() + (value == null ? 0L : value.size()));
         }
 
-        public Version(ByteString key, long start, long commit, @Nullable ByteString value, long bytes) {
-            this(key, start, commit, value, Footprints.ANYWHERE, bytes);
-        }
-
         /** One that no other row's write belongs to. */
         public Version(ByteString key, long start, long commit, @Nullable ByteString value) {
             this(key, start, commit, value, Footprints.ONE_ROW);

@@ -204,7 +204,8 @@ final class Forwards {
             byId.remove(away.trip().id());
         }
         if (call.source == Source.PEER && call.request().getForwards() == MOST) {
-            expected.answered(call.request().getBucket(), call.sender, call.request().getId());
+            expected.answered(
+                    call.request().getBucket(), call.sender, call.request().getId());
         }
     }
 

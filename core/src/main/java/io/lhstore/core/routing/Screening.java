@@ -31,7 +31,8 @@ final class Screening {
     /** If no member is in the way, the level is about to rise, or has risen and this node has yet to hear. */
     static Response.Builder untilUpgraded(int level, Layout table) {
         return refusal(
-                FeatureLevel.isSupportedByAll(level, table) ? Code.RETRY : Code.UNSUPPORTED, FeatureLevel.advice(level));
+                FeatureLevel.isSupportedByAll(level, table) ? Code.RETRY : Code.UNSUPPORTED,
+                FeatureLevel.advice(level));
     }
 
     private static Response.Builder refusal(Code code, String detail) {

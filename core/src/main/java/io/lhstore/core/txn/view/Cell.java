@@ -2,7 +2,9 @@ package io.lhstore.core.txn.view;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.KeyText;
+import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.wire.Command;
@@ -16,17 +18,24 @@ public final class Cell {
         final long start;
         public final long commit;
         public final @Nullable ByteString value;
+        private final ByteString footprint;
         public final Batch batch;
 
         @Nullable
         Outcome older;
 
-        Outcome(long start, long commit, @Nullable ByteString value, Batch batch, @Nullable Outcome older) {
+        /** @param committed the lock that has become this version, or null for a marker */
+        Outcome(long start, long commit, @Nullable Command committed, Batch batch, @Nullable Outcome older) {
             this.start = start;
             this.commit = commit;
-            this.value = value;
+            value = committed != null && committed.hasValue() ? committed.getValue() : null;
+            footprint = committed == null ? Footprints.ONE_ROW : Footprints.of(committed);
             this.batch = batch;
             this.older = older;
+        }
+
+        public Version asVersion(ByteString key) {
+            return new Version(key, start, commit, value, footprint);
         }
     }
 

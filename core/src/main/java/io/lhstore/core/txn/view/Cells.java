@@ -252,6 +252,15 @@ public final class Cells {
         return bucket.doubt();
     }
 
+    /** See {@link Bucket#floor}. */
+    public long floor() {
+        return bucket.floor();
+    }
+
+    public DoubtCheck doubts() {
+        return DoubtCheck.of(bucket, context.layout);
+    }
+
     public void forgetSweeps() {
         for (long job : bucket.sweeps().jobs()) {
             if (Sweeping.isOver(job, context.layout)) {
@@ -312,9 +321,7 @@ public final class Cells {
             stampedMillis = context.clock.witnessed();
             command.setMillis(stampedMillis);
         }
-        Command lock = command.setLock(++lastLockNumber)
-                .setPrimary(lastPrimary.share(command.getPrimary()))
-                .build();
+        Command lock = lastPrimary.share(command.setLock(++lastLockNumber)).build();
         cell.lock = lock;
         cell.lockedAt = context.now();
         cell.lockBatch = proposals.add(new BucketCommand.Lock(lock), cell);
@@ -350,7 +357,7 @@ public final class Cells {
             proposals.hurry();
         }
         BucketCommand command = new BucketCommand.Commit(lock.getLock(), commit, excusal);
-        return conclude(cell, command, lock.getStart(), commit, lock.hasValue() ? lock.getValue() : null, deciding);
+        return conclude(cell, command, lock.getStart(), commit, lock, deciding);
     }
 
     /** Leaves a marker, lock or no lock, so that a late prewrite is refused. */
@@ -389,9 +396,9 @@ public final class Cells {
     }
 
     private Batch conclude(
-            Cell cell, BucketCommand command, long start, long commit, @Nullable ByteString value, boolean deciding) {
+            Cell cell, BucketCommand command, long start, long commit, @Nullable Command committed, boolean deciding) {
         Batch batch = proposals.add(command, cell);
-        cell.outcomes = new Cell.Outcome(start, commit, value, batch, cell.outcomes);
+        cell.outcomes = new Cell.Outcome(start, commit, committed, batch, cell.outcomes);
         recentWrites.record(cell.key, Math.max(start, commit));
         if (deciding) {
             cell.decidingBatch = batch;

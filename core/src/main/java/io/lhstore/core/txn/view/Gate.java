@@ -47,6 +47,9 @@ public final class Gate {
 
     /** If true, the call has been answered. */
     public boolean refuses(Call call) {
+        if (DoubtCheck.holdsBack(call, bucket, context.layout)) {
+            return true;
+        }
         boolean closed = shut
                 || (availability.isClosed() && !Plants.isOn("restore-serves-early"))
                 || isLeftEmpty()
