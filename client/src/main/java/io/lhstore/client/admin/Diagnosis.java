@@ -237,11 +237,25 @@ final class Diagnosis {
                     outages,
                     rebuilt ? "waiting for the recovery." : causes.whyNoLeader(group, configuration, down, unproven),
                     group);
-
-        } else if (Groups.isBucket(group) && sound < majority && voters.stream().anyMatch(this::hasFullDisk)) {
+            return;
+        }
+        Optional<String> outage =
+                Groups.isBucket(group) && sound < majority && voters.stream().anyMatch(this::hasFullDisk)
+                        ? Optional.of(
+                                "taking only deletions, since too few replicas have room. Free some space or add nodes.")
+                        : causes.whyNoCommit(led, down, unproven);
+        List<Integer> pair = configuration.getBench().getPairList();
+        List<Integer> returning = voters.stream()
+                .filter(id -> benched && !pair.contains(id) && !down.contains(id) && !hasBadDisk(id))
+                .toList();
+        if (outage.isPresent()) {
+            note(outages, outage.get(), group);
+        } else if (!returning.isEmpty()) {
             note(
-                    outages,
-                    "taking only deletions, since too few replicas have room. Free some space or add nodes.",
+                    weaknesses,
+                    "catching up on " + replicas.nodes(returning)
+                            + ", which is benched until then, so every commit needs " + replicas.nodes(pair)
+                            + ". If this lasts, check its disk and its links to the other replicas.",
                     group);
         } else if (behind.stream().anyMatch(id -> !hasBadDisk(id))) {
             // A replica that its leader can't reach looks just the same.

@@ -178,6 +178,8 @@ final class Reporter {
         Member self = context.layout.member(context.self());
         return Condition.newBuilder()
                 .setDiskStuck(context.disk.isStuck())
+                .setTakesNoEntries(replicas.congestion.isBlocked())
+                .setUpMillis(context.now())
                 .setErasureLate(context.disk.isErasureLate())
                 .setImpairment(self == null ? Impairment.UNIMPAIRED : self.getImpairment())
                 .setSettling(replicas.isSettling())

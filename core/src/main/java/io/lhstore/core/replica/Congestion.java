@@ -11,7 +11,7 @@ import java.util.SequencedMap;
  * A disk that can't keep up slows its groups down: their entries are dropped, and the leaders send them again. Busy groups
  * could take all the room that each sync makes, so with each one, the group that has waited longest gets through too.
  */
-final class Congestion {
+public final class Congestion {
     private final Context context;
     private final long backlogLimit;
 
@@ -47,15 +47,19 @@ final class Congestion {
         return false;
     }
 
+    /** Whether the disk is stuck in a way that lets no more entries be taken. */
+    public boolean isBlocked() {
+        return context.log.isStalled() || (context.disk.isStuck() && context.backlogBytes() > backlogLimit);
+    }
+
     /**
      * Call every heartbeat period. A log that hangs counts for as much as a process that has ended. Rows get longer, since a
      * heavy load can hold them up for seconds.
      */
     Hang reviewHang() {
         long now = context.now();
-        boolean isBlocked = context.disk.isStuck() && context.backlogBytes() > backlogLimit;
         stalledSince = context.log.isStalled() ? Math.min(stalledSince, now) : Long.MAX_VALUE;
-        blockedSince = isBlocked ? Math.min(blockedSince, now) : Long.MAX_VALUE;
+        blockedSince = isBlocked() ? Math.min(blockedSince, now) : Long.MAX_VALUE;
         long downMillis = context.settings.get(Setting.DOWN_MILLIS);
         if (context.layout.featureLevel() < FeatureLevel.TOLD_HANGS) {
             return Hang.NO_HANG;

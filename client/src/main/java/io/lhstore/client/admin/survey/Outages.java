@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -20,11 +21,14 @@ import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Says why groups have no leader, and gathers the nodes about which they wait for an operator's word. */
+/** Says why groups do not serve, and gathers the nodes about which they wait for an operator's word. */
 public final class Outages {
     private static final String IF_GONE = " If that can never be, see `lhstore recover`.";
     private static final String THEN_VOUCH = " A start alone will not end the wait: you must also vouch for"
             + " the restarted disk, with the command that `lhstore status` gives after the start.";
+
+    /** Within this time of a start, a wait for its proof is no reason to trust a disk. */
+    private static final long USUAL_PROOF_MILLIS = 10_000;
 
     private final Survey survey;
     private final Layout layout;
@@ -60,8 +64,33 @@ public final class Outages {
         return majorityLost || refillWaits;
     }
 
-    public String whyNoLeader(int group, Configuration configuration, List<Integer> down, List<Integer> unproven) {
+    /**
+     * Why a group that has a leader can't commit, if so. A leader stays for as long as a quorum answers, even with refusals.
+     *
+     * @param led the leader's replica
+     */
+    public Optional<String> whyNoCommit(NodeInfo.Replica led, List<Integer> down, List<Integer> unproven) {
+        int group = led.getGroup();
+        Configuration configuration = led.getConfiguration();
         List<Integer> voters = configuration.getVotersList();
+        Predicate<Integer> counts = id -> !down.contains(id) && !unproven.contains(id) && !replicas.takesNoEntries(id);
+        if (configuration.getBench().getPairList().stream().anyMatch(replicas::takesNoEntries)
+                || (voters.stream().anyMatch(replicas::takesNoEntries)
+                        && !Votes.areMajority(configuration, counts::test))) {
+            return Optional.of(whyNoLeader(group, configuration, down, unproven));
+        }
+        // One that has all that is committed, and is still unproven, has a marker that is not.
+        List<Integer> current = unproven.stream()
+                .filter(id -> !replicas.isEmptied(group, id) && !replicas.isBehind(group, id, voters))
+                .toList();
+        return led.getApplied() < led.getLastIndex() ? awaitProof(group, configuration, current) : Optional.empty();
+    }
+
+    public String whyNoLeader(int group, Configuration configuration, List<Integer> silent, List<Integer> unproven) {
+        List<Integer> voters = configuration.getVotersList();
+        List<Integer> down = voters.stream()
+                .filter(id -> silent.contains(id) || replicas.hangs(id))
+                .toList();
         int majority = Votes.of(configuration).size() / 2 + 1;
         ToIntFunction<List<Integer>> upWithout =
                 others -> Votes.count(configuration, id -> !down.contains(id) && !others.contains(id));
@@ -78,19 +107,20 @@ public final class Outages {
             return "no node that answered is the leader. It may be one that did not answer in time.";
         }
         if (upWithout.applyAsInt(List.of()) < majority) {
-            return "unavailable, with a majority of the replicas down. Start " + replicas.nodes(down) + "." + IF_GONE;
+            return "unavailable, with a majority of the replicas down. " + bringBack(down) + "." + IF_GONE;
         }
         List<Integer> blank = voters.stream()
                 .filter(id -> replicas.isBlank(group, id) || emptied.contains(id))
                 .toList();
-        List<Integer> doubted =
-                unproven.stream().filter(id -> !blank.contains(id)).toList();
+        List<Integer> doubted = unproven.stream()
+                .filter(id -> !blank.contains(id) && !down.contains(id))
+                .toList();
         List<Integer> absent = configuration.getBench().getPairList().stream()
                 .filter(id -> down.contains(id) && !isRemoved(id))
                 .sorted()
                 .toList();
         if (!absent.isEmpty() && upWithout.applyAsInt(blank) >= majority) {
-            needed.addAll(absent);
+            absent.stream().filter(silent::contains).forEach(needed::add);
             if (!lost.containsAll(absent)) {
                 return awaitPair(absent);
             }
@@ -142,27 +172,63 @@ public final class Outages {
                 || upWithout.applyAsInt(emptied) > majority
                 || down.isEmpty()
                 || (blank.isEmpty() && doubted.isEmpty())) {
-            List<Integer> copying =
-                    voters.stream().filter(id -> replicas.isCopying(group, id)).toList();
-            return (copying.isEmpty()
-                            ? "electing a leader"
-                            : "waiting for a snapshot to reach " + replicas.nodes(copying))
-                    + ". If this lasts, check the disks and the network between the nodes.";
+            return awaitProof(group, configuration, doubted).orElseGet(() -> awaitElection(group, voters));
         }
         if (upWithout.applyAsInt(blank) < majority || doubted.isEmpty()) {
             refillWaits |= !emptied.isEmpty();
             boolean startSuffices = emptied.isEmpty() || mayElect(group, configuration, down);
             return "waiting under the restart rule: " + replicas.nodes(blank)
                     + " came back empty or needs a snapshot, so "
-                    + replicas.nodes(down) + " may have the only copy of some commits. Start " + replicas.nodes(down)
+                    + replicas.nodes(down) + " may have the only copy of some commits. " + bringBack(down)
                     + ", and keep that disk." + IF_GONE + (startSuffices ? "" : THEN_VOUCH);
         }
         boolean givenUp = down.stream().allMatch(id -> layout.member(id) == null || isRemoved(id));
         return "waiting under the restart rule: " + replicas.nodes(doubted) + " restarted without "
                 + replicas.nodes(down)
                 + ", and a restarted disk could be an old copy. "
-                + (givenUp ? "Only" : "Start " + replicas.nodes(down) + "; or, only")
+                + (givenUp ? "Only" : bringBack(down) + "; or, only")
                 + trust(doubted);
+    }
+
+    private String awaitElection(int group, List<Integer> voters) {
+        List<Integer> copying =
+                voters.stream().filter(id -> replicas.isCopying(group, id)).toList();
+        return (copying.isEmpty() ? "electing a leader" : "waiting for a snapshot to reach " + replicas.nodes(copying))
+                + ". If this lasts, check the disks and the network between the nodes.";
+    }
+
+    /**
+     * Enough voters are up to prove the restarted ones, but that has not happened in the usual time. A lagging voter or a
+     * cut link may hold it up for any length of time, and trust would end the wait.
+     */
+    private Optional<String> awaitProof(int group, Configuration configuration, List<Integer> doubted) {
+        if (configuration.getBench().getPhase() == Bench.Phase.BENCHED
+                || doubted.isEmpty()
+                || doubted.stream().map(survey::info).anyMatch(info -> info == null || isNew(info))) {
+            return Optional.empty();
+        }
+        List<Integer> voters = configuration.getVotersList();
+        List<Integer> behind = voters.stream()
+                .filter(id -> survey.info(id) != null && replicas.isBehind(group, id, voters))
+                .toList();
+        return Optional.of("waiting under the restart rule: " + replicas.nodes(doubted)
+                + " restarted, and a restarted disk could be an old copy, so "
+                + (behind.isEmpty() ? "more than a majority must answer" : replicas.nodes(behind) + " must catch up")
+                + " first. Check the disks and the network between the nodes; or, only" + trust(doubted));
+    }
+
+    private static boolean isNew(NodeInfo info) {
+        return info.getCondition().getUpMillis() < USUAL_PROOF_MILLIS;
+    }
+
+    private String bringBack(List<Integer> down) {
+        List<Integer> hung = down.stream().filter(replicas::hangs).toList();
+        List<Integer> silent = down.stream().filter(id -> !hung.contains(id)).toList();
+        if (hung.isEmpty()) {
+            return "Start " + replicas.nodes(silent);
+        }
+        return (silent.isEmpty() ? "Get" : "Start " + replicas.nodes(silent) + ", and get") + " the disk of "
+                + replicas.nodes(hung) + " to answer";
     }
 
     /** The one vote of a bench's pair that an emptied disk has left. Only that disk would have known of a twin. */
@@ -203,18 +269,19 @@ public final class Outages {
     /**
      * Whether it has a quorum without an operator, so that no disk need be trusted for its sake.
      *
-     * @param started voters that are down, and are taken to have restarted
+     * @param started voters that are down or hang, and are taken to have restarted or resumed
      */
     private boolean mayElect(int group, Configuration configuration, List<Integer> started) {
         List<Integer> voters = configuration.getVotersList();
         List<Integer> up = voters.stream()
-                .filter(id -> survey.info(id) != null || late.contains(id) || started.contains(id))
+                .filter(id ->
+                        (survey.info(id) != null && !replicas.hangs(id)) || late.contains(id) || started.contains(id))
                 .toList();
         List<Integer> intact = up.stream()
                 .filter(id -> !replicas.isEmptied(group, id) && !replicas.isBlank(group, id))
                 .toList();
         List<Integer> proven = intact.stream()
-                .filter(id -> !replicas.isUnproven(group, id) && !started.contains(id))
+                .filter(id -> !replicas.isUnproven(group, id) && (!started.contains(id) || replicas.hangs(id)))
                 .toList();
         List<Integer> pair = configuration.getBench().getPairList();
         boolean pairSuffices = configuration.getBench().getPhase() == Bench.Phase.BENCHED
@@ -244,8 +311,10 @@ public final class Outages {
 
     private String awaitPair(List<Integer> absent) {
         String nodes = replicas.nodes(absent);
-        return "waiting for " + nodes + ", which every commit has needed since another replica was benched. Start "
-                + nodes + "; or, only if it is lost for good, run `lhstore node trust --all --lost "
+        return "waiting for " + nodes + ", which every commit has needed since another replica was benched. "
+                + bringBack(absent) + "; or, only if it is lost for good, "
+                + (absent.stream().anyMatch(replicas::hangs) ? "stop it and " : "")
+                + "run `lhstore node trust --all --lost "
                 + replicas.ofUsers(absent).map(String::valueOf).collect(Collectors.joining(","))
                 + "`. Commits can then be lost if a restarted disk is an old copy, or if that node ever returns with its disk.";
     }

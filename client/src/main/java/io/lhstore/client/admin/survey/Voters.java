@@ -110,6 +110,30 @@ public final class Voters {
                 && !reported.containsKey(new ReplicaOf(group, node));
     }
 
+    /** It answers, but its disk does not. */
+    boolean hangs(int node) {
+        NodeInfo info = survey.info(node);
+        return info != null && info.getCondition().getDiskStuck();
+    }
+
+    /** As {@link #hangs}, and not just for reads or while its memory lasts. */
+    boolean takesNoEntries(int node) {
+        NodeInfo info = survey.info(node);
+        return info != null && info.getCondition().getTakesNoEntries();
+    }
+
+    /** Whether it is known to lack entries that another of these voters has applied. */
+    boolean isBehind(int group, int node, List<Integer> voters) {
+        NodeInfo.Replica own = replica(group, node);
+        return isCopying(group, node)
+                || voters.stream()
+                        .map(id -> replica(group, id))
+                        .filter(Objects::nonNull)
+                        .anyMatch(other -> own != null
+                                ? own.getLastIndex() < other.getApplied()
+                                : other.getAilingList().contains(node));
+    }
+
     public boolean isEmptied(int group, int node) {
         NodeInfo info = survey.info(node);
         return info != null && info.getEmptiedList().contains(group);
