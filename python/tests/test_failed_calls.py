@@ -129,7 +129,6 @@ def test_a_renewal_that_did_not_commit_leaves_the_lease_that_did():
         asyncio.run(_fresh(1000, "extended", stalling))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a scan of the whole store could find the groups")
 def test_an_index_whose_number_is_gone_hides_no_named_group(store, row):
     fill(store, Index(store, row, 64).group("site"), DueQueue(store, row))
     delete_counts(store, row)

@@ -18,6 +18,7 @@ _FIRST_PAGE_KEYS = 1024
 _PAGE_KEYS = 10_000
 #: In the pages of all rows that are merged.
 _MERGED_KEYS = 64_000
+_MERGED_BYTES = 8 << 20
 
 
 class Bounds(TypedDict, total=False):
@@ -92,7 +93,7 @@ class RowListing(Listing[tuple[Any, bytes]]):
         self._reverse = columns.reverse
         self._left = columns.limit
         self._page_keys, self._most_page_keys = _FIRST_PAGE_KEYS, _PAGE_KEYS
-        self._last_asked = 0
+        self._last_page_keys = 0
         self._trail = None
         if not columns.limit:
             self.close()
@@ -102,22 +103,24 @@ class RowListing(Listing[tuple[Any, bytes]]):
 
     def _fetch_page(self, resume: bytes) -> Awaitable[Message]:
         # Each of its own writes may hide a key.
-        self._last_asked = min(self._left + len(self._own.ahead), self._page_keys, self._most_page_keys)
-        self._page_keys = 4 * self._last_asked
-        return self._source({**self._wanted, "limit": self._last_asked}, resume)
+        keys = min(self._left + len(self._own.ahead), self._page_keys, self._most_page_keys)
+        self._page_keys = 4 * keys
+        return self._source({**self._wanted, "limit": keys}, resume)
 
     def be_one_of(self, rows: int) -> None:
         """Columns are spread at random, so it first asks for its share of the limit and three standard deviations."""
         share = self._left / rows
         self._page_keys = min(self._page_keys, int(share + 3 * math.sqrt(share)) + 3)
         self._most_page_keys = min(self._most_page_keys, _MERGED_KEYS // rows)
+        self._wanted["bytes"] = _MERGED_BYTES // rows
 
     def top_up(self) -> Awaitable[None] | None:
         """The next page, if half of the last is used up."""
-        wanted = min(self._last_asked // 2 + 1, self._left)
+        wanted = min(self._last_page_keys // 2 + 1, self._left)
         return self.fill(len(self._ready) + 1) if len(self._ready) < wanted and not self._fetched_all else None
 
     def _merge(self, items: Message) -> Iterable[tuple[bytes, bytes]]:
+        self._last_page_keys = len(items)
         return self._own.into([(item.column, unpack(item.value)) for item in items])
 
     def take(self, end: type[Exception]) -> tuple[Any, bytes]:

@@ -96,6 +96,7 @@ class Counter:
     """A number that any transactions may add to without conflicting. Its row must hold nothing else.
 
     Each addition has a column of its own, and now and then one starts a fold of them in the background.
+    The first time, its commit waits for that, since the program may be about to end.
     """
 
     def __init__(self, store: Store, row: Name) -> None:

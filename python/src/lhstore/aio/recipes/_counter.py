@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import random
+from functools import partial
 
 from lhstore._attempt import Attempt
 from lhstore._columns import Columns
@@ -12,6 +13,9 @@ from lhstore.aio.recipes._shared import LONG, Reader, Writer, long_bytes, unique
 
 _ADDITIONS_PER_FOLD = 1000
 _DELTAS_PER_FOLD = 50_000
+#: The first gets somewhere in the time that is waited for it.
+_FIRST_FOLDS = (5000, _DELTAS_PER_FOLD, _DELTAS_PER_FOLD, _DELTAS_PER_FOLD)
+_WAIT_SECONDS = 5.0
 
 
 class Counter:
@@ -21,12 +25,14 @@ class Counter:
         self._store = store
         self._row = encode(row)
         self._folding: asyncio.Task[None] | None = None
+        self._has_waited = self._has_folded = False
 
     def add(self, tx: Writer, delta: int = 1) -> None:
         """Adds if and when the transaction commits."""
         tx.put(self._row, unique(), long_bytes(delta))
         if random.randrange(_ADDITIONS_PER_FOLD) == 0:
-            self._store._cluster.soon(self._begin_fold)
+            self._store._cluster.soon(self._begin_folds)
+            tx._attempt.last_steps[self._row] = self._await_folds
 
     async def get(self, snapshot: Reader | None = None) -> int:
         """The sum in that snapshot, or now."""
@@ -40,18 +46,29 @@ class Counter:
         """Folds up to 50,000 deltas now, and says how many. The value does not change."""
         return await self._store._attempts().run(self._fold)
 
-    def _begin_fold(self) -> None:
+    def _begin_folds(self) -> asyncio.Task[None]:
         async def fold() -> None:
             # One that fails changes nothing, and the next does its work.
             with contextlib.suppress(Exception):
-                await self.fold()
+                for most in (_DELTAS_PER_FOLD,) if self._has_folded else _FIRST_FOLDS:
+                    if await self._store._attempts().run(partial(self._fold, most=most)) < most - 1:
+                        break
+                self._has_folded = True
 
         if self._folding is None or self._folding.done():
             self._folding = self._store._cluster.spawn(fold())
+        return self._folding
 
-    async def _fold(self, attempt: Attempt) -> int:
+    async def _await_folds(self, adding: Attempt, deadline: float) -> None:
+        """The program may be about to end. The wait is bounded, since the folds may need a turn that it has."""
+        if not self._has_waited and adding._cluster is self._store._cluster:
+            self._has_waited = True
+            seconds = min(_WAIT_SECONDS, (deadline - adding._cluster.now()) / 2)
+            await asyncio.wait([self._folding or self._begin_folds()], timeout=seconds)
+
+    async def _fold(self, attempt: Attempt, most: int = _DELTAS_PER_FOLD) -> int:
         total = folded = 0
-        async for column, delta in attempt.list_row(self._row, Columns(limit=_DELTAS_PER_FOLD)):
+        async for column, delta in attempt.list_row(self._row, Columns(limit=most)):
             if (more := total + int.from_bytes(delta, signed=True)) in LONG:
                 total = more
                 if column:

@@ -15,7 +15,7 @@ class Index(SpreadOverRows):
     """See `lhstore.recipes.Index`. Await it before you use it."""
 
     def __init__(self, store: Store, name: str, rows: int | None = None) -> None:
-        super().__init__(store, name + "#index", name + "#index//", rows)
+        super().__init__(store, name + "#index", name + "#index//", rows, name + "#index/copy#index")
 
     def group(self, group: str) -> Self:
         """A part with terms and rows of its own, such as one site's. A new index stands for the group ""."""

@@ -1,6 +1,5 @@
 """What the recipes have in common."""
 
-import asyncio
 import operator
 import os
 import time
@@ -14,12 +13,11 @@ from lhstore._columns import Columns, MergedRows
 from lhstore._encoding import Name, encode
 from lhstore._errors import LimitError, RefusedError
 from lhstore.aio._store import Store
+from lhstore.aio.recipes._leftovers import MOST_ROWS, Leftovers
 
 LONG = range(-(1 << 63), 1 << 63)
 
 _DEFAULT_ROWS = 16
-_MOST_ROWS = 1024
-_SAMPLE = Columns(limit=32)
 
 
 class Reader(Protocol):
@@ -55,12 +53,13 @@ class SpreadOverRows(ABC):
     No sweep deletes it, but a transaction or the loss of a bucket may, so every snapshot looks at it again.
     """
 
-    def __init__(self, store: Store, header: str, stem: str, rows: int | None) -> None:
-        """The `stem` is what the rows have before their number."""
-        if rows is not None and not 1 <= operator.index(rows) <= _MOST_ROWS:
-            raise ValueError(f"the number of rows must be from 1 to {_MOST_ROWS}")
+    def __init__(self, store: Store, header: str, stem: str, rows: int | None, copy: str = "") -> None:
+        """The `stem` is what the rows have before their number. An index has a `copy` of it in another row."""
+        if rows is not None and not 1 <= operator.index(rows) <= MOST_ROWS:
+            raise ValueError(f"the number of rows must be from 1 to {MOST_ROWS}")
         self._store = store
         self._header = header
+        self._copy = copy
         self._count_key = encode(header), b"rows"
         self._stem = encode(stem)
         self._wanted_rows = rows
@@ -73,8 +72,6 @@ class SpreadOverRows(ABC):
             # A mere reader goes on without it, and the next writer stores it.
             if not (rows := self._fitting_rows):
                 raise
-        if self._wanted_rows not in (None, rows):
-            raise ValueError(f"{self._header} was created with {rows} rows, and that can't be changed")
         self._agreed_rows = rows
         return self
 
@@ -83,22 +80,39 @@ class SpreadOverRows(ABC):
         """Whether a user of so many rows would find the column in that one."""
 
     async def _agree(self, attempt: Attempt) -> int:
-        if (stored := await attempt.get(*self._count_key)) is not None:
-            return int(stored)
-        rows = self._wanted_rows or _DEFAULT_ROWS
-
-        async def fits(row: int) -> bool:
-            sample = attempt.list_row(self._row(row), _SAMPLE)
-            return all([self._finds(rows, row, column) async for column, _ in sample])
-
-        if not all(await asyncio.gather(*map(fits, range(_MOST_ROWS)))):
-            raise ValueError(
-                f"the number of rows of {self._header} has been deleted, and was not {rows}:"
-                " open it with the number that it was created with"
-            )
+        self._fitting_rows = 0
+        copy_key = encode(self._copy or self._header), b"rows"
+        found = await attempt.get_all([self._count_key, copy_key])
+        stored, copy = int(found.get(self._count_key, 0)), int(found.get(copy_key, 0))
+        rows = stored or self._wanted_rows or _DEFAULT_ROWS
+        if self._wanted_rows not in (None, rows):
+            raise ValueError(f"{self._header} was created with {rows} rows, and that can't be changed")
+        disputed = copy not in (0, rows)
+        if not stored or disputed:
+            items = Leftovers(rows, self._finds)
+            await items.sample(attempt, self._stem)
+            if self._copy and not items.any_misplaced:
+                await items.scan(attempt, encode(self._header + "/"))
+            may_have_items = items.any or (copy and not items.is_whole)
+            if items.any_misplaced or (not stored and may_have_items and (not self._wanted_rows or disputed)):
+                raise ValueError(self._advice(stored, copy, items.any))
         self._fitting_rows = rows
-        attempt.put(*self._count_key, b"%d" % rows)
+        if not stored:
+            attempt.put(*self._count_key, b"%d" % rows)
+        if copy != rows:
+            attempt.put(*copy_key, b"%d" % rows)
         return rows
+
+    def _advice(self, stored: int, copy: int, has_items: bool) -> str:
+        header = self._header
+        return (
+            f"{header} {'has' if has_items else 'may have'} items, but its number of rows is "
+            + (f"wrong. Delete the column `rows` of {header}, and open" if stored else "gone. Open")
+            + " it once with the number that it was created with"
+            + (f", which was {copy}" if copy else f" ({_DEFAULT_ROWS} if none was given)")
+            + f". To start afresh instead, delete the rows that begin with {header}/"
+            + (f", and the column `rows` of {self._copy}" if copy else "")
+        )
 
     async def _confirm(self, attempt: Attempt, deadline: float | None = None) -> bool:
         """Raises if the snapshot has another number, and says whether it has one."""

@@ -22,13 +22,16 @@ public final class Columns {
     private final @Nullable ByteString to;
     private final boolean backwards;
     private final long limit;
+    private final int listings;
 
-    private Columns(ByteString prefix, ByteString from, @Nullable ByteString to, boolean backwards, long limit) {
+    private Columns(
+            ByteString prefix, ByteString from, @Nullable ByteString to, boolean backwards, long limit, int listings) {
         this.prefix = prefix;
         this.from = from;
         this.to = to;
         this.backwards = backwards;
         this.limit = limit;
+        this.listings = listings;
     }
 
     public static Columns all() {
@@ -37,7 +40,7 @@ public final class Columns {
 
     public static Columns startingWith(byte[] prefix) {
         ByteString first = checked(prefix);
-        return new Columns(first, first, null, false, Long.MAX_VALUE);
+        return new Columns(first, first, null, false, Long.MAX_VALUE, 0);
     }
 
     public static Columns startingWith(String prefix) {
@@ -65,7 +68,9 @@ public final class Columns {
     /** Only the columns below this one. */
     public Columns to(byte[] column) {
         ByteString end = checked(column);
-        return to != null && Keys.ORDER.compare(to, end) < 0 ? this : new Columns(prefix, from, end, backwards, limit);
+        return to != null && Keys.ORDER.compare(to, end) < 0
+                ? this
+                : new Columns(prefix, from, end, backwards, limit, listings);
     }
 
     public Columns to(String column) {
@@ -74,7 +79,7 @@ public final class Columns {
 
     /** The highest column first. */
     public Columns backwards() {
-        return new Columns(prefix, from, to, true, limit);
+        return new Columns(prefix, from, to, true, limit, listings);
     }
 
     /** At most so many. Unlike a stream's limit, it also spares the node the rest. */
@@ -82,7 +87,23 @@ public final class Columns {
         if (columns < 0) {
             throw new IllegalArgumentException("the limit must not be negative");
         }
-        return new Columns(prefix, from, to, backwards, columns);
+        return new Columns(prefix, from, to, backwards, columns, listings);
+    }
+
+    /**
+     * For one of so many listings that are read side by side, as when they are merged. Together they read no further ahead
+     * than 16 MiB, and two entries each. Each asks at once for its share of the limit, and for the rest only if that is used up.
+     */
+    public Columns oneOf(int listings) {
+        if (listings < 1) {
+            throw new IllegalArgumentException("there must be at least one listing");
+        }
+        return new Columns(prefix, from, to, backwards, limit, listings);
+    }
+
+    /** As given to {@link #oneOf}, or 0. */
+    public int listings() {
+        return listings;
     }
 
     public long limit() {
@@ -106,7 +127,9 @@ public final class Columns {
     }
 
     private Columns notBelow(ByteString column) {
-        return Keys.ORDER.compare(column, from) <= 0 ? this : new Columns(prefix, column, to, backwards, limit);
+        return Keys.ORDER.compare(column, from) <= 0
+                ? this
+                : new Columns(prefix, column, to, backwards, limit, listings);
     }
 
     private static ByteString checked(byte[] column) {

@@ -23,6 +23,8 @@ public final class RecipeKeys {
 
     private static final int LONGEST_NAMED = 128;
     private static final int MOST_DIGITS = 4;
+    private static final ByteString INDEX = ByteString.copyFromUtf8(RowCounts.INDEX);
+    private static final ByteString INDEX_COPY = ByteString.copyFromUtf8(RowCounts.INDEX_COPY);
     private static final ByteString INDEX_ROWS = ByteString.copyFromUtf8(RowCounts.INDEX + "/");
     private static final ByteString QUEUE_ROWS = ByteString.copyFromUtf8(RowCounts.QUEUE + "/");
     private static final Pattern ITEM = Pattern.compile("(claimed:[0-9a-f]{12}:)?due:[0-9a-f]{12}:[^:]*:\\d+");
@@ -49,7 +51,7 @@ public final class RecipeKeys {
     public static ByteString recipeOf(ByteString key) {
         int length = CombinerQueues.isRecord(key)
                 ? numberAt(key) - 1 - Keys.HEADER_BYTES
-                : namingLength(key) - 1 + RowCounts.INDEX.length();
+                : namingLength(key) - 1 + INDEX.size();
         return ByteString.copyFrom(Keys.row(key), 0, Math.min(length, LONGEST_NAMED));
     }
 
@@ -67,7 +69,7 @@ public final class RecipeKeys {
         int rowEnd = Keys.HEADER_BYTES + Keys.rowLength(key);
         int numberAt = numberAt(key);
         if (numberAt == rowEnd) {
-            return RowCounts.includes(key) ? Keys.rowLength(key) - RowCounts.INDEX.length() + 1 : 0;
+            return RowCounts.includes(key) ? countsNamingLength(key, rowEnd) : 0;
         } else if (numberAt == Keys.HEADER_BYTES || key.byteAt(numberAt - 1) != '/') {
             return CombinerQueues.isRecord(key) ? CombinerQueues.PREFIX_BYTES.size() : 0;
         } else if (!isRowNumber(key, numberAt, rowEnd)) {
@@ -85,6 +87,11 @@ public final class RecipeKeys {
             }
         }
         return 0;
+    }
+
+    private static int countsNamingLength(ByteString key, int rowEnd) {
+        ByteString end = has(key, rowEnd - INDEX_COPY.size(), INDEX_COPY) ? INDEX_COPY : INDEX;
+        return Keys.rowLength(key) - end.size() + 1;
     }
 
     /** Where the row's last few digits begin. */

@@ -11,6 +11,9 @@ public final class RowCounts {
     public static final String QUEUE = "#queue";
 
     public static final String INDEX = "#index";
+    /** An index has a copy here, since its groups can be found only by a scan. Every release's sweeps spare such a row. */
+    public static final String INDEX_COPY = INDEX + "/copy" + INDEX;
+
     public static final String COLUMN = "rows";
     public static final int MOST = 1024;
 

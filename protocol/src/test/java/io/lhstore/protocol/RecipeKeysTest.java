@@ -22,6 +22,7 @@ class RecipeKeysTest {
         "a#b#index/g/7, x, a#b#, a#b#index",
         "'#index//3', x, #, #index",
         "words#index, rows, words#, words#index",
+        "words#index/copy#index, rows, words#, words#index",
         "jobs#queue, rows, jobs#, jobs#queue",
         "jobs#queue/15, due:0000000003e8:1a.2:0, jobs#, jobs#queue",
         "jobs#queue/0, claimed:fffffffff000:due:0000000003e8:1a.2:31, jobs#, jobs#queue",

@@ -27,13 +27,11 @@ import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
-import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -258,20 +256,16 @@ public final class BlockingTransaction implements Transaction {
 
     private Stream<Change> changesSince(long sinceTimestamp, Scan scan) {
         Pager pages = ScanPages.changes(session, sinceTimestamp, timestamp(), scan, false);
-        return Stream.iterate(List.<Response.Entry>of(), Objects::nonNull, page -> {
-                    checkOpen();
-                    try {
-                        return pages.next();
-                    } catch (SnapshotTooOldException e) {
-                        session.awaitInTime(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
-                        throw e;
-                    }
-                })
-                .flatMap(List::stream)
-                .map(entry -> new Change(
-                        Key.decode(entry.getKey()),
-                        entry.getDeleted() ? Optional.empty() : Optional.of(ValueCodec.unpack(entry.getValue())),
-                        entry.getCommit()));
+        Changes changes = new Changes(() -> {
+            checkOpen();
+            try {
+                return pages.next();
+            } catch (SnapshotTooOldException e) {
+                session.awaitInTime(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
+                throw e;
+            }
+        });
+        return StreamSupport.stream(changes, false);
     }
 
     /** They are copied, so a stream does not change if the caller writes while reading it. */

@@ -13,13 +13,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Spliterators;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of some pages, with a transaction's own writes merged in. */
-final class Listing extends Spliterators.AbstractSpliterator<Entry> {
+final class Listing extends BoundedSplits<Entry> {
     private final Supplier<@Nullable List<Response.Entry>> pages;
     private final Comparator<ByteString> direction;
     private final Consumer<@Nullable ByteString> trail;
@@ -43,7 +42,7 @@ final class Listing extends Spliterators.AbstractSpliterator<Entry> {
             boolean backwards,
             long limit,
             Consumer<@Nullable ByteString> trail) {
-        super(Long.MAX_VALUE, ORDERED | DISTINCT | NONNULL);
+        super(ORDERED | DISTINCT | NONNULL, BoundedSplits::sizeOf);
         this.pages = pages;
         this.own = new ArrayDeque<>(own.size());
         own.forEach(backwards ? this.own::addFirst : this.own::addLast);

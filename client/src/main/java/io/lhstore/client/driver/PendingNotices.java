@@ -12,12 +12,10 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.Spliterator;
-import java.util.Spliterators;
 import java.util.function.Consumer;
 
 /** The notices of a snapshot, bucket by bucket: first the pages that it lists, and then those of its ledger. */
-final class PendingNotices extends Spliterators.AbstractSpliterator<ByteString> {
+final class PendingNotices extends BoundedSplits<ByteString> {
     private final Driver driver;
     private final BlockingTransaction snapshot;
     private final long last;
@@ -32,7 +30,7 @@ final class PendingNotices extends Spliterators.AbstractSpliterator<ByteString> 
     private boolean lastBucket;
 
     PendingNotices(Driver driver, BlockingTransaction snapshot, Range range) {
-        super(Long.MAX_VALUE, Spliterator.NONNULL);
+        super(NONNULL, ByteString::size);
         this.driver = driver;
         this.snapshot = snapshot;
         bucketStart = range.first();

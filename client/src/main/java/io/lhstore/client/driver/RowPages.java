@@ -13,6 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The pages of one listing. It reads one ahead, but asks for no more keys than the listing's limit needs. */
 final class RowPages {
+    /** In one page of each of the listings that are read side by side. */
+    private static final int SHARED_BYTES = 8 << 20;
+
+    /** The same in keys, each of which takes more memory than its bytes. */
+    private static final int SHARED_KEYS = 32_768;
+
     interface Source {
         CompletableFuture<Page> fetch(ByteString from, Request.Scan.Builder scan);
     }
@@ -23,7 +29,12 @@ final class RowPages {
     private ByteString from;
     private ByteString end;
     private long needed;
-    private int pageKeys = Pager.FIRST_PAGE_KEYS;
+
+    /** How many more the caller will probably take. It reads ahead only for those. */
+    private long expected;
+
+    private final int mostPageKeys;
+    private int pageKeys;
     private @Nullable CompletableFuture<Page> asked;
 
     RowPages(ByteString prefix, RowSpan span, Columns columns, Source source) {
@@ -32,14 +43,23 @@ final class RowPages {
         this.source = source;
         from = span.from();
         end = Objects.requireNonNull(span.end());
+        mostPageKeys = Math.min(Pager.PAGE_KEYS, Math.max(1, SHARED_KEYS / Math.max(1, columns.listings())));
+        pageKeys = Math.min(Pager.FIRST_PAGE_KEYS, mostPageKeys);
     }
 
     /** Each of the transaction's own writes may hide a key. */
     void open(int ownWrites) {
         needed = Math.min(columns.limit(), Long.MAX_VALUE - ownWrites) + ownWrites;
-        if (columns.limit() != Long.MAX_VALUE) {
+        expected = columns.listings() > 1 ? Math.min(needed, share() + ownWrites) : needed;
+        if (columns.limit() != Long.MAX_VALUE || columns.listings() > 0) {
             ask();
         }
+    }
+
+    /** Of columns that are spread at random: the mean, and three standard deviations. */
+    private long share() {
+        double mean = (double) columns.limit() / columns.listings();
+        return (long) (mean + 3 * Math.sqrt(mean)) + 3;
     }
 
     private void ask() {
@@ -50,7 +70,8 @@ final class RowPages {
                             .setPrefix(prefix)
                             .setEnd(end)
                             .setBackwards(columns.isBackwards())
-                            .setLimit((int) Math.min(needed, pageKeys)));
+                            .setBytes(columns.listings() > 1 ? SHARED_BYTES / columns.listings() : 0)
+                            .setLimit((int) Math.min(expected > 0 ? expected : needed, pageKeys)));
         }
     }
 
@@ -68,10 +89,13 @@ final class RowPages {
         } else {
             from = page.resume();
         }
-        pageKeys = Pager.PAGE_KEYS;
+        expected -= page.entries().size();
+        pageKeys = mostPageKeys;
         asked = null;
         try {
-            ask();
+            if (expected > 0) {
+                ask();
+            }
         } catch (RuntimeException | Error failure) {
             asked = CompletableFuture.failedFuture(failure);
             throw failure;

@@ -1,14 +1,17 @@
 package io.lhstore.client.recipes;
 
+import io.lhstore.client.Columns;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
+import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Keys;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,12 +19,18 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A counter that any number of transactions may add to without conflicting. Each addition writes a delta to a column of
- * its own, and the value is the sum of the row. Now and then an addition also starts a background transaction that
- * folds the deltas into the empty column. The row must hold nothing else. Thread-safe.
+ * its own, and the value is the sum of the row. Now and then an addition also starts background transactions that
+ * fold the deltas into the empty column. The first time, it waits for them, since the program may be about to end. The row must hold nothing else. Thread-safe.
  */
 public final class Counter {
     private static final int ADDITIONS_PER_FOLD = 1000;
     private static final int DELTAS_PER_FOLD = 50_000;
+
+    /** A background fold begins with so few that it gets somewhere in the time that is waited for it. */
+    private static final int FIRST_DELTAS = 5000;
+
+    private static final int MOST_FOLDS_IN_A_ROW = 4;
+    private static final int WAIT_MILLIS = 5000;
     private static final byte[] ALL_COLUMNS = {};
     private static final AtomicLong ADDITIONS = new AtomicLong();
 
@@ -29,6 +38,7 @@ public final class Counter {
     private final byte[] row;
     private final Key base;
     private final AtomicBoolean folding = new AtomicBoolean();
+    private final AtomicBoolean hasWaited = new AtomicBoolean();
 
     public Counter(Store store, String row) {
         this.store = store;
@@ -56,10 +66,33 @@ public final class Counter {
         }
     }
 
-    /** A fold that fails or can't start changes nothing, and the next one does its work. */
+    /** Says whether it has caught up. */
+    private boolean foldBacklog() {
+        for (int i = 0; i < MOST_FOLDS_IN_A_ROW; i++) {
+            int most = i == 0 ? FIRST_DELTAS : DELTAS_PER_FOLD;
+            if (store.transact(tx -> fold(tx, most)) < most - 1) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * A fold that fails or can't start changes nothing, and the next one does its work. The first may need what its caller
+     * has, such as a turn or the last thread of the store's executor. So it has a thread of its own, and the wait is bounded.
+     */
     private void foldInBackground() {
+        boolean waits = !hasWaited.getAndSet(true);
         try {
-            var unused = store.transactAsync(this::fold).whenComplete((folded, failure) -> folding.set(false));
+            CompletableFuture<?> folds = waits
+                    ? Threads.supply(this::foldBacklog, WAIT_MILLIS)
+                    : store.transactAsync(tx -> fold(tx, DELTAS_PER_FOLD));
+            CompletableFuture<Boolean> ended = folds.handle((folded, failure) -> folding.getAndSet(false));
+            if (waits) {
+                CompletableFuture<Boolean> inTime = ended.copy();
+                Threads.expire(inTime, WAIT_MILLIS);
+                inTime.join();
+            }
         } catch (RejectedExecutionException full) {
             folding.set(false);
         }
@@ -81,12 +114,11 @@ public final class Counter {
 
     /** Folds up to 50,000 deltas now, and returns how many. The value does not change. */
     public int fold() {
-        return store.transact(this::fold);
+        return store.transact(tx -> fold(tx, DELTAS_PER_FOLD));
     }
 
-    private int fold(Transaction transaction) {
-        List<Entry> entries =
-                transaction.list(row, ALL_COLUMNS).limit(DELTAS_PER_FOLD).toList();
+    private int fold(Transaction transaction, int most) {
+        List<Entry> entries = transaction.list(row, Columns.all().limit(most)).toList();
         long sum = 0;
         int deltas = 0;
         for (Entry entry : entries) {

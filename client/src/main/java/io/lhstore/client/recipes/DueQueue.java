@@ -10,7 +10,6 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.RowCounts;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Work that falls due, such as a crawl frontier, for any number of workers. An item stays until a transaction that finishes
@@ -91,7 +89,11 @@ public final class DueQueue {
     private final List<byte[]> rows;
     private final ClaimSpread spread;
 
-    /** Opens the queue, and creates it with 16 rows if it is new. Its rows begin with the name and {@code #queue}. */
+    /**
+     * Opens the queue, and creates it with 16 rows if it is new. Its rows begin with the name and {@code #queue}.
+     *
+     * @throws IllegalArgumentException if it has items, but its number of rows is gone
+     */
     public DueQueue(Store store, String name) {
         this(store, name, OptionalInt.empty());
     }
@@ -103,9 +105,11 @@ public final class DueQueue {
 
     private DueQueue(Store store, String name, OptionalInt wanted) {
         this.store = store;
-        String stem = name + "#queue/";
-        count = RowCount.agree(store, name + RowCounts.QUEUE, stem, wanted, (all, row, column) -> row < all);
-        rows = IntStream.range(0, count.rows).mapToObj(i -> Keys.utf8(stem + i)).toList();
+        Spread stored = Spread.ofQueue(name);
+        count = RowCount.agree(store, stored, wanted);
+        rows = IntStream.range(0, count.rows)
+                .mapToObj(i -> Keys.utf8(stored.stem() + i))
+                .toList();
         spread = new ClaimSpread(rows.size());
     }
 
@@ -179,10 +183,9 @@ public final class DueQueue {
             spread.saw(first, QueueColumn.parse(columnOf(found.get(needed - 1))).due());
             return found;
         }
-        List<Stream<Entry>> all = IntStream.range(0, rows.size())
-                .mapToObj(i -> i == first ? found.stream() : tx.list(rows.get(i), range))
+        return MergedRows.of(
+                        rows.size(), range, (i, share) -> i == first ? found.stream() : tx.list(rows.get(i), share))
                 .toList();
-        return MergedRows.of(all, range).toList();
     }
 
     /**
@@ -248,8 +251,7 @@ public final class DueQueue {
     /** Whether every item has been finished. */
     public boolean isEmpty(Snapshot snapshot) {
         count.confirm(snapshot);
-        Columns any = Columns.all().limit(1);
-        return MergedRows.of(rows.stream().map(row -> snapshot.list(row, any)).toList(), any)
+        return MergedRows.of(rows.size(), Columns.all().limit(1), (i, share) -> snapshot.list(rows.get(i), share))
                 .findAny()
                 .isEmpty();
     }

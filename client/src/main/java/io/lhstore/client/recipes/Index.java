@@ -7,12 +7,9 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.RowCounts;
 import java.util.Optional;
 import java.util.OptionalInt;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32;
 
 /**
  * Sorted terms, each with a value, which writers keep in their own transactions. It answers "all pages of this site" and
@@ -29,7 +26,11 @@ public final class Index {
     private final RowCount count;
     private final String group;
 
-    /** Opens the index, and creates it with 16 rows if it is new. Its rows begin with the name and {@code #index}. */
+    /**
+     * Opens the index, and creates it with 16 rows if it is new. Its rows begin with the name and {@code #index}.
+     *
+     * @throws IllegalArgumentException if it has terms, but its number of rows is gone
+     */
     public Index(Store store, String name) {
         this(store, name, OptionalInt.empty());
     }
@@ -40,15 +41,7 @@ public final class Index {
     }
 
     private Index(Store store, String name, OptionalInt wanted) {
-        this(
-                name,
-                RowCount.agree(
-                        store,
-                        name + RowCounts.INDEX,
-                        stem(name, ""),
-                        wanted,
-                        (rows, row, term) -> rowOf(term, rows) == row),
-                "");
+        this(name, RowCount.agree(store, Spread.ofIndex(name), wanted), "");
     }
 
     private Index(String name, RowCount count, String group) {
@@ -94,30 +87,14 @@ public final class Index {
     /** Those terms, in order, as the {@linkplain Key#column columns} of the entries. The rows are read in parallel. */
     public Stream<Entry> list(Snapshot snapshot, Columns terms) {
         count.confirm(snapshot);
-        // Only a listing with a limit asks for its first page at once.
-        Columns limited = terms.limit(Math.min(terms.limit(), Long.MAX_VALUE - 1));
-        return MergedRows.of(
-                IntStream.range(0, count.rows)
-                        .mapToObj(i -> snapshot.list(row(i), limited))
-                        .toList(),
-                terms);
+        return MergedRows.of(count.rows, terms, (i, share) -> snapshot.list(row(i), share));
     }
 
     private Key keyOf(byte[] term) {
-        return Key.of(row(rowOf(term, count.rows)), term);
-    }
-
-    private static long rowOf(byte[] term, int rows) {
-        CRC32 hash = new CRC32();
-        hash.update(term);
-        return hash.getValue() % rows;
+        return Key.of(row(Spread.rowOf(term, count.rows)), term);
     }
 
     private byte[] row(long number) {
-        return Keys.utf8(stem(name, group) + number);
-    }
-
-    private static String stem(String name, String group) {
-        return name + "#index/" + group + "/";
+        return Keys.utf8(Spread.stemOfGroup(name, group) + number);
     }
 }

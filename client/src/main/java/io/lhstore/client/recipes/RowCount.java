@@ -2,24 +2,19 @@ package io.lhstore.client.recipes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.lhstore.client.Columns;
-import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.RowCounts;
 import java.util.Collections;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.WeakHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Over how many rows a recipe is spread. The store keeps that, since a user who took another number would miss some. No
@@ -27,13 +22,6 @@ import java.util.stream.Stream;
  */
 final class RowCount {
     private static final int DEFAULT = 16;
-    private static final int MOST = 1024;
-    private static final Columns SAMPLE = Columns.all().limit(32);
-
-    interface Spread {
-        /** Whether a user of so many rows would find the column in that one. */
-        boolean finds(int rows, int row, byte[] column);
-    }
 
     final int rows;
     private final String header;
@@ -44,37 +32,62 @@ final class RowCount {
         this.rows = rows;
     }
 
-    /**
-     * Reads the number from the header row, or stores it there first.
-     *
-     * @param stem what the recipe's rows have before their number
-     */
-    static RowCount agree(Store store, String header, String stem, OptionalInt wanted, Spread spread) {
-        RowCount proposed = new RowCount(header, wanted.orElse(DEFAULT));
-        if (proposed.rows < 1 || proposed.rows > MOST) {
-            throw new IllegalArgumentException("the number of rows must be from 1 to " + MOST);
+    /** Reads the number from the header row, or stores it there first. */
+    static RowCount agree(Store store, Spread spread, OptionalInt wanted) {
+        if (wanted.orElse(DEFAULT) < 1 || wanted.orElse(DEFAULT) > RowCounts.MOST) {
+            throw new IllegalArgumentException("the number of rows must be from 1 to " + RowCounts.MOST);
         }
-        AtomicBoolean fits = new AtomicBoolean();
-        int rows;
+        AtomicInteger rows = new AtomicInteger();
         try {
-            rows = store.transact(tx -> proposed.stored(tx).orElseGet(() -> {
-                proposed.requireFit(tx, stem, spread);
-                fits.set(true);
-                proposed.store(tx);
-                return proposed.rows;
-            }));
+            store.transact(tx -> {
+                rows.set(0);
+                rows.set(open(store, tx, spread, wanted));
+                return rows;
+            });
         } catch (RefusedException e) {
             // A mere reader goes on without it, and the next writer stores it.
-            if (!fits.get()) {
+            if (rows.get() == 0) {
                 throw e;
             }
-            rows = proposed.rows;
         }
+        return new RowCount(spread.header(), rows.get());
+    }
+
+    private static int open(Store store, Transaction tx, Spread spread, OptionalInt wanted) {
+        String header = spread.header();
+        String copyRow = Objects.requireNonNullElse(spread.copy(), header);
+        Optional<Integer> stored = stored(tx, header);
+        Optional<Integer> copy = spread.isIndex() ? stored(tx, copyRow) : stored;
+        int rows = stored.orElse(wanted.orElse(DEFAULT));
         if (rows != wanted.orElse(rows)) {
             throw new IllegalArgumentException(
                     header + " was created with " + rows + " rows, and that can't be changed");
         }
-        return new RowCount(header, rows);
+        boolean disputed = copy.orElse(rows) != rows;
+        if (stored.isEmpty() || disputed) {
+            Leftovers items = Leftovers.search(store, tx, spread, rows);
+            boolean mayHaveItems = items.any() || (copy.isPresent() && !items.isWhole());
+            if (items.anyMisplaced() || (stored.isEmpty() && mayHaveItems && (wanted.isEmpty() || disputed))) {
+                throw new IllegalArgumentException(advice(spread, stored.isPresent(), copy, items.any()));
+            }
+        }
+        if (stored.isEmpty()) {
+            store(tx, header, rows);
+        }
+        if (spread.isIndex() && (copy.isEmpty() || disputed)) {
+            store(tx, copyRow, rows);
+        }
+        return rows;
+    }
+
+    private static String advice(Spread spread, boolean isStored, Optional<Integer> copy, boolean hasItems) {
+        String header = spread.header();
+        return header + (hasItems ? " has" : " may have") + " items, but its number of rows is "
+                + (isStored ? "wrong. Delete the column `rows` of " + header + ", and open" : "gone. Open")
+                + " it once with the number that it was created with"
+                + copy.map(rows -> ", which was " + rows).orElse(" (" + DEFAULT + " if none was given)")
+                + ". To start afresh instead, delete the rows that begin with " + header + "/"
+                + (copy.isPresent() ? ", and the column `rows` of " + spread.copy() : "");
     }
 
     /** Throws if the snapshot has another number, and says whether it has one. */
@@ -83,7 +96,7 @@ final class RowCount {
         if (known != null) {
             return known;
         }
-        Optional<Integer> stored = stored(snapshot);
+        Optional<Integer> stored = stored(snapshot, header);
         if (stored.orElse(rows) != rows) {
             throw new RefusedException(header + " was opened with " + rows + " rows, but was deleted and created with "
                     + stored.orElseThrow() + " rows: open it again");
@@ -96,33 +109,17 @@ final class RowCount {
     void write(Transaction transaction, Runnable writes) {
         transaction.allOrNone(() -> {
             if (!confirm(transaction)) {
-                store(transaction);
+                store(transaction, header, rows);
             }
             writes.run();
         });
     }
 
-    private void requireFit(Snapshot snapshot, String stem, Spread spread) {
-        List<Stream<Entry>> samples = IntStream.range(0, MOST)
-                .mapToObj(row -> snapshot.list(Keys.utf8(stem + row), SAMPLE))
-                .toList();
-        if (!IntStream.range(0, MOST)
-                .allMatch(row -> samples.get(row)
-                        .allMatch(entry -> spread.finds(rows, row, entry.key().column())))) {
-            throw new IllegalArgumentException("the number of rows of " + header + " has been deleted, and was not "
-                    + rows + ": open it with the number that it was created with");
-        }
+    private static Optional<Integer> stored(Snapshot snapshot, String row) {
+        return snapshot.get(Key.of(row, RowCounts.COLUMN)).map(text -> Integer.parseInt(new String(text, UTF_8)));
     }
 
-    private Optional<Integer> stored(Snapshot snapshot) {
-        return snapshot.get(key()).map(text -> Integer.parseInt(new String(text, UTF_8)));
-    }
-
-    private void store(Transaction transaction) {
-        transaction.put(key(), Integer.toString(rows).getBytes(UTF_8));
-    }
-
-    private Key key() {
-        return Key.of(header, RowCounts.COLUMN);
+    private static void store(Transaction transaction, String row, int rows) {
+        transaction.put(Key.of(row, RowCounts.COLUMN), Integer.toString(rows).getBytes(UTF_8));
     }
 }

@@ -1,0 +1,67 @@
+"""What keeps recipes whole and quick: sweeps and observers that spare them, their numbers of rows, and folds."""
+
+import os
+
+import pytest
+from conftest import eventually
+
+import lhstore
+from lhstore.recipes import Counter, DueQueue, Index
+
+
+def delete_counts(store, *rows):
+    store.transact(lambda tx: [tx.delete(row, "rows") for row in rows])
+
+
+def test_only_an_observer_that_asks_for_recipes_hears_of_a_term(store, row, observer):
+    index = Index(store, row)
+    store.observers.define(row + "-all", row, with_recipes=True)
+    try:
+        store.transact(lambda tx: (index.put(tx, row + "s"), tx.put("page", row, b"")))
+        eventually(lambda: store.observers.backlog(row + "-all") == 2)
+        assert store.observers.backlog(observer) == 1
+    finally:
+        store.observers.drop(row + "-all")
+
+
+def test_a_queue_with_items_is_refused_even_if_the_default_would_find_them(store, row):
+    queue = DueQueue(store, row, 4)
+    store.transact(lambda tx: queue.add(tx, b"", 0))
+    delete_counts(store, row + "#queue")
+    with pytest.raises(ValueError, match="has items.*Open it once with the number"):
+        DueQueue(store, row)
+    DueQueue(store, row, 4)
+    assert len(DueQueue(store, row).claim(10, 60)) == 1
+
+
+def test_the_named_groups_of_an_older_releases_index_are_found(store, row, monkeypatch):
+    monkeypatch.setattr("lhstore.aio.recipes._leftovers._SCAN_SECONDS", 120)
+    index = Index(store, row, 64).group("site")
+    store.transact(lambda tx: [index.put(tx, f"term{i}") for i in range(100)])
+    delete_counts(store, row + "#index", row + "#index/copy#index")
+    for guess in (None, 16):
+        with pytest.raises(ValueError, match="number of rows is gone"):
+            Index(store, row, guess)
+    Index(store, row, 64)
+
+
+def test_in_a_store_too_large_to_scan_the_copy_tells_an_old_index_from_a_new_one(store, row, monkeypatch):
+    monkeypatch.setattr("lhstore.aio.recipes._leftovers._SCAN_SECONDS", 0)
+    index = Index(store, row, 64).group("site")
+    store.transact(lambda tx: index.put(tx, "term"))
+    delete_counts(store, row + "#index")
+    for guess in (None, 16):
+        with pytest.raises(ValueError, match="may have items.*which was 64"):
+            Index(store, row, guess)
+    opened = Index(store, row, 64).group("site")
+    assert store.transact(lambda tx: opened.get(tx, "term")) == b""
+
+
+def test_a_job_folds_what_earlier_ones_have_added_before_it_can_end(cluster, store, row, monkeypatch):
+    store.transact(lambda tx: [tx.put(row, os.urandom(16), (1).to_bytes(8)) for _ in range(3000)])
+    monkeypatch.setattr("lhstore.aio.recipes._counter._ADDITIONS_PER_FOLD", 1)
+    monkeypatch.setattr("lhstore.aio.recipes._counter._WAIT_SECONDS", 60)
+    with lhstore.connect(cluster.addresses, timeout=120) as job:
+        job.transact(Counter(job, row).add)
+    assert store.transact(lambda tx: len(list(tx.list(row)))) <= 2
+    assert Counter(store, row).get() == 3001
