@@ -11,14 +11,17 @@ import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
 import java.util.Optional;
 
-/** The control group's replicated state: the table and its {@link Archives}. Each log entry is a delta. */
+/** The control group's replicated state: the table, its {@link Archives} and the {@link FolderMarks}. Each log entry is a
+ * delta, or only marks. */
 public final class ControlGroup implements Machine {
     private final Layout layout = new Layout();
     private final Archives archives = new Archives();
+    private final FolderMarks marks = new FolderMarks();
 
     public ControlGroup(Table state) {
         apply(state);
@@ -47,8 +50,13 @@ public final class ControlGroup implements Machine {
 
     private boolean apply(Table table) {
         archives.add(table.getArchive());
-        return layout.apply(
-                table.hasArchive() ? table.toBuilder().clearArchive().build() : table);
+        table.getMarks().getMarksList().forEach(marks::add);
+        return isOnlyMarks(table)
+                || layout.apply(table.toBuilder().clearArchive().clearMarks().build());
+    }
+
+    private static boolean isOnlyMarks(Table entry) {
+        return entry.hasMarks() && entry.getVersion() == 0;
     }
 
     public Optional<Table> changesSince(long version) {
@@ -59,8 +67,9 @@ public final class ControlGroup implements Machine {
     public Table ordersAfter(List<LogEntry> unapplied) {
         Table last = unapplied.reversed().stream()
                 .filter(LogEntry::hasCommand)
-                .findFirst()
                 .map(entry -> Messages.parse(Table.parser(), entry.getCommand()))
+                .filter(entry -> !isOnlyMarks(entry))
+                .findFirst()
                 .orElseGet(() -> layout.since(layout.version()));
         return Table.newBuilder()
                 .setVersion(last.getVersion())
@@ -73,13 +82,23 @@ public final class ControlGroup implements Machine {
     @Override
     public MessageLite save() {
         Archive archive = archives.save();
-        return archive.equals(Archive.getDefaultInstance())
-                ? layout.whole()
-                : layout.whole().toBuilder().setArchive(archive).build();
+        Table.Builder state = layout.whole().toBuilder();
+        if (!archive.equals(Archive.getDefaultInstance())) {
+            state.setArchive(archive);
+        }
+        if (!marks.isEmpty()) {
+            state.setMarks(marks.save(this::isMember));
+        }
+        return state.build();
+    }
+
+    private boolean isMember(int node) {
+        Member member = layout.member(node);
+        return member != null && member.getState() != Member.State.REMOVED;
     }
 
     @Override
     public Service serve(Tenure tenure) {
-        return new ControlService(layout, archives, tenure);
+        return new ControlService(layout, archives, marks, tenure);
     }
 }

@@ -43,6 +43,7 @@ public final class ControlService implements Service {
     private final LostDeletions lostDeletions;
     private final long id;
     private final OrderDesk desk;
+    private final MarkDesk marks;
     /** Of the last report that was taken from each node. */
     private final Int2LongMap reportNumbers = new Int2LongOpenHashMap();
 
@@ -51,9 +52,10 @@ public final class ControlService implements Service {
     /** No job may end meanwhile: the recovery would neither list it as done, nor have it start over. */
     private boolean recordingRecovery;
 
-    ControlService(Layout layout, Archives archives, Tenure tenure) {
+    ControlService(Layout layout, Archives archives, FolderMarks marks, Tenure tenure) {
         this.layout = layout;
         this.tenure = tenure;
+        this.marks = new MarkDesk(marks, tenure);
         context = tenure.context();
         controller = new Controller(layout, context.settings, context.random, context.now());
         crews = new Crews(context.now());
@@ -95,6 +97,9 @@ public final class ControlService implements Service {
     public void onReport(Report report) {
         reportNumbers.put(report.getMember().getId(), report.getNumber());
         controller.onReport(report, context.now());
+        if (report.hasMark()) {
+            marks.hear(report.getMark());
+        }
     }
 
     /**
@@ -124,10 +129,8 @@ public final class ControlService implements Service {
             return;
         }
         if (call.request().hasFetchTable()) {
-            Request.FetchTable fetch = call.request().getFetchTable();
-            int most = TablePages.placementsIn(context.settings.getInt(Setting.BATCH_BYTES));
             tenure.confirm(() -> call.reply(Response.newBuilder()
-                    .setTable(layout.page(fetch.getSince(), fetch.getPage(), most))
+                    .setTable(page(call.request().getFetchTable()))
                     .setMoment(desk.moment())));
             return;
         }
@@ -137,6 +140,14 @@ public final class ControlService implements Service {
             return;
         }
         desk.serve(call);
+    }
+
+    private Table page(Request.FetchTable fetch) {
+        int most = TablePages.placementsIn(context.settings.getInt(Setting.BATCH_BYTES));
+        Table page = layout.page(fetch.getSince(), fetch.getPage(), most);
+        return fetch.getMarksOf() == 0
+                ? page
+                : page.toBuilder().setMarks(marks.of(fetch.getMarksOf())).build();
     }
 
     /** An import relies on a mere count, and a former leader's lacks those who have turned to its successor. */
@@ -152,6 +163,7 @@ public final class ControlService implements Service {
 
     @Override
     public void tick() {
+        marks.tick(context.now());
         oldRestore.tick(context.now());
         controller.holds.expire(controller.clock.steadyMillis(), context.clock.wall());
         if (!recordingRecovery) {
