@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import io.lhstore.core.txn.Verdict.Trace;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.RowChange;
@@ -26,7 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Decides transactions at their primary key, and tells what was decided. An outcome is told only once its entry is
+ * Carries out the {@link Verdict} on a transaction at its primary key. An outcome is told only once its entry is
  * applied, so a deposed leader tells none that is not true.
  */
 final class Primaries {
@@ -78,114 +79,90 @@ final class Primaries {
         }
     }
 
+    /** Finds the transaction's trace. */
     private void attempt(Call call, Cell cell, boolean notInRows, boolean mayWait) {
         long start = call.request().getTimestamp();
         if (cell.isLockedBy(start)) {
-            if (!refusesInDoubt(call)) {
-                decideLocked(call, cell, mayWait);
-            }
+            judge(call, cell, cell.isSecondary() ? Trace.SECONDARY_LOCK : Trace.PRIMARY_LOCK, mayWait);
             return;
         }
         Cell.Outcome known = cell.outcomeOf(start);
         if (known != null) {
-            tell(call, known.batch, known.commit == 0 ? Rows.ROLLED_BACK : known.commit);
+            repeat(call, known.batch, known.commit == 0 ? Rows.ROLLED_BACK : known.commit);
         } else if (!notInRows && cells.mayHaveChangedSince(cell.key, start)) {
             context.count(Counter.DISK_OUTCOME_CHECKS);
             cells.readPinned(cell, call, rows -> rows.outcome(cell.key, start), outcome -> {
                 if (outcome == Rows.NO_OUTCOME) {
                     attempt(call, cell, true, mayWait);
                 } else {
-                    tell(call, Batch.PAST, outcome);
+                    repeat(call, Batch.PAST, outcome);
                 }
             });
-        } else if (start < cells.oldest() && neverCommits(call.request())) {
-            // No marker: the question may be late, and about a commit that needed no remembering.
-            cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
-        } else if (call.request().getCheck().getRecovering() && cells.hasForgotten(start)) {
-            cells.readPinned(cell, call, rows -> hasOlderValue(rows, cell.key, start), (Boolean older) -> {
-                if (older && !Plants.isOn("recovery-ignores-older-primary")) {
-                    call.reply(Code.ROLLED_BACK);
-                } else {
-                    var _ = SafePoint.refuses(call, cells.oldest(), context);
-                }
-            });
-        } else if (!SafePoint.refuses(call, cells.oldest(), context) && !refusesInDoubt(call)) {
-            decideAbsent(call, cell, mayWait);
+        } else {
+            judge(call, cell, Trace.NONE, mayWait);
         }
     }
 
-    /** A commit would have replaced that, whatever clean-up has removed since. */
+    private void repeat(Call call, Batch batch, long outcome) {
+        Trace trace = outcome == Rows.ROLLED_BACK ? Trace.ROLLBACK : Trace.COMMIT;
+        if (Verdict.of(call.request(), trace, false, cells.records()) == Verdict.TELL) {
+            tell(call, batch, outcome);
+        } else {
+            refuseInDoubt(call);
+        }
+    }
+
+    private void judge(Call call, Cell cell, Trace trace, boolean mayWait) {
+        Request request = call.request();
+        long start = request.getTimestamp();
+        boolean isLocked = trace == Trace.PRIMARY_LOCK;
+        boolean isSilent = request.hasCheck() && (isLocked ? isSilent(request, cell.lockedAt) : isMissed(request));
+        switch (Verdict.of(request, trace, isSilent, cells.records())) {
+            case COMMIT -> {
+                context.count(Counter.COMMITS);
+                Turns.offerSpare(cell, request.getCommit());
+                tell(call, cells.decide(cell, request.getCommit()), request.getCommit().getCommit());
+                decided(start);
+            }
+            case EXPIRE -> {
+                context.count(Counter.LOCKS_EXPIRED);
+                abort(call, cell);
+            }
+            case ROLL_BACK -> abort(call, cell);
+            case NEVER_COMMITS -> cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
+            case UNDECIDED -> {
+                if (mayWait) {
+                    awaitDecision(call);
+                } else {
+                    cells.proposals.afterApplied(
+                            isLocked ? cell.lockBatch : Batch.PAST, call, () -> call.reply(Code.UNDECIDED));
+                }
+            }
+            case READ_VALUE ->
+                cells.readPinned(
+                        cell,
+                        call,
+                        rows -> hasOlderValue(rows, cell.key, start) ? Trace.OLDER_VALUE : Trace.NO_OLDER_VALUE,
+                        found -> judge(call, cell, found, mayWait));
+            case FORGOTTEN -> {
+                var _ = SafePoint.refuses(call, start, cells.oldest(), context);
+            }
+            case IN_DOUBT -> refuseInDoubt(call);
+            case NOT_PRIMARY -> call.reply(Code.INVALID, "this key is not the transaction's primary");
+            case TELL -> throw new IllegalStateException("nothing to tell of " + trace);
+        }
+    }
+
+    private static void refuseInDoubt(Call call) {
+        call.reply(Code.TOO_OLD, "the transaction began before its bucket was recovered, so its outcome is unknown");
+    }
+
     private static boolean hasOlderValue(Rows rows, ByteString primary, long start) {
         try {
             RowChange.Version newest = rows.read(primary, Long.MAX_VALUE);
             return newest != null && newest.value() != null && newest.commit() < start;
         } catch (HoleException lost) {
             return false;
-        }
-    }
-
-    private boolean neverCommits(Request request) {
-        long start = request.getTimestamp();
-        return ((wouldFindItsCommit(request) || Plants.isOn("excuse-rules-out-for-clients")) && cells.rulesOut(start))
-                || cells.rulesOutAbove(start, request.getCheck().getCommitAbove());
-    }
-
-    /** A recovery raises the horizon of sound buckets too, but only clean-up takes their records. */
-    private boolean wouldFindItsCommit(Request request) {
-        Request.Check check = request.getCheck();
-        return check.getHeld() || (check.getRecovering() && request.getTimestamp() >= context.safePoint());
-    }
-
-    /** Or from whoever holds its handle. Nodes ask only in order to end their locks. */
-    private static boolean isFromOwner(Request request) {
-        Request.Check check = request.getCheck();
-        return request.hasCommit() || (check.getAbort() == Request.Check.Abort.ALWAYS && !check.getRecovering());
-    }
-
-    /** Nothing shows that such a transaction never committed: even its rollback may be the recovery's. */
-    private boolean refusesInDoubt(Call call) {
-        if (call.request().getTimestamp() < cells.doubt()) {
-            call.reply(
-                    Code.TOO_OLD, "the transaction began before its bucket was recovered, so its outcome is unknown");
-        }
-        return call.isAnswered();
-    }
-
-    private void decideLocked(Call call, Cell cell, boolean mayWait) {
-        Request request = call.request();
-        if (cell.isSecondary()) {
-            call.reply(Code.INVALID, "this key is not the transaction's primary");
-        } else if (request.hasCommit()) {
-            context.count(Counter.COMMITS);
-            long commit = request.getCommit().getCommit();
-            Turns.offerSpare(cell, request.getCommit());
-            tell(call, cells.decide(cell, request.getCommit()), commit);
-            decided(request.getTimestamp());
-        } else if (request.getCheck().getAbort() == Request.Check.Abort.ALWAYS) {
-            abort(call, cell);
-        } else if (isSilent(request, cell.lockedAt)) {
-            context.count(Counter.LOCKS_EXPIRED);
-            abort(call, cell);
-        } else if (mayWait) {
-            awaitDecision(call);
-        } else {
-            cells.proposals.afterApplied(cell.lockBatch, call, () -> call.reply(Code.UNDECIDED));
-        }
-    }
-
-    /** Prewrites go out in parallel, so a missing primary lock may only be late. */
-    private void decideAbsent(Call call, Cell cell, boolean mayWait) {
-        Request request = call.request();
-        Request.Check.Abort rule = request.hasCommit()
-                ? Request.Check.Abort.ALWAYS
-                : request.getCheck().getAbort();
-        if (rule == Request.Check.Abort.ALWAYS
-                || (rule == Request.Check.Abort.IF_EXPIRED_OR_ABSENT && isMissed(request))) {
-            abort(call, cell);
-        } else if (mayWait) {
-            awaitDecision(call);
-        } else {
-            call.reply(Code.UNDECIDED);
         }
     }
 
@@ -213,6 +190,9 @@ final class Primaries {
 
     /** Of an owner whose lock has not come. Renewals that are kept here are recent. */
     private boolean isMissed(Request check) {
+        if (check.getCheck().getAbort() != Request.Check.Abort.IF_EXPIRED_OR_ABSENT) {
+            return false;
+        }
         Owner owner = Owner.of(check);
         return isSilent(check, renewedAt.containsKey(owner) ? 0 : cells.silences.since(owner));
     }
@@ -223,12 +203,6 @@ final class Primaries {
     }
 
     private void tell(Call call, Batch batch, long outcome) {
-        if (outcome == Rows.ROLLED_BACK
-                && isFromOwner(call.request())
-                && !Plants.isOn("recovery-rollback-told-to-owner")
-                && refusesInDoubt(call)) {
-            return;
-        }
         cells.proposals.afterApplied(
                 Plants.isOn("outcome-before-commit") ? Batch.PAST : batch,
                 call,

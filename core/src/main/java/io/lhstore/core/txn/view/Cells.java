@@ -1,5 +1,6 @@
 package io.lhstore.core.txn.view;
 
+import io.lhstore.protocol.table.Excused;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
@@ -223,29 +224,15 @@ public final class Cells {
         return Math.max(context.safePoint(), bucket.availability().readableFrom());
     }
 
-    /** Whether one that started below {@link #oldest}, still holds a lock somewhere and has no trace here, never commits. */
-    public boolean rulesOut(long start) {
-        // Only a recovery loses the record of a commit that has locks left: none was left when a restore closed the
-        // buckets.
-        long remembersFrom =
-                Plants.isOn("refill-strands-locks") ? bucket.availability().horizon() : bucket.doubt();
-        boolean marked = context.layout.excused().concerns(start) && start < bucket.fence();
-        return start >= remembersFrom && (start >= context.safePoint() || marked);
-    }
-
-    /**
-     * The same for one that needs no lock, but can only have committed above that timestamp. Clean-up goes by commits, so its
-     * version would be here, and the fence, which even a deposed leader knows to be in the log, stops any later lock.
-     */
-    public boolean rulesOutAbove(long start, long timestamp) {
-        return (timestamp >= oldest() || (timestamp != 0 && Plants.isOn("outcome-trusts-old-bound")))
-                && start < bucket.fence()
-                && start >= Math.max(bucket.doubt(), bucket.availability().readableFrom());
-    }
-
-    /** Whether one that has no lock here can get none, and only clean-up can have taken its record. */
-    public boolean hasForgotten(long start) {
-        return start < Math.min(context.safePoint(), bucket.fence()) && start >= bucket.doubt();
+    public Records records() {
+        Excused excused = context.layout.excused();
+        return new Records(
+                context.safePoint(),
+                bucket.availability().readableFrom(),
+                bucket.fence(),
+                bucket.doubt(),
+                bucket.availability().readableFrom(),
+                excused.isInForce() ? excused.excusal().getSince() : Long.MAX_VALUE);
     }
 
     public long doubt() {

@@ -45,30 +45,41 @@ public final class Gate {
         return context.layout.restoreMark() == Table.RestoreMark.PRESENT;
     }
 
+    public boolean isClosed() {
+        return isClosedToAll() || isHalfRestored();
+    }
+
+    private boolean isClosedToAll() {
+        return shut || (availability.isClosed() && !Plants.isOn("restore-serves-early")) || isLeftEmpty();
+    }
+
     /** If true, the call has been answered. */
     public boolean refuses(Call call) {
-        if (DoubtCheck.holdsBack(call, bucket, context.layout)) {
-            return true;
-        }
-        boolean closed = shut
-                || (availability.isClosed() && !Plants.isOn("restore-serves-early"))
-                || isLeftEmpty()
-                || (isHalfRestored() && !call.request().getKey().equals(ReservedRows.RESTORE_MARK));
-        if (!closed && availability.horizon() == 0) {
-            return false;
-        }
         Request request = call.request();
-        boolean reads = request.hasAskBacklog()
-                ? request.getAskBacklog().getList()
-                : Operation.of(request).stage() == Operation.Stage.READ;
+        boolean closed = isClosedToAll() || (isHalfRestored() && !request.getKey().equals(ReservedRows.RESTORE_MARK));
         // A writer that is shut out here may hold a lock elsewhere, which a restore waits for. So its locks must
         // expire.
-        if (closed && (reads || request.hasPrewrite() || request.hasPutPage() || request.hasRenew())) {
+        if (!closed || !(reads(request) || request.hasPrewrite() || request.hasPutPage() || request.hasRenew())) {
+            return refusesSnapshot(call);
+        } else if (!DoubtCheck.holdsBack(call, bucket, context.layout)) {
             call.reply(Code.RETRY, Groups.name(bucket.number()) + reason());
-            return true;
         }
-        // A turn's timestamp is only its place in a queue.
-        return reads && !request.hasTurn() && SafePoint.refuses(call, availability.horizon(), context);
+        return true;
+    }
+
+    /** The same for a bucket that is open. A turn's timestamp is only its place in a queue. */
+    public boolean refusesSnapshot(Call call) {
+        return DoubtCheck.holdsBack(call, bucket, context.layout)
+                || (availability.horizon() != 0
+                        && reads(call.request())
+                        && !call.request().hasTurn()
+                        && SafePoint.refuses(call, availability.horizon(), context));
+    }
+
+    private static boolean reads(Request request) {
+        return request.hasAskBacklog()
+                ? request.getAskBacklog().getList()
+                : Operation.of(request).stage() == Operation.Stage.READ;
     }
 
     private String reason() {
