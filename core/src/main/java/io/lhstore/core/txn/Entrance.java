@@ -70,7 +70,8 @@ final class Entrance {
             case SERVING -> gate.refusesSnapshot(call) || holdsRead(call);
             case SETTLING -> gate.refusesSnapshot(call) || holdsRead(call) || settler.putsOff(call, () -> enter(call));
             case CLOSED -> gate.refuses(call) || holdsRead(call);
-            case STANDBY -> (!copier.shows(call.request()) && (copier.refuses(call) || gate.refuses(call))) || holdsRead(call);
+            case STANDBY ->
+                (!copier.shows(call.request()) && (copier.refuses(call) || gate.refuses(call))) || holdsRead(call);
             case TAKING_OVER -> call.request().hasRenew() ? gate.refuses(call) : awaitsTakeOver(call);
         };
         if (!isKeptOut) {

@@ -1,6 +1,5 @@
 package io.lhstore.core.txn;
 
-import io.lhstore.core.txn.Verdict.Trace;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.HoleException;
 import io.lhstore.core.io.RowChange;
@@ -10,6 +9,7 @@ import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.txn.Verdict.Trace;
 import io.lhstore.core.txn.view.Batch;
 import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
@@ -121,7 +121,10 @@ final class Primaries {
             case COMMIT -> {
                 context.count(Counter.COMMITS);
                 Turns.offerSpare(cell, request.getCommit());
-                tell(call, cells.decide(cell, request.getCommit()), request.getCommit().getCommit());
+                tell(
+                        call,
+                        cells.decide(cell, request.getCommit()),
+                        request.getCommit().getCommit());
                 decided(start);
             }
             case EXPIRE -> {
@@ -129,7 +132,8 @@ final class Primaries {
                 abort(call, cell);
             }
             case ROLL_BACK -> abort(call, cell);
-            case NEVER_COMMITS -> cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
+            case NEVER_COMMITS ->
+                cells.proposals.afterApplied(cell.lastBatch, call, () -> call.reply(Code.ROLLED_BACK));
             case UNDECIDED -> {
                 if (mayWait) {
                     awaitDecision(call);

@@ -130,7 +130,8 @@ class VerdictTest {
             case COMMITTER -> request.getCommitBuilder().setCommit(ABOVE);
             case OWNER -> request.setCheck(check.setAbort(Abort.ALWAYS));
             case WAITER -> request.setCheck(check.setHeld(true));
-            case RESOLVER -> request.setCheck(check.setAbort(Abort.IF_EXPIRED_OR_ABSENT).setHeld(true));
+            case RESOLVER ->
+                request.setCheck(check.setAbort(Abort.IF_EXPIRED_OR_ABSENT).setHeld(true));
             case REBUILT -> request.setCheck(check.setAbort(Abort.IF_EXPIRED_OR_ABSENT));
             case RECOVERY -> request.setCheck(check.setAbort(Abort.ALWAYS).setRecovering(true));
         }

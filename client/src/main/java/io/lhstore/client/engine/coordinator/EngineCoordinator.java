@@ -304,7 +304,8 @@ public final class EngineCoordinator implements Coordinator {
 
     private CompletableFuture<Response.Builder> page(
             Coordinate.Page page, ByteString client, long timestamp, long deadline) {
-        Request.Scan.Builder scan = Request.Scan.newBuilder().setLimit(page.getLimit());
+        Request.Scan.Builder scan =
+                Request.Scan.newBuilder().setLimit(page.getLimit()).setBytes(page.getBytes());
         ByteString first = Keys.startOf(0);
         if (page.hasRow()) {
             first = Keys.encode(

@@ -1,6 +1,5 @@
 package io.lhstore.core.txn.view;
 
-import io.lhstore.protocol.table.Excused;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
@@ -14,6 +13,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.table.Excused;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import java.util.ArrayList;

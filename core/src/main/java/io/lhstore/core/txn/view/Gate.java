@@ -56,7 +56,8 @@ public final class Gate {
     /** If true, the call has been answered. */
     public boolean refuses(Call call) {
         Request request = call.request();
-        boolean closed = isClosedToAll() || (isHalfRestored() && !request.getKey().equals(ReservedRows.RESTORE_MARK));
+        boolean closed =
+                isClosedToAll() || (isHalfRestored() && !request.getKey().equals(ReservedRows.RESTORE_MARK));
         // A writer that is shut out here may hold a lock elsewhere, which a restore waits for. So its locks must
         // expire.
         if (!closed || !(reads(request) || request.hasPrewrite() || request.hasPutPage() || request.hasRenew())) {
