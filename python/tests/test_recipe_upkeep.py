@@ -28,7 +28,7 @@ def test_a_queue_with_items_is_refused_even_if_the_default_would_find_them(store
     queue = DueQueue(store, row, 4)
     store.transact(lambda tx: queue.add(tx, b"", 0))
     delete_counts(store, row + "#queue")
-    with pytest.raises(ValueError, match="has items.*Open it once with the number"):
+    with pytest.raises(ValueError, match=r"has items.*Open it once with the number"):
         DueQueue(store, row)
     DueQueue(store, row, 4)
     assert len(DueQueue(store, row).claim(10, 60)) == 1
@@ -51,7 +51,7 @@ def test_in_a_store_too_large_to_scan_the_copy_tells_an_old_index_from_a_new_one
     store.transact(lambda tx: index.put(tx, "term"))
     delete_counts(store, row + "#index")
     for guess in (None, 16):
-        with pytest.raises(ValueError, match="may have items.*which was 64"):
+        with pytest.raises(ValueError, match=r"may have items.*which was 64"):
             Index(store, row, guess)
     opened = Index(store, row, 64).group("site")
     assert store.transact(lambda tx: opened.get(tx, "term")) == b""

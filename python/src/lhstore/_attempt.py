@@ -130,7 +130,7 @@ class Attempt:
 
     def list_row(self, row: Name, columns: Columns) -> RowListing:
         """The columns have the type of `row`."""
-        return RowListing(self._page, encode(row), columns, naming(row), self._open_writes().values, self._reads)
+        return RowListing(self._page, encode(row), columns, naming(row), self._open_writes(), self._reads)
 
     def scan(self, row_prefix: Name, column_prefix: Name, part: Part) -> Listing[tuple[Any, Any, bytes]]:
         self._refuse_if_serializable()

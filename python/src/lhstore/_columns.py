@@ -5,13 +5,14 @@ import bisect
 import math
 import operator
 import sys
-from collections.abc import Awaitable, Callable, Iterable, Mapping
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypedDict
 
-from lhstore._encoding import Key, Name, encode, unpack
+from lhstore._encoding import Name, encode, unpack
 from lhstore._listing import Listing, OwnWrites, Paged
 from lhstore._reads import Reads, Trail
 from lhstore._schema import Message
+from lhstore._writes import Writes
 
 #: Short, since many callers want only the first few.
 _FIRST_PAGE_KEYS = 1024
@@ -66,9 +67,6 @@ class Columns:
         if ends and self.high <= self.low:
             self.limit = 0
 
-    def __contains__(self, column: bytes) -> bool:
-        return self.low <= column and (not self.high or column < self.high)
-
 
 class RowListing(Listing[tuple[Any, bytes]]):
     """The stored columns, with what the transaction had written when it began."""
@@ -79,10 +77,10 @@ class RowListing(Listing[tuple[Any, bytes]]):
         row: bytes,
         columns: Columns,
         name: Callable[[bytes], Name],
-        writes: Mapping[Key, bytes | None],
+        writes: Writes,
         reads: Reads | None,
     ) -> None:
-        own = {column: value for (r, column), value in writes.items() if r == row and column in columns}
+        own = writes.in_row(row, columns.low, columns.high, columns.reverse, columns.limit)
         self._own = OwnWrites(own, bytes, columns.reverse)
         super().__init__(self._fetch_page, self._merge, self._own.rest)
         self._source = fetch

@@ -1,5 +1,6 @@
 """A transaction's buffered writes."""
 
+import bisect
 import contextlib
 from collections.abc import Collection, Iterator
 from zlib import crc32
@@ -29,6 +30,8 @@ class Writes:
         self.triggers: list[Key] = []
         self._bytes = 0
         self._undo: contextlib.ExitStack | None = None
+        #: Each row's columns in order, some of which may have been taken back. It is kept from the first listing on.
+        self._columns: dict[bytes, list[bytes]] | None = None
 
     @contextlib.contextmanager
     def all_or_none(self) -> Iterator[None]:
@@ -82,8 +85,32 @@ class Writes:
             self._undo.callback(self.values.__setitem__, key, self.values[key])
         elif self._undo:
             self._undo.callback(self.values.pop, key, None)
+        if self._columns is not None and key not in self.values:
+            bisect.insort(self._columns.setdefault(key[0], []), key[1])
         self.values[key] = value
         self._bytes = size
+
+    def in_row(self, row: bytes, low: bytes, high: bytes, reverse: bool, limit: int) -> dict[bytes, bytes | None]:
+        """Those from `low` to `high`, or to the row's end if that is empty, as far as a listing with that limit can come."""
+        if not self.values:
+            return {}
+        if self._columns is None:
+            rows: dict[bytes, list[bytes]] = {}
+            for written, column in self.values:
+                rows.setdefault(written, []).append(column)
+            for unsorted in rows.values():
+                unsorted.sort()
+            self._columns = rows
+        columns = self._columns.get(row, [])
+        places = range(bisect.bisect_left(columns, low), bisect.bisect_left(columns, high) if high else len(columns))
+        found: dict[bytes, bytes | None] = {}
+        for place in reversed(places) if reverse else places:
+            if not limit:
+                break
+            if (column := columns[place]) not in found and (row, column) in self.values:
+                found[column] = self.values[row, column]
+                limit -= found[column] is not None
+        return found
 
     def primary_first(self, turns: Collection[Key], start: int, client: str) -> list[Key]:
         """Every lock names the primary, so where that would take too much room, a short key stands in."""
