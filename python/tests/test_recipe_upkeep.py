@@ -1,11 +1,13 @@
 """What keeps recipes whole and quick: sweeps and observers that spare them, their numbers of rows, and folds."""
 
 import os
+import random
 
 import pytest
 from conftest import eventually
 
 import lhstore
+from lhstore._net._cluster import Cluster
 from lhstore.recipes import Counter, DueQueue, Index
 
 
@@ -65,3 +67,19 @@ def test_a_job_folds_what_earlier_ones_have_added_before_it_can_end(cluster, sto
         job.transact(Counter(job, row).add)
     assert store.transact(lambda tx: len(list(tx.list(row)))) <= 2
     assert Counter(store, row).get() == 3001
+
+
+def test_the_rows_of_an_index_share_a_budget_of_bytes(store, row, monkeypatch):
+    monkeypatch.setattr("lhstore._columns._MERGED_BYTES", 4 * 10_000)
+    index = Index(store, row, 4)
+    store.transact(lambda tx: [index.put(tx, f"{i:03}", random.randbytes(1000)) for i in range(400)])
+    call, sizes = Cluster.call, []
+
+    async def measured(self, *arguments):
+        response = await call(self, *arguments)
+        sizes.append(response.ByteSize())
+        return response
+
+    monkeypatch.setattr(Cluster, "call", measured)
+    assert store.transact(lambda tx: [term for term, _ in index.list(tx)]) == [f"{i:03}" for i in range(400)]
+    assert max(sizes) < 15_000

@@ -225,7 +225,7 @@ class SweepFaultsTest extends SweepScript {
     @Test
     void aCombinersQueuesAreSweptOnlyByName() {
         start(3, 3);
-        List<String> keys = List.of("com.example/", "combiner:counts:0/addition");
+        List<String> keys = List.of("com.example/", "combiner:counts:0/" + "r".repeat(24));
         store("old", keys);
 
         end(submit(task(Action.DELETE).setRowPrefix(ByteString.copyFromUtf8("com"))));
