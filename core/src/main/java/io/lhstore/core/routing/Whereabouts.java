@@ -21,6 +21,6 @@ sealed interface Whereabouts {
     /** It has gone to a sibling, which counts as no forward. */
     record Passed(Trip trip) implements Away {}
 
-    /** @param view the version of the table that it went by */
+    /** The view is the version of the table that it went by. */
     record Trip(int node, long id, long beganAt, long view) {}
 }
