@@ -39,11 +39,11 @@ import java.util.Locale;
 import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
-import picocli.CommandLine.HelpCommand;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.Spec;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -183,13 +183,13 @@ public final class Main {
                 BenchCommand.class,
                 ChaosCommand.class,
                 Completion.class,
-                HelpCommand.class);
+                Help.class);
     }
 
     /** Reading the options of every command would be a large part of a short one's time. */
     private static List<Class<?>> neededFor(String name) {
         return commands().stream()
-                .filter(command -> command != HelpCommand.class && command != Completion.class)
+                .filter(command -> command != Help.class && command != Completion.class)
                 .filter(command -> command.getAnnotation(Command.class).name().equals(name))
                 .findAny()
                 .map(List::<Class<?>>of)
@@ -224,6 +224,29 @@ public final class Main {
                 : "";
         String name = command.getCommandSpec().qualifiedName();
         return new Exit(Exit.BAD_INPUT, failure.getMessage() + guess + " (see " + name + " --help)").report();
+    }
+
+    /** Picocli's own takes only one word. */
+    @Command(name = "help", description = "Show a command's options.", footer = "  lhstore help hold create")
+    static final class Help implements Runnable {
+        @Spec
+        CommandSpec spec = CommandSpec.create();
+
+        @Parameters(paramLabel = "COMMAND")
+        List<String> words = List.of();
+
+        @Override
+        public void run() {
+            CommandLine command = spec.root().commandLine();
+            for (String word : words) {
+                CommandLine inner = command.getSubcommands().get(word);
+                if (inner == null) {
+                    throw new ParameterException(command, "there is no command '" + word + "'");
+                }
+                command = inner;
+            }
+            command.usage(System.out);
+        }
     }
 
     @Command(

@@ -71,6 +71,14 @@ class UsageTest {
     }
 
     @Test
+    void helpShowsTheLastCommandOfSeveralWords() {
+        assertThat(cli.run("help", "hold", "create").ok()).contains("--for=");
+        assertThat(cli.run("help").ok()).contains("Exit codes");
+        cli.run("help", "hold", "make").fails(2, "no command 'make' (see lhstore hold --help)");
+        cli.run("help", "make").fails(2, "no command 'make'");
+    }
+
+    @Test
     void bashCompletesCommands() throws Exception {
         Files.writeString(folder.resolve("completion"), cli.run("completion").ok());
         String script = "source completion; COMP_WORDS=(lhstore res); COMP_LINE='lhstore res'; COMP_CWORD=1;"
