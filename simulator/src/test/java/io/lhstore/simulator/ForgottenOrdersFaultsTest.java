@@ -139,7 +139,7 @@ class ForgottenOrdersFaultsTest extends Script {
                 .containsExactly("the hold audit", "the observer index", "the retention time");
     }
 
-    /** No node's table hears of the last three orders. */
+    /** No node's table hears of the last three orders, so they are committed and not acknowledged. */
     private Recovery.Plan loseAfterOrders(List<Host> doomed, Runnable beforeThose) {
         HoldOrder.Builder day = HoldOrder.newBuilder().setTimestamp(timestamp()).setMillis(DAY_MILLIS);
         orderHold(day.setName("kept"));
@@ -148,12 +148,15 @@ class ForgottenOrdersFaultsTest extends Script {
         beforeThose.run();
         Hold<PeerMessage> news =
                 hold(PeerMessage.class, message -> message.getDirective().hasTable());
-        orderHold(day.setName("audit"));
-        admin(AdminRequest.newBuilder()
-                .setDefineObserver(ObserverDefinition.newBuilder().setName("index")));
-        admin(AdminRequest.newBuilder()
-                .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(DAY_MILLIS)));
-        world.run(100 * World.MILLI);
+        for (AdminRequest.Builder order : List.of(
+                AdminRequest.newBuilder().setHold(day.setName("audit")),
+                AdminRequest.newBuilder()
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName("index")),
+                AdminRequest.newBuilder()
+                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(DAY_MILLIS)))) {
+            var _ = ask(leader(Groups.CONTROL), Request.newBuilder().setAdmin(order));
+        }
+        world.run(200 * World.MILLI);
         doomed.forEach(Host::destroy);
         news.stopCatching();
         Rescuer rescuer = new Rescuer(cluster);

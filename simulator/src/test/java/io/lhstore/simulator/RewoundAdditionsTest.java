@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.observe.Backlogs;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -45,7 +46,8 @@ class RewoundAdditionsTest extends SweepScript {
         Hold<PeerMessage> tables =
                 hold(PeerMessage.class, PeerMessage::hasDirective).to(former.port());
         Hold<RaftMessage> entries = hold(RaftMessage.class, _ -> true).from(former.port());
-        define();
+        // The acknowledgement would wait for the former leader, and outlast its step's lease.
+        var _ = ask(leader(Groups.CONTROL), definition());
         eventually("its successor has the definition", () -> backlog().getObserversCount() == 1);
         entries.stopCatching();
         world.run(200 * World.MILLI);
@@ -78,9 +80,13 @@ class RewoundAdditionsTest extends SweepScript {
     }
 
     private void define() {
-        send(Request.newBuilder()
+        send(definition());
+    }
+
+    private static Request.Builder definition() {
+        return Request.newBuilder()
                 .setAdmin(AdminRequest.newBuilder()
-                        .setDefineObserver(ObserverDefinition.newBuilder().setName("sums"))));
+                        .setDefineObserver(ObserverDefinition.newBuilder().setName("sums")));
     }
 
     private BucketBacklog backlog() {

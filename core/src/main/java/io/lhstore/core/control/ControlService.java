@@ -171,7 +171,7 @@ public final class ControlService implements Service {
             controller.jobs.followSource(tenure.context());
         }
         lostDeletions.review();
-        desk.takeAcknowledgements(context.now());
+        desk.tick(context.now());
         if (changing) {
             return;
         }

@@ -57,7 +57,7 @@ public final class Controller {
 
     private final Layout layout;
     private final Settings settings;
-    private final Roster roster;
+    final Roster roster;
     private final Ring ring = new Ring();
     private final Plan plan;
 
@@ -216,7 +216,7 @@ public final class Controller {
         plan.begin(now);
         reconfiguration.countDown(now);
         roster.review(now, reconfiguration.isInMaintenance());
-        roster.barrier.review(roster.all(), layout, now);
+        reviewBarrier();
         slowNodes.review(now);
         roster.publishImpairments();
         if (ring.review(roster.all()) || roster.hasChanges()) {
@@ -236,6 +236,11 @@ public final class Controller {
         feeds.review(clock.wallMillis(), clock.steadyMillis(), roster::isShortOfRoom);
         holdups.review(isOracleSilent(), oracleWaits, clock.lacksWitness() && hasAnythingToExpire());
         return delta();
+    }
+
+    /** Unlike the rest, this may be done while a change is under way. */
+    void reviewBarrier() {
+        roster.barrier.review(roster.all(), layout, now);
     }
 
     private void place() {

@@ -26,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Notices background work that is due and stands still, and says why, in words for an operator. */
 final class Holdups {
-    private static final int NODES_NAMED = 5;
-
     private record Task(Work work, int node) {}
 
     /** How far a task has got, by any number that changes when it moves on, and since when. */
@@ -211,14 +209,7 @@ final class Holdups {
     }
 
     private String name(List<NodeLoad> hosts, Predicate<NodeLoad> test) {
-        List<String> names = hosts.stream()
-                .filter(test)
-                .map(host -> "node " + roster.nodeOf(host))
-                .distinct()
-                .toList();
-        return names.size() <= NODES_NAMED
-                ? String.join(" and ", names)
-                : String.join(", ", names.subList(0, NODES_NAMED)) + " and " + (names.size() - NODES_NAMED) + " more";
+        return roster.name(hosts.stream().filter(test));
     }
 
     private long patienceMillis() {

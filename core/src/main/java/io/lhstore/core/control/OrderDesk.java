@@ -22,7 +22,7 @@ import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Takes administrators' orders, and answers each once the first change that was drafted after it is durable. */
+/** Takes administrators' orders, and answers each once the first change that was drafted after it is durable, and has spread. */
 final class OrderDesk {
     /** Every node hears of each change of the table, so readers' acknowledgements share one this often, for each node. */
     private static final long ACKNOWLEDGE_MILLIS_PER_NODE = 2;
@@ -35,6 +35,7 @@ final class OrderDesk {
     private final Tenure tenure;
     private final long tenureId;
     private final Receipts receipts;
+    private final OrderAnswers answers;
     private final List<Waiting> undrafted = new ArrayList<>();
     private final List<Waiting> drafted = new ArrayList<>();
     private final List<Call> acknowledgements = new ArrayList<>();
@@ -47,6 +48,7 @@ final class OrderDesk {
         this.controller = controller;
         this.tenure = tenure;
         receipts = new Receipts(layout, archives);
+        answers = new OrderAnswers(controller.roster);
     }
 
     Moment moment() {
@@ -105,8 +107,16 @@ final class OrderDesk {
         return answer;
     }
 
+    void tick(long now) {
+        takeAcknowledgements(now);
+        if (answers.isAnyHeld()) {
+            controller.reviewBarrier();
+            answers.release();
+        }
+    }
+
     /** They need no receipts, since a copy that comes late moves nothing. */
-    void takeAcknowledgements(long now) {
+    private void takeAcknowledgements(long now) {
         if (!acknowledgements.isEmpty()
                 && now - acknowledgedAt
                         >= ACKNOWLEDGE_MILLIS_PER_NODE * layout.members().size()) {
@@ -169,7 +179,14 @@ final class OrderDesk {
 
     /** The last draft is applied, or changed nothing. */
     void settle() {
-        drafted.forEach(this::reply);
+        for (Waiting waiting : drafted) {
+            if (waiting.answer.getCode() == Response.Code.OK
+                    && OrderAnswers.isAwaited(waiting.call.request().getAdmin())) {
+                answers.add(waiting.call, layout.version(), () -> reply(waiting));
+            } else {
+                reply(waiting);
+            }
+        }
         drafted.clear();
     }
 

@@ -80,6 +80,9 @@ public final class SweepPasses implements JobKind {
 
         long endedIn;
 
+        /** The first version of the table that is known to have the round. */
+        long recordedIn;
+
         /** While the ledgers of a stopped sweep come in: the timestamp at which the position last moved. */
         long movedAt;
 
@@ -231,7 +234,7 @@ public final class SweepPasses implements JobKind {
             watches.remove(job.getRound());
         } else if (plan.getStage() == Stage.STOPPING) {
             askForTimestamp(watch, 0, STOPPING_POLL_MILLIS, ask);
-        } else if (!RecoveryPlans.isRunning(layout.recovery())) {
+        } else if (!RecoveryPlans.isRunning(layout.recovery()) && !awaitsNodes(job, watch)) {
             askForTimestamp(
                     watch,
                     layout.featureLevel() >= Ages.FEATURE_LEVEL ? plan.getTask().getAfterMillis() : 0,
@@ -241,6 +244,17 @@ public final class SweepPasses implements JobKind {
                     ask);
         }
         return null;
+    }
+
+    /** A sweep begins only once the nodes' disks have its order, so that a rebuilt control group knows what it may have done. */
+    private boolean awaitsNodes(ClusterJob.Builder job, Watch watch) {
+        if (job.getSweep().getStage() != Stage.STARTING
+                || job.getSweep().getTask().getDryRun()) {
+            return false;
+        } else if (watch.recordedIn == 0 && layout.jobs().stream().anyMatch(any -> any.getRound() == job.getRound())) {
+            watch.recordedIn = layout.version();
+        }
+        return watch.recordedIn == 0 || !nodesKnow.test(watch.recordedIn);
     }
 
     /** A survivor's ledger fits its keys, but nothing tells what a sweep had done in a bucket without one. */

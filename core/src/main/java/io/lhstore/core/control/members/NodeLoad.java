@@ -40,6 +40,9 @@ public final class NodeLoad {
     /** 0 until it has reported to this controller, which holds the view barrier shut. */
     public long oldestView;
 
+    /** The newest table on its disk. While that takes no writes, the newest in its memory. */
+    long storedVersion;
+
     /** When it was last heard from with a disk that could take writes. */
     long soundAt;
 

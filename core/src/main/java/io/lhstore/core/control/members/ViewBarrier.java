@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * The oldest table under which any node still forwards. A few late nodes are not waited for: each has by then seen
- * from its peers that it is {@linkplain io.lhstore.core.relay.TableLag late}, and forwards no more.
+ * from its peers that it is {@linkplain io.lhstore.core.relay.TableLag late}, and forwards no more. Likewise the oldest
+ * table that any has on its disk.
  */
 public final class ViewBarrier {
     /** If more than one in so many are late, it is the cluster that is slow, and more changes would not help it. */
@@ -16,6 +17,7 @@ public final class ViewBarrier {
     private final VersionAges ages = new VersionAges();
     private final long lateMillis;
     private long version;
+    private long stored;
 
     ViewBarrier(Settings settings) {
         lateMillis = VersionAges.lateMillis(settings);
@@ -28,8 +30,22 @@ public final class ViewBarrier {
         ages.note(layout.version(), now);
         long due = ages.asOf(now - 2 * (lateMillis + allowance));
         long[] views = live.stream().mapToLong(host -> host.oldestView).sorted().toArray();
-        int excused = views.length / NODES_PER_LATE_ONE;
-        version = views.length == 0 ? Long.MAX_VALUE : Math.clamp(due, views[0], views[excused]);
+        version = oldest(views, views.length / NODES_PER_LATE_ONE, due);
+        long[] disks =
+                live.stream().mapToLong(host -> host.storedVersion).sorted().toArray();
+        stored = disks.length == 0 ? 0 : oldest(disks, (disks.length - 1) / 2, due);
+    }
+
+    private static long oldest(long[] sorted, int excused, long due) {
+        return sorted.length == 0 ? Long.MAX_VALUE : Math.clamp(due, sorted[0], sorted[excused]);
+    }
+
+    /**
+     * All live nodes have this version on their disks, but for fewer than half that are late. To wait for those would
+     * let one sick node stop all orders, even the one to remove it.
+     */
+    public long stored() {
+        return stored;
     }
 
     public long version() {
