@@ -31,7 +31,6 @@ class Relay:
         self.descends = True
         self.keeps_oracle = False
         self.recovers_at_cut = False
-        self.level = None
         self.disputed = False
         self.first_generation = None
         self.asked_generations = set()
@@ -62,7 +61,6 @@ class Relay:
                         fail()
 
         def answer(frame):
-            frame.cluster_level = self.level or frame.cluster_level
             self.first_generation = self.first_generation or frame.cluster
             if self.generation:
                 if self.descends:
@@ -145,17 +143,15 @@ def test_an_unknown_outcome_is_not_rerun_and_is_settled_for_good(through_relay, 
     through_relay(test)
 
 
-@pytest.mark.parametrize(("keeps_oracle", "level"), [(True, 5), (False, 5), (True, 6), (False, 6)])
+@pytest.mark.parametrize("keeps_oracle", [True, False])
 @pytest.mark.parametrize("cut", ["before", "after"])
-def test_a_commit_in_flight_outlasts_a_recovery(through_relay, row, cut, keeps_oracle, level):
+def test_a_commit_in_flight_outlasts_a_recovery(through_relay, row, cut, keeps_oracle):
     async def test(relay, store):
         relay.cut, relay.recovers_at_cut, relay.keeps_oracle = cut, True, keeps_oracle
-        relay.level = store._cluster.level = level
-        with contextlib.nullcontext() if keeps_oracle or level == 6 else pytest.raises(lhstore.UnknownOutcomeError):
-            await store.transact(adder(row, []))
-            assert await store.transact(lambda tx: tx.get(row)) == b"1"
+        await store.transact(adder(row, []))
+        assert await store.transact(lambda tx: tx.get(row)) == b"1"
         assert relay.asked_generations <= {relay.first_generation}
-        assert relay.asked_generations or not (keeps_oracle or level == 6)
+        assert relay.asked_generations
 
     through_relay(test)
 
@@ -298,33 +294,6 @@ def test_a_connection_ends_when_the_nodes_certificate_does(tmp_path, monkeypatch
         while not connection.closed and time.monotonic() < deadline:
             time.sleep(0.05)
         assert connection.trouble == "its certificate has expired"
-
-
-def test_what_older_nodes_would_ignore_is_refused_until_the_upgrade_has_ended(through_relay, row, observer):
-    async def trigger(tx):
-        tx.trigger(observer, row)
-
-    async def test(relay, store):
-        calls = [
-            lambda: store.transact(adder(row, []), serializable=True),
-            lambda: store.transact(lambda tx: anext(tx.list(row), None), serializable=True),
-            lambda: store.transact(lambda tx: anext(tx.list(row, after="a"), None)),
-            lambda: store.transact(lambda tx: anext(tx.list(row, reverse=True), None)),
-            lambda: store.transact(lambda tx: anext(tx.scan(part=(1, 2)), None)),
-            lambda: store.transact(trigger),
-            lambda: store.observers.backlog(observer),
-            lambda: store.observers.define(observer, observer),
-        ]
-        relay.level = store._cluster.level = 4
-        for call in calls:
-            with pytest.raises(lhstore.RefusedError, match="feature level 5: finish upgrading"):
-                await call()
-        assert await store.transact(lambda tx: anext(tx.list(row, "a", limit=1), None)) is None
-        relay.level = None
-        for call in calls:
-            await call()
-
-    through_relay(test)
 
 
 def test_a_late_copy_of_a_commit_triggers_no_second_run(through_relay, store, row, observer):

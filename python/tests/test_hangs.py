@@ -51,7 +51,7 @@ class FakeNode:
                     peer.sendall(struct.pack(">II", len(body), google_crc32c.value(body)) + body)
 
     def _answer(self, frame):
-        answer = Frame(cluster=7, supported_level=5)
+        answer = Frame(cluster=7, supported_level=6)
         for request in frame.requests:
             self.clock += 1
             response = answer.responses.add(id=request.id, code=self.code, timestamp=self.clock, fence=self.fence)

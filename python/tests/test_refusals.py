@@ -15,7 +15,7 @@ async def coordinate_for_a_full_disk(reader, writer):
         writer.write(await reader.readexactly(8))
         while True:
             frame = Frame.FromString(await reader.readexactly(struct.unpack(">II", await reader.readexactly(8))[0]))
-            answers = Frame(cluster=7, supported_level=5, cluster_level=5)
+            answers = Frame(cluster=7, supported_level=6, cluster_level=6)
             for request in frame.requests:
                 if request.coordinate.HasField("commit"):
                     answers.responses.add(id=request.id, code=ROLLED_BACK, detail="a disk is full", reason="disk_space")

@@ -53,7 +53,7 @@ class Link:
         self.acknowledged = min(self.written, self.acknowledged + size)
         for end in [end for end in self.unanswered if answers and end <= self.acknowledged]:
             responses = [{"id": request_id, "code": OK} for request_id in self.unanswered.pop(end)]
-            body = Frame(supported_level=5, responses=responses).SerializeToString()
+            body = Frame(supported_level=6, responses=responses).SerializeToString()
             self.connection.data_received(struct.pack(">II", len(body), google_crc32c.value(body)) + body)
 
 

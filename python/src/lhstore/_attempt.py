@@ -252,7 +252,6 @@ class Attempt:
         if self._reads:
             self._reads.add_to(order.commit, values)
         if self._writes.triggers:
-            await self._cluster.require_upgraded("a trigger", deadline)
             self._writes.stamp_triggers(self._start)
         held: set[Key] = set()
         if turns:
@@ -344,8 +343,6 @@ class Attempt:
         read.SetInParent()
         for row, column in keys:
             read.keys.add(row=row, column=column)
-        if self._reads:
-            await self._cluster.require_upgraded("a serializable transaction", deadline)
         if not self._start:
             async with _held(self._starting, deadline):
                 if not self._start and self._at is not None:
@@ -408,8 +405,6 @@ class Attempt:
     async def _page(self, page: dict[str, Any], resume: bytes, deadline: float | None = None) -> Message:
         deadline = deadline or self._cluster.deadline()
         await self.start(deadline)
-        if "backwards" in page or "last" in page:
-            await self._cluster.require_upgraded("a range, a direction or a part", deadline)
         return await self._ask(Request(coordinate={"page": {**page, "resume": resume}}), deadline)
 
     async def _ask(self, request: Message, deadline: float) -> Message:

@@ -64,7 +64,6 @@ class Survey:
 
     @classmethod
     async def take(cls, cluster: Cluster, deadline: float) -> "Survey":
-        await cluster.require_upgraded("an observer", deadline)
         image = cluster.buckets
         steps = [
             {"survey": {"image": image, "first": first, "count": min(_BUCKETS_PER_REQUEST, image - first)}}

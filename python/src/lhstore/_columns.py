@@ -54,7 +54,6 @@ class Columns:
         self.limit = sys.maxsize if limit is None else operator.index(limit)
         if self.limit < 0:
             raise ValueError("the limit must not be negative")
-        #: Nodes below feature level 5 know only prefixes.
         self.is_range = reverse or (start, after, stop) != (None, None, None)
         self.low = max(
             self.prefix, b"" if start is None else encode(start), b"" if after is None else encode(after) + b"\0"

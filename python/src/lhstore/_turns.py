@@ -12,7 +12,6 @@ from lhstore._reads import WHOLE_ROW
 from lhstore._schema import Request
 
 _MOST_KEYS = 8192
-_MOST_KEYS_BELOW_LEVEL_6 = 1024
 _MOST_WRITTEN = 1024
 #: The rows of four of the largest indexes.
 _MOST_READ = 4096
@@ -56,8 +55,6 @@ class Turns:
         self.ticket = self.ticket or start
         if key in self.wanted or len(self.wanted) >= _MOST_KEYS or key[0] == OBSERVERS_ROW:
             return False
-        if len(self.wanted) >= _MOST_KEYS_BELOW_LEVEL_6 and self._cluster.level < 6:
-            return False
         self.wanted.add(key)
         return True
 
@@ -75,8 +72,7 @@ class Turns:
         is_new = self.want(changed, start)
         if not self._needs_all_rows(all_read, written):
             all_read = [key for key in all_read if key[1] != WHOLE_ROW]
-        # Older nodes share no turn, so all readers of one unchanging key would queue for it.
-        may_take_all = self._cluster.level >= 6 and len(all_read) <= _MOST_READ
+        may_take_all = len(all_read) <= _MOST_READ
         if may_take_all and (is_last_chance or (is_another and self._ran_seconds >= _COSTLY_SECONDS)):
             is_new |= self._want_all(all_read, start)
         return is_new

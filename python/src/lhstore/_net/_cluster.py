@@ -22,9 +22,6 @@ _PATIENCE_SECONDS = 1.5
 _SPREAD_SECONDS = 60.0
 #: A second connection must open on a link that is full.
 _ASIDE_SECONDS = 5.0
-_NEWEST_LEVEL = 5
-#: From this level on, every primary refuses a start that a rebuilt oracle may have repeated.
-_REPEATED_STARTS_LEVEL = 6
 #: How many names are looked up at once, in case the first is slow to be found.
 _NAMES_AHEAD = 4
 _LONGEST_MILLIS = 600_000
@@ -94,8 +91,6 @@ class Cluster:
         self.buckets = 1
         self.level = 0
         self.earlier_generations: set[int] = set()
-        #: Those since which no oracle was rebuilt, so that each of their starts names only one transaction.
-        self._same_oracle: set[int] = set()
         #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the
         #: highest from earlier generations, whose oracle may have been ahead of this one's.
         self._lowest_issued = math.inf
@@ -217,13 +212,6 @@ class Cluster:
     def addresses(self) -> Sequence[str]:
         return self._addresses
 
-    async def require_upgraded(self, feature: str, deadline: float | None = None) -> None:
-        """An older node would ignore the fields that it does not know, and so answer another question."""
-        if self.level < _NEWEST_LEVEL:
-            await self.call(Request(), None, deadline)
-        if self.level < _NEWEST_LEVEL:
-            raise RefusedError(f"in Python, {feature} needs feature level {_NEWEST_LEVEL}: finish upgrading the nodes")
-
     async def commit(self, request: Message, handle: Handle, deadline: float) -> Message:
         """Gives an answer that is true of every copy that was sent. Any error but UnknownOutcomeError means no commit."""
         doubt = Doubt()
@@ -241,8 +229,7 @@ class Cluster:
             cause = UnavailableError("this process ran out of memory")
         if not self.closed:
             with contextlib.suppress(Error, MemoryError):
-                is_safe = self.level >= _REPEATED_STARTS_LEVEL or handle.generation in self._same_oracle
-                response = await self.outcome(handle, self.generation if is_safe else handle.generation, deadline)
+                response = await self.outcome(handle, self.generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
                     response.detail, response.reason = str(cause), cause.reason or ""
                     return response
@@ -370,9 +357,6 @@ class Cluster:
             self.open_snapshots.clear()
             self._lowest_issued, self._highest_ended = math.inf, self._highest_issued
         self.generation, self.earlier_generations = frame.cluster, earlier
-        self._same_oracle = set()
-        for generation in frame.lineage.generations:
-            self._same_oracle = self._same_oracle | {generation.parent} if generation.keeps_oracle else set()
         return True
 
     def _close_connections(self, trouble: str) -> None:

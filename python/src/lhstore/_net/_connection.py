@@ -25,7 +25,7 @@ _PREAMBLE = b"LHST\0\0\0\1"
 _HEADER = struct.Struct(">II")
 _FRAME_BYTES = 32 << 20
 _FRAME_TARGET_BYTES = 1 << 20
-_OLDEST_LEVEL = 5
+_OLDEST_LEVEL = 6
 _PING_TICKS = 3
 _IDLE_TICKS = 50
 #: A renewal could be too late behind so many bytes, or behind an answer that has been coming for so many ticks.

@@ -155,7 +155,6 @@ class Observers:
 
     async def definitions(self) -> dict[str, str | None]:
         """Each observer's column prefix, or None if only triggers notify it."""
-        await self._cluster.require_upgraded("an observer")
         first_bucket = (await self._cluster.ask(Request(key=bytes(8), ask_backlog={}))).backlog
         return {part.definition.name: prefix_of(part.definition) for part in first_bucket.observers}
 
@@ -184,7 +183,6 @@ class Observers:
         """It takes effect at most once, never after a later one about the same observer, nor after the timeout."""
         cluster, order_id = self._cluster, secrets.randbits(64) | 1
         deadline = cluster.deadline()
-        await cluster.require_upgraded("an observer", deadline)
         while True:
             header = await self._confirmed(deadline)
             header.moment.millis += int((deadline - cluster.now()) * 1000)
