@@ -13,6 +13,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.driver.Driver;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.wire.Errand;
@@ -107,6 +108,8 @@ final class PartLoader {
                 .toList();
         store.transact(tx -> {
             orphans.stream()
+                    .map(notice ->
+                            defined.contains(Parked.nameFor(Notices.observer(notice))) ? Parked.notice(notice) : notice)
                     .filter(notice -> defined.contains(Notices.observer(notice)))
                     .forEach(notice -> tx.trigger(Notices.observer(notice), Key.decode(Notices.subject(notice))));
             return null;

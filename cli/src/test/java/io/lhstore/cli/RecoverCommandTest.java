@@ -167,7 +167,7 @@ class RecoverCommandTest {
                     .allMatch(
                             left -> report.contains("(" + new String(left.key().row(), UTF_8) + ", )"));
         }
-        assertThat(report).contains("are pending again", "indexer").doesNotContain("(key", "cut short");
+        assertThat(report).doesNotContain("parked", "(key", "cut short");
     }
 
     @Test

@@ -4,7 +4,9 @@ import io.lhstore.protocol.Range;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -91,6 +93,24 @@ public interface Observers {
      * @throws UnavailableException if there was none in that time
      */
     void awaitIdle(Duration timeout);
+
+    /**
+     * How many notifications of each observer a recovery has parked, since their runs may have committed before their bucket
+     * was lost. They are not run, and {@link #awaitIdle} does not wait for them. The other calls show them as those of an
+     * observer named {@code NAME (parked)}.
+     *
+     * @throws UnavailableException if more may yet be parked
+     */
+    SortedMap<String, Long> parked();
+
+    /**
+     * Notifies the observer again of the parked keys that are wanted, and drops the rest. If it fails, call it again: no key
+     * is notified twice. It needs the admin certificate.
+     */
+    void unpark(String name, Predicate<Key> wanted);
+
+    /** Drops all that is parked for the observer. It needs the admin certificate. */
+    void dropParked(String name);
 
     /** Every observer, in the order of their names. Like {@link #backlog}, this asks every bucket. */
     List<Status> status();

@@ -18,7 +18,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "observers",
         description = "Show each observer's backlog, its age, its rate and its failing keys.",
-        subcommands = SweepCommands.Backfill.class,
+        subcommands = {SweepCommands.Backfill.class, ParkedCommand.class},
         footer = {"  lhstore observers", "  lhstore observers --drop links", "  lhstore observers backfill links"})
 public final class ObserversCommand implements Callable<Integer> {
     private static final long SAMPLE_MILLIS = 1000;

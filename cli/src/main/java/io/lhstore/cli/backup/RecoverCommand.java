@@ -1,6 +1,7 @@
 package io.lhstore.cli.backup;
 
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.admin.ParkedCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Store;
@@ -140,6 +141,7 @@ public final class RecoverCommand implements Callable<Integer> {
         if (plan != null && awaiting.isEmpty()) {
             SurvivingWrites.print(store, plan);
         }
+        ParkedCommand.report(store.observers());
         return explain(store, awaiting);
     }
 

@@ -6,7 +6,6 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Restores;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.wire.ObserverDefinition;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +36,6 @@ final class Refill {
     }
 
     private static void fill(Store store, String backup, UnaryOperator<Backups> options, List<Range> ranges) {
-        List<ObserverDefinition> observers =
-                store.admin().copying().layout().observers().getObserversList();
         Progress checked = new Progress(System.err, "checked");
         Progress loaded = new Progress(System.err, "loaded");
         Backups.Progress end = options.apply(BackupCommands.backupsAt(backup, store))
@@ -46,10 +43,5 @@ final class Refill {
                 .refill(BackupCommands.urlOf(backup), ranges);
         System.out.printf("%,d keys were loaded from the backup, as of timestamp %d%n", end.keys(), end.timestamp());
         ScanOptions.report(end.gaps());
-        for (ObserverDefinition observer : observers) {
-            System.out.printf(
-                    "%s may run twice for a change: its notifications that the backup has in those ranges are pending again%n",
-                    observer.getName());
-        }
     }
 }

@@ -19,6 +19,7 @@ import io.lhstore.client.engine.observe.Headcount;
 import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.SweepPlans;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -70,7 +72,7 @@ public final class ClusterObservers implements Observers {
     }
 
     static String checked(String name) {
-        if (!Notices.isName(name)) {
+        if (!Notices.isName(Parked.origin(name))) {
             throw new IllegalArgumentException("an observer's name is 1 to " + Notices.LONGEST_NAME
                     + " ASCII letters, digits or signs, not '" + name + "'");
         }
@@ -189,9 +191,28 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public long backlog(String name) {
-        return parts(counted(), name)
-                .mapToLong(BucketBacklog.Observer::getPending)
-                .sum();
+        return parts(counted(), name).mapToLong(ClusterObservers::backlogOf).sum();
+    }
+
+    private static long backlogOf(BucketBacklog.Observer part) {
+        return part.getPending() + part.getParked();
+    }
+
+    @Override
+    public SortedMap<String, Long> parked() {
+        return new ParkedNotifications(this, driver).count();
+    }
+
+    @Override
+    public void unpark(String name, Predicate<Key> wanted) {
+        new ParkedNotifications(this, driver).unpark(checked(name), wanted);
+    }
+
+    @Override
+    public void dropParked(String name) {
+        if (parked().containsKey(checked(name))) {
+            drop(Parked.nameFor(name));
+        }
     }
 
     @Override
@@ -270,7 +291,7 @@ public final class ClusterObservers implements Observers {
         Response crew = ask(Request.newBuilder().setEnlist(Enlist.newBuilder().setObserver(definition.name())));
         return new Status(
                 definition,
-                parts.stream().mapToLong(BucketBacklog.Observer::getPending).sum(),
+                parts.stream().mapToLong(ClusterObservers::backlogOf).sum(),
                 oldest >= now ? Duration.ZERO : Duration.between(times.of(oldest), times.of(now)),
                 parts.stream().mapToLong(BucketBacklog.Observer::getRuns).sum(),
                 crew.getCrew().getSize(),

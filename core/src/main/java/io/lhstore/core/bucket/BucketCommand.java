@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.CopyPage;
 import io.lhstore.protocol.wire.DoubtState;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverSet;
+import io.lhstore.protocol.wire.ParkOrder;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.ShelfOrder;
 import io.lhstore.protocol.wire.UnloadPage;
@@ -73,6 +74,8 @@ public sealed interface BucketCommand {
 
     record Shelve(ShelfOrder order) implements BucketCommand {}
 
+    record Park(ParkOrder order) implements BucketCommand {}
+
     /** That sweep is over. */
     record Swept(long job) implements BucketCommand {}
 
@@ -121,6 +124,7 @@ public sealed interface BucketCommand {
                         Messages.parseCopy(NoticeList.parser(), command.getValue())
                                 .getNoticesList());
             case SHELVE -> new Shelve(Messages.parse(ShelfOrder.parser(), command.getValue()));
+            case PARK -> new Park(Messages.parse(ParkOrder.parser(), command.getValue()));
             case SWEPT -> new Swept(command.getLock());
             case DOUBTS -> new Doubts(Messages.parseCopy(DoubtState.parser(), command.getValue()));
             case UNRECOGNIZED ->
@@ -194,6 +198,8 @@ public sealed interface BucketCommand {
                 of(Kind.OBSERVE).setValue(observers.toByteString()).build();
             case Spill(List<ByteString> notices) ->
                 of(Kind.SPILL).setValue(list(notices)).build();
+            case Park(ParkOrder order) ->
+                of(Kind.PARK).setValue(order.toByteString()).build();
             case Shelve(ShelfOrder order) ->
                 of(Kind.SHELVE).setValue(order.toByteString()).build();
             case Queues(String observer, long version, long timestamp, List<ByteString> notices) ->

@@ -2,6 +2,7 @@ package io.lhstore.core.bucket;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ShelfState;
@@ -11,6 +12,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +82,11 @@ public final class ObserverHistory {
             }
         }
         now.forEach(observer -> then.putIfAbsent(observer.getName(), observer));
-        return then.values().stream().limit(Limits.OBSERVERS).toList();
+        return Stream.of(false, true)
+                .flatMap(parked -> then.values().stream()
+                        .filter(observer -> Parked.isName(observer.getName()) == parked)
+                        .limit(Limits.OBSERVERS))
+                .toList();
     }
 
     /** For each name, the first change that the snapshot lacks. */

@@ -7,6 +7,7 @@ import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.Shelved;
@@ -14,6 +15,7 @@ import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.wire.NoticeList;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
+import io.lhstore.protocol.wire.ParkOrder;
 import io.lhstore.protocol.wire.PendingState;
 import io.lhstore.protocol.wire.ShelfOrder;
 import io.lhstore.protocol.wire.ShelfState;
@@ -80,6 +82,7 @@ public final class Pending implements BucketListener {
     private final Set<Long> loaded;
     private ObserverSet observers;
     private long ledgerPages;
+    private long parkBelow;
     private long bytes;
     private @Nullable Watcher watcher;
 
@@ -92,6 +95,7 @@ public final class Pending implements BucketListener {
         searched = new TreeSet<>(state.getSearchedList());
         loaded = new TreeSet<>(state.getLoadedList());
         ledgerPages = state.getLedgerPages();
+        parkBelow = state.getParkBelow();
         state.getNotificationsList().forEach(saved -> add(new Notification(saved)));
     }
 
@@ -119,7 +123,21 @@ public final class Pending implements BucketListener {
         return observers.getObserversList().stream()
                 .filter(observer -> !observer.hasColumnPrefix() && !searched.contains(observer.getName()))
                 .map(ObserverDefinition::getName)
+                .filter(name -> !Parked.isName(name))
                 .toList();
+    }
+
+    /** Whether some notifications may be repeats that are yet to be {@link Parked}. No run begins meanwhile. */
+    public boolean isParking() {
+        return parkBelow != 0;
+    }
+
+    /** Whether a notification with that last change is one. A combiner's is not: its queue says what is left to do. */
+    public boolean isToBeParked(ByteString notice, long last) {
+        return last < parkBelow
+                && KeyKind.of(notice) == KeyKind.NOTICE
+                && isDefined(Parked.nameFor(Notices.observer(notice)))
+                && !CombinerQueues.isForQueue(notice);
     }
 
     /** Oldest first. */
@@ -155,7 +173,7 @@ public final class Pending implements BucketListener {
     /** Whether a run that started then sees a change that no committed run has seen. */
     public boolean hasWorkFor(ByteString notice, long start) {
         Notification notification = byNotice.get(notice);
-        return notification != null && notification.first < start;
+        return notification != null && notification.first < start && !isParking();
     }
 
     /** Whether a commit of this key would notify an observer, or end a run. */
@@ -240,6 +258,30 @@ public final class Pending implements BucketListener {
         order.getDiscard().getNoticesList().forEach(key -> shelf.discard(Shelved.of(key)));
         if (order.hasSurvey() && order.getSurvey().getVersion() == observers.getVersion()) {
             shelf.surveyed(order.getSurvey());
+        }
+        if (watcher != null) {
+            watcher.ordered();
+        }
+    }
+
+    void park(ParkOrder order) {
+        if (order.getBelow() != 0) {
+            parkBelow = Math.max(parkBelow, order.getBelow());
+            return;
+        }
+        for (Notification held :
+                removeAll(held -> isToBeParked(held.notice(), held.last) && !isLocked(held.notice()))) {
+            shelf.park(held.notice(), held.since, held.last);
+        }
+        for (ByteString key : order.getRowsList()) {
+            Shelved row = Shelved.of(key);
+            if (isToBeParked(row.notice(), row.last()) && shelf.take(row)) {
+                shelf.park(row.notice(), row.since(), row.last());
+            }
+        }
+        if (order.getLast()) {
+            parkBelow = 0;
+            shelf.recount();
         }
         if (watcher != null) {
             watcher.ordered();
@@ -388,6 +430,7 @@ public final class Pending implements BucketListener {
                 .setObservers(observers)
                 .addAllSearched(searched)
                 .addAllLoaded(loaded)
+                .setParkBelow(parkBelow)
                 .setShelf(shelf.splitOff());
         removeAll(notification -> !kept.contains(Keys.position(notification.notice())))
                 .forEach(moved -> child.addNotifications(moved.save()));
@@ -401,6 +444,7 @@ public final class Pending implements BucketListener {
                 .addAllSearched(searched)
                 .addAllLoaded(loaded)
                 .setLedgerPages(ledgerPages)
+                .setParkBelow(parkBelow)
                 .setShelf(shelf.save());
         byNotice.values().forEach(notification -> state.addNotifications(notification.save()));
         return state.build();

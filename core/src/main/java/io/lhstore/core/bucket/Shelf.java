@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.runtime.SharedRows;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ShelfOrder;
@@ -130,6 +131,10 @@ public final class Shelf {
     void put(Notification notification) {
         count(notification.observer(), notification.since);
         rows.change(written(new Shelved(notification.notice(), notification.since, notification.last, serial++)));
+    }
+
+    void park(ByteString notice, long since, long last) {
+        put(new Notification(Parked.notice(notice), since, last, last, 0));
     }
 
     /** All of a restore share their timestamp and serial, so one that comes twice is one row. */

@@ -270,6 +270,7 @@ public final class Controller {
         List<Member> members = roster.takeChanges();
         int featureLevel = Math.max(layout.featureLevel(), roster.featureLevel());
         catalog.followLevel();
+        catalog.followRecovery();
         if (members.isEmpty()
                 && plan.changes().isEmpty()
                 && holds.all().equals(layout.holds())

@@ -7,6 +7,7 @@ import io.lhstore.core.bucket.Shelf;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -40,14 +41,17 @@ final class BacklogReport {
                 .toList();
         boolean locked = lists && locks.stream().anyMatch(lock -> lock.getStart() < snapshot);
         // A snapshot that follows the return of a drop must be above its stamp.
-        if (shelf.history().unstamped() != 0 || locked || (lists && pending.bytes() > Limits.VALUE_BYTES)) {
+        if (shelf.history().unstamped() != 0
+                || locked
+                || (lists && (pending.isParking() || pending.bytes() > Limits.VALUE_BYTES))) {
             call.reply(Response.Code.RETRY, "the notifications of bucket " + bucket.number() + " are not settled");
             return null;
         }
+        boolean estimated = shelf.isEstimated() || pending.isParking();
         boolean unsure = !searching.isEmpty()
                 || bucket.availability().isClosed()
                 || bucket.availability().isSettling()
-                || shelf.isEstimated();
+                || estimated;
         ClusterJob standby = StandbyPlans.running(tenure.context().layout.jobs());
         boolean promoting = bucket.availability().isClosed()
                 ? standby != null && standby.getRestore().getStandby().getPromoting()
@@ -55,14 +59,17 @@ final class BacklogReport {
         BucketBacklog.Builder backlog = BucketBacklog.newBuilder()
                 .setLastPosition(bucket.range().last())
                 .setVersion(pending.observers().getVersion())
-                .setEstimated(promoting
-                        || (shelf.isEstimated() && !bucket.availability().isClosed()))
+                .setEstimated(promoting || (estimated && !bucket.availability().isClosed()))
                 .setPromoting(promoting)
                 .setLocks(locks.size() + (unsure ? 1 : 0));
         List<ObserverDefinition> definitions = pending.observers().getObserversList();
         for (ObserverDefinition definition : definitions) {
+            BucketBacklog.Observer.Builder part =
+                    of(definition, pending, queues).setSearching(searching.contains(definition.getName()));
             backlog.addObservers(
-                    of(definition, pending, queues).setSearching(searching.contains(definition.getName())));
+                    Parked.isName(definition.getName())
+                            ? part.setParked(part.getPending()).clearPending()
+                            : part);
         }
         if (lists) {
             return new Listing(call, bucket, tenure, backlog);

@@ -75,7 +75,13 @@ public final class BucketJobs implements Pending.Watcher {
         proposedVersion = pending.observers().getVersion();
         search = new QueueSearch(bucket, tenure, oracle, propose);
         this.oracle = oracle;
-        shelver = new Shelver(bucket, tenure, dispatcher, this::order, this::putFirst);
+        shelver = new Shelver(
+                bucket,
+                tenure,
+                dispatcher,
+                this::order,
+                this::putFirst,
+                () -> pending.all().forEach(this::needsRun));
         proposedLimit = pending.shelf().limit();
         dispatcher.open(this);
         pending.watch(this);
@@ -85,9 +91,13 @@ public final class BucketJobs implements Pending.Watcher {
         defined();
     }
 
-    private void order(ShelfOrder.Builder order, Runnable applied) {
+    private void order(ShelfOrder.Builder order) {
+        order(new BucketCommand.Shelve(order.build()), () -> {});
+    }
+
+    private void order(BucketCommand order, Runnable applied) {
         afterOrders.add(applied);
-        propose.accept(new BucketCommand.Shelve(order.build()));
+        propose.accept(order);
     }
 
     /** The limit is in the log, so that all replicas shelve the same. It follows the node's memory only roughly. */
@@ -95,7 +105,7 @@ public final class BucketJobs implements Pending.Watcher {
         long limit = dispatcher.bytesPerBucket(bucket.number());
         if (4 * limit < 3 * proposedLimit || limit > 2 * proposedLimit) {
             proposedLimit = limit;
-            order(ShelfOrder.newBuilder().setLimit(limit), () -> {});
+            order(ShelfOrder.newBuilder().setLimit(limit));
         }
     }
 
@@ -175,7 +185,7 @@ public final class BucketJobs implements Pending.Watcher {
                         .setSerial(serial)
                         .setTimestamp(timestamp)
                         .setSafePoint(tenure.context().layout.safePoint());
-                order(order, () -> {});
+                order(order);
             });
         }
     }
@@ -269,11 +279,11 @@ public final class BucketJobs implements Pending.Watcher {
 
     boolean mayHandOut(Job job) {
         ByteString notice = job.notification.notice();
-        return !pending.isLocked(notice) && !spilling.contains(notice);
+        return !pending.isLocked(notice) && !spilling.contains(notice) && !pending.isParking();
     }
 
     public boolean isIdle() {
-        return pending.bytes() == 0 && pending.shelf().isEmpty() && search.due().isEmpty();
+        return pending.bytes() == 0 && pending.shelf().isEmpty() && search.due().isEmpty() && !pending.isParking();
     }
 
     long bytes() {

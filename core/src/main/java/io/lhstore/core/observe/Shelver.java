@@ -2,6 +2,7 @@ package io.lhstore.core.observe;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.bucket.Notification;
 import io.lhstore.core.bucket.Pending;
 import io.lhstore.core.bucket.Shelf;
@@ -13,10 +14,14 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Shelved;
 import io.lhstore.protocol.rights.Rights;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.wire.NoticeList;
+import io.lhstore.protocol.wire.ParkOrder;
 import io.lhstore.protocol.wire.ShelfOrder;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a bucket's {@link Shelf} for one tenure. It goes round it in <em>laps</em> to bring notifications back as workers
- * need them, and <em>surveys</em> it after a split, a restore or a drop. It takes one step at a time, and each reads rows
+ * need them, and <em>surveys</em> it after a split, a restore or a drop. After a recovery it parks what may be a repeat. It takes one step at a time, and each reads rows
  * that show all earlier ones, so no row is taken twice.
  *
  * <p>The memory may be full of notifications that a waiting worker has no right to. Its team then has laps of its own.
@@ -97,11 +102,15 @@ final class Shelver {
     private final Shelf shelf;
     private final Tenure tenure;
     private final Dispatcher dispatcher;
-    private final BiConsumer<ShelfOrder.Builder, Runnable> order;
+    private final BiConsumer<BucketCommand, Runnable> order;
     private final Consumer<ByteString> putFirst;
+    private final Runnable parked;
     private final Map<Takers, Lap> laps = new HashMap<>();
     private @Nullable Survey survey;
     private long steps;
+
+    /** Where the parking goes on. Null until the memory has been parked, which could be spilled behind it. */
+    private @Nullable ByteString parkFrom;
 
     /** The rows that the present step reads show all that have a lower serial. */
     private long writtenSerial;
@@ -111,13 +120,16 @@ final class Shelver {
     /**
      * @param order proposes that, and says when it is applied
      * @param putFirst is given each notice that has come back for a team
+     * @param parked hears that runs may begin again
      */
     Shelver(
             Bucket bucket,
             Tenure tenure,
             Dispatcher dispatcher,
-            BiConsumer<ShelfOrder.Builder, Runnable> order,
-            Consumer<ByteString> putFirst) {
+            BiConsumer<BucketCommand, Runnable> order,
+            Consumer<ByteString> putFirst,
+            Runnable parked) {
+        this.parked = parked;
         this.putFirst = putFirst;
         this.bucket = bucket;
         this.tenure = tenure;
@@ -129,7 +141,7 @@ final class Shelver {
 
     /** Takes the next step, if one is due. */
     void proceed() {
-        if (!busy && mayRead() && (needsSurvey() || next() != null)) {
+        if (!busy && (mayPark() || (mayRead() && (needsSurvey() || next() != null)))) {
             busy = true;
             writtenSerial = shelf.serial();
             tenure.afterWritten(() -> dispatcher.readers.await(this));
@@ -157,7 +169,9 @@ final class Shelver {
     /** It has one of the node's places for readers, until it is {@link #done}. */
     void step() {
         Takers takers = next();
-        if (mayRead() && needsSurvey()) {
+        if (mayPark()) {
+            park();
+        } else if (mayRead() && needsSurvey()) {
             survey();
         } else if (mayRead() && takers != null) {
             bringBack(takers);
@@ -173,9 +187,41 @@ final class Shelver {
     }
 
     private boolean mayRead() {
-        return !shelf.isEmpty()
-                && !bucket.availability().isClosed()
-                && shelf.history().unstamped() == 0;
+        return !shelf.isEmpty() && !pending.isParking() && isSteady();
+    }
+
+    private boolean isSteady() {
+        return !bucket.availability().isClosed() && shelf.history().unstamped() == 0;
+    }
+
+    /** Only once the recovery has settled the old locks, which notify and end runs, and has defined where to park. */
+    private boolean mayPark() {
+        Layout table = tenure.context().layout;
+        return pending.isParking()
+                && isSteady()
+                && table.version() >= bucket.doubts().tableVersion()
+                && !RecoveryPlans.isRunning(table.recovery())
+                && pending.observers().getVersion() >= table.observers().getVersion();
+    }
+
+    private void park() {
+        if (parkFrom == null) {
+            parkFrom = ByteString.EMPTY;
+            order.accept(new BucketCommand.Park(ParkOrder.getDefaultInstance()), this::done);
+            return;
+        }
+        read(parkFrom, SURVEY_ROWS, dispatcher.pageBytes(), key -> !Parked.isName(Notices.observer(key)), page -> {
+            parkFrom = page.resume();
+            ParkOrder.Builder step = ParkOrder.newBuilder()
+                    .addAllRows(keys(page.versions()).getNoticesList())
+                    .setLast(parkFrom == null);
+            order.accept(new BucketCommand.Park(step.build()), () -> {
+                if (step.getLast()) {
+                    parked.run();
+                }
+                done();
+            });
+        });
     }
 
     private boolean needsSurvey() {
@@ -273,7 +319,7 @@ final class Shelver {
             done();
             return;
         }
-        order.accept(back, () -> {
+        order.accept(new BucketCommand.Shelve(back.build()), () -> {
             if (takers.isTeam()) {
                 page.versions()
                         .reversed()
@@ -315,7 +361,7 @@ final class Shelver {
                 known.from = resume;
             }
             if (resume == null || leftovers.getNoticesCount() > 0) {
-                order.accept(found, this::done);
+                order.accept(new BucketCommand.Shelve(found.build()), this::done);
             } else {
                 done();
             }

@@ -6,6 +6,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.Timestamps;
@@ -170,13 +171,13 @@ public final class Validation {
     }
 
     static @Nullable String enlist(RequestOrBuilder request) {
-        return observerName(request.getEnlist().getObserver());
+        return observerName(Parked.origin(request.getEnlist().getObserver()));
     }
 
     static @Nullable String takeWork(RequestOrBuilder request) {
         return request.getTakeWork().getLimit() < 0
                 ? "the limit is out of range"
-                : observerName(request.getTakeWork().getObserver());
+                : observerName(Parked.origin(request.getTakeWork().getObserver()));
     }
 
     private static @Nullable String observerName(String name) {

@@ -44,6 +44,11 @@ public final class Deletions {
         horizon = Restorations.horizon(jobs);
     }
 
+    /** Those that may have changed a key. */
+    public List<ClusterJob> rewinds() {
+        return rewinds;
+    }
+
     /** One that has started over may have found its keys already back, with a survivor or a refill. */
     private static boolean changedNothing(ClusterJob rewind) {
         SweepPlan plan = rewind.getSweep();

@@ -1,6 +1,7 @@
 package io.lhstore.protocol.table;
 
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RangeSet;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
 import io.lhstore.protocol.wire.RestorePlan;
@@ -31,6 +32,13 @@ public final class Restorations {
     /** Whether it is of a whole cluster, and not of ranges that a recovery found no survivor for. */
     public static boolean isWhole(RestorePlanOrBuilder plan) {
         return plan.getRangesCount() == 0;
+    }
+
+    /** Whether it loads a backup into only some buckets, so that the others may have what followed from its keys. */
+    public static boolean isBesideNewerKeys(RestorePlanOrBuilder plan) {
+        RangeSet loaded = new RangeSet();
+        ranges(plan).forEach(loaded::add);
+        return !plan.getUrl().isEmpty() && !loaded.covers(Range.ALL);
     }
 
     /** The timestamp of the last whole restore, below which no bucket answers, or 0. */

@@ -16,6 +16,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +101,7 @@ public final class Observing {
                 () -> Backlogs.ofAll(operator.engine)
                         .thenCompose(first -> Backlogs.ofAll(operator.engine).thenApply(second -> {
                             backlogs.add(pending(second));
-                            return Backlogs.wasIdleBetween(first, second);
+                            return Backlogs.wasIdleBetween(first, second) && backlogs.getLast() == 0;
                         })),
                 () -> idle.add(true));
         // A long run can leave slow workers thousands of keys. They get more time only for as long as they halve those.
@@ -113,7 +115,7 @@ public final class Observing {
     private static long pending(List<BucketBacklog> survey) {
         return survey.stream()
                 .flatMap(bucket -> bucket.getObserversList().stream())
-                .mapToLong(BucketBacklog.Observer::getPending)
+                .mapToLong(part -> part.getPending() + part.getParked())
                 .sum();
     }
 
@@ -156,12 +158,19 @@ public final class Observing {
         return order(DEFINITIONS.getFirst())
                 .thenCompose(done -> order(DEFINITIONS.getLast()))
                 .thenCompose(done -> Backlogs.ofAll(operator.engine))
-                .thenCompose(survey -> survey.stream().allMatch(bucket -> bucket.getObserversCount() == 2)
+                .thenCompose(survey -> survey.stream()
+                                .allMatch(bucket -> areAll(bucket.getObserversList().stream()
+                                        .map(BucketBacklog.Observer::getDefinition)
+                                        .toList()))
                         ? operator.engine
                                 .timestamp()
                                 .thenAccept(check::definedBy)
                                 .thenApply(done -> true)
                         : CompletableFuture.completedFuture(false));
+    }
+
+    private static boolean areAll(List<ObserverDefinition> defined) {
+        return defined.containsAll(DEFINITIONS);
     }
 
     private CompletableFuture<?> order(ObserverDefinition observer) {
@@ -189,7 +198,7 @@ public final class Observing {
     /** A lost control group takes the definitions with it that no survivor has heard of. The operator repeats them. */
     private void keepDefined() {
         RecoveryPlan last = cluster.layout.recovery();
-        if (cluster.layout.observers().getObserversCount() < DEFINITIONS.size()
+        if (!areAll(cluster.layout.observers().getObserversList())
                 && last.getGroupsList().stream().anyMatch(lost -> lost.getGroup() == Groups.CONTROL)) {
             world.note("operator", "observers defined again");
             defined = false;
@@ -222,7 +231,10 @@ public final class Observing {
     public void hire() {
         Client worker = names % 3 == 0 ? client().ignoringLoops() : client();
         workers.add(worker);
-        for (String observer : List.of(WATCH, ECHO)) {
+        // The operator has all that a recovery parks run again.
+        Stream<String> parked =
+                cluster.layout.recovery().hasLineage() ? Stream.of(WATCH, ECHO).map(Parked::nameFor) : Stream.of();
+        for (String observer : Stream.concat(Stream.of(WATCH, ECHO), parked).toList()) {
             worker.submit(() -> new Feed(
                             worker.engine,
                             observer,
@@ -266,6 +278,9 @@ public final class Observing {
             for (ByteString spilled : value == null ? List.<ByteString>of() : noticesIn(value)) {
                 writes.delete(Notices.trigger(observer, Notices.subject(spilled), start));
             }
+        } else if (Parked.isName(observer)) {
+            world.count("runs of parked notifications", 1);
+            writes.delete(Notices.trigger(Parked.origin(observer), Notices.subject(notice), start));
         } else if (isMishap()) {
             throw new IllegalStateException(FAILURE);
         } else if (observer.equals(WATCH) && dice.chance(0.3)) {

@@ -2,6 +2,7 @@ package io.lhstore.client.engine.coordinator;
 
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.observe.Backlogs;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.ObserverDefinition;
@@ -34,7 +35,9 @@ final class BacklogSum {
                 .setPromoting(sum.getPromoting() || bucket.getPromoting())
                 .setEstimated(sum.getEstimated() || bucket.getEstimated())
                 .setVersion(Math.min(sum.getVersion(), bucket.getVersion()));
-        bucket.getObserversList().forEach(this::addPart);
+        bucket.getObserversList().stream()
+                .filter(part -> !Parked.isName(part.getDefinition().getName()))
+                .forEach(this::addPart);
     }
 
     private void addPart(BucketBacklog.Observer part) {

@@ -1,11 +1,16 @@
 package io.lhstore.core.control.jobs;
 
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +34,40 @@ public final class ObserverCatalog {
         if (observers.getObserversCount() > 0 && !observers.getSparesRecipes() && canSpareRecipes()) {
             observers = next().build();
         }
+    }
+
+    /** Gives each observer a place for {@link Parked} notifications, while a bucket comes back with old ones. */
+    public void followRecovery() {
+        if (layout.featureLevel() >= Parked.LEVEL && bringsBackOldData()) {
+            for (ObserverDefinition observer : observers.getObserversList()) {
+                define(ObserverDefinition.newBuilder()
+                        .setName(Parked.nameFor(Parked.origin(observer.getName())))
+                        .build());
+            }
+        }
+    }
+
+    private boolean bringsBackOldData() {
+        RecoveryPlan recovery = layout.recovery();
+        ClusterJob restore = Restorations.running(layout.jobs());
+        if (restore != null
+                && !Restorations.isWhole(restore.getRestore())
+                && !restore.getRestore().getUrl().isEmpty()) {
+            return true;
+        }
+        // No run has begun during a whole restore.
+        return RecoveryPlans.isRunning(recovery)
+                && (restore == null
+                        || !Restorations.isWhole(restore.getRestore())
+                        || Restorations.hasOpenedWhole(restore))
+                && recovery.getGroupsList().stream().anyMatch(RevivedKeys::mayLackWrites);
+    }
+
+    /** How many of those count against the limit. */
+    static long counted(List<ObserverDefinition> observers) {
+        return observers.stream()
+                .filter(observer -> !Parked.isName(observer.getName()))
+                .count();
     }
 
     private boolean canSpareRecipes() {
@@ -65,13 +104,16 @@ public final class ObserverCatalog {
         if (wanted.getWithRecipes() && !FeatureLevel.isSupportedByAll(RecipeKeys.LEVEL, layout)) {
             return FeatureLevel.advice(RecipeKeys.LEVEL);
         }
-        if (observers.getObserversCount() >= Limits.OBSERVERS) {
+        if (counted(observers.getObserversList()) >= Limits.OBSERVERS && !Parked.isName(wanted.getName())) {
             return "a cluster has at most " + Limits.OBSERVERS + " observers";
         }
         return null;
     }
 
     public void drop(String name) {
+        if (has(Parked.nameFor(name))) {
+            drop(Parked.nameFor(name));
+        }
         // Even of a name that is not here: a bucket may still have one that a recovery has forgotten.
         observers = observers.toBuilder().setLastDrop(observers.getVersion()).build();
         List<ObserverDefinition> rest = without(name);

@@ -114,7 +114,9 @@ final class RestorePhases implements JobKind {
                 plan.addObservers(observer);
             }
         }
-        return catalog.observers().getObserversCount() + plan.getObserversCount() > Limits.OBSERVERS
+        return ObserverCatalog.counted(catalog.observers().getObserversList())
+                                + ObserverCatalog.counted(plan.getObserversList())
+                        > Limits.OBSERVERS
                 ? "a cluster has at most " + Limits.OBSERVERS + " observers: drop some to make room for the backup's"
                 : null;
     }

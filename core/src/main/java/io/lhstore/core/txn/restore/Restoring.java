@@ -15,10 +15,13 @@ import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.CopyProgress;
+import io.lhstore.protocol.wire.DoubtState;
+import io.lhstore.protocol.wire.ParkOrder;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.RestoreStep.Kind;
@@ -106,9 +109,26 @@ public final class Restoring {
         if (kind == Kind.OPENED && job.getRestore().hasStandby()) {
             step = step.toBuilder().setCopy(promotion(StandbyPlans.whole(job))).build();
         }
+        if (kind == Kind.OPENED && !Restorations.isWhole(job.getRestore())) {
+            prepareOpening(job.getRestore());
+        }
         boolean spares = bucket.pending().shelf().isInUse() && !Plants.isOn("restore-clears-the-shelf");
         cells.proposals.add(spares ? new BucketCommand.SparingStep(step) : new BucketCommand.Step(step), null);
         return true;
+    }
+
+    /** The table that opens a refill says which of its keys are hidden or in doubt, so no leader may serve by an older one. */
+    private void prepareOpening(RestorePlan refill) {
+        if (context.layout.featureLevel() < FeatureLevel.DOUBTS) {
+            return;
+        }
+        DoubtState.Builder table = DoubtState.newBuilder().setTableVersion(context.layout.version());
+        cells.proposals.add(new BucketCommand.Doubts(table.build()), null);
+        if (Restorations.isBesideNewerKeys(refill)
+                && bucket.pending().observers().getObserversCount() > 0) {
+            ParkOrder.Builder loaded = ParkOrder.newBuilder().setBelow(refill.getTimestamp() + 1);
+            cells.proposals.add(new BucketCommand.Park(loaded.build()), null);
+        }
     }
 
     /** Whether it is a whole restore, and the bucket had all its data when that began. */

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class DoubtCheck {
     public static final DoubtCheck NONE = new DoubtCheck(List.of(), Collections.emptyNavigableMap());
 
-    /** @param key as the operator is shown it */
+    /** A key that is in doubt, as the operator is shown it. */
     public record Finding(Doubt rule, DoubtfulKey key) {
         public Response.Builder refusal() {
             return DoubtCheck.refusal(rule, key.getCause(), Span.of(key.getKey()));
@@ -104,7 +104,7 @@ public final class DoubtCheck {
         return finding == null ? null : finding.refusal();
     }
 
-    /** @param version the key's newest below the snapshot */
+    /** Goes by the key's newest version below the snapshot. */
     public @Nullable Finding find(ByteString key, @Nullable Version version, long snapshot) {
         if (KeyKind.of(key) != KeyKind.USER) {
             return null;
@@ -158,16 +158,16 @@ public final class DoubtCheck {
             case REVIVED ->
                 version != null
                         && version.value() != null
-                        && covers(rule, key)
+                        && covers(rule, key, version.commit())
                         && Deletions.took(rule.getSweep(), key, version.commit());
-            case STALE -> covers(rule, key) && (version == null || version.commit() < rule.getUntil());
+            case STALE -> covers(rule, key, Long.MAX_VALUE) && (version == null || version.commit() < rule.getUntil());
             case UNDECIDED, UNRECOGNIZED -> false;
         };
     }
 
-    private static boolean covers(Doubt rule, ByteString key) {
+    private static boolean covers(Doubt rule, ByteString key, long commit) {
         return rule.getRangesList().stream()
-                .anyMatch(range -> Doubts.range(range).contains(Keys.position(key)));
+                .anyMatch(range -> Doubts.range(range).contains(Keys.position(key)) && commit >= range.getSince());
     }
 
     /** Until a rule has been reviewed, its keys may turn out to be sound. */
