@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 import pytest
+from conftest import eventually
 from test_hangs import PATIENCE, FakeNode
 
 import lhstore
@@ -19,6 +20,7 @@ class NameServer:
         self.up = threading.Event()
         self.ended = threading.Event()
         self.fails = False
+        self.address = "127.0.0.1"
         self.asked: list[str] = []
         self._look_up = socket.getaddrinfo
 
@@ -28,7 +30,7 @@ class NameServer:
             (self.ended if host.startswith("hung") else self.up).wait()
             if self.fails:
                 raise socket.gaierror(socket.EAI_AGAIN, "Temporary failure in name resolution")
-            host = "127.0.0.1"
+            host = self.address
         return self._look_up(host, *rest, **options)
 
 
@@ -91,3 +93,28 @@ def test_no_call_waits_for_one_nodes_name_while_another_is_known(
 def test_a_timeout_names_the_name_server(names: NameServer) -> None:
     with pytest.raises(lhstore.UnavailableError, match=r"hung\.test:1: no name server has answered"):
         lhstore.connect("hung.test:1", timeout=1)
+
+
+class NamedNode(FakeNode):
+    """It lists db.test as its cluster's only node, and says that its own name is `name`."""
+
+    def __init__(self, name: str, host: str, port: int = 0) -> None:
+        super().__init__(host, port)
+        self.name = f"{name}:{self.port}"
+
+    def _answer(self, frame: Any) -> Any:
+        answer = super()._answer(frame)
+        for response in answer.responses:
+            response.coordinated.nodes.append(f"db.test:{self.port}")
+            response.info.member.address = self.name
+        return answer
+
+
+def test_a_name_that_leads_to_another_node_is_looked_up_again(names: NameServer) -> None:
+    other = NamedNode("other.test", "127.0.0.1")
+    wanted = NamedNode("db.test", "127.0.0.2", other.port)
+    unused = wanted.clock
+    names.up.set()
+    with lhstore.connect(f"db.test:{other.port}", timeout=20) as store:
+        names.address = "127.0.0.2"
+        eventually(lambda: read(store) is None and wanted.clock > unused)

@@ -98,6 +98,8 @@ class Cluster:
         self.open_snapshots = OpenSnapshots()
         self._names = Names()
         self._seeds = addresses
+        #: The nodes' own addresses. Any other may stand for any node.
+        self._nodes: set[str] = set()
         self._addresses = random.sample(addresses, len(addresses))
         self._in_use = self._addresses[0]
         self._tls_folder = tls
@@ -390,6 +392,8 @@ class Cluster:
                 linked = self._linked.get(self._in_use)
                 wanted = (linked, None if linked and linked.opened else self._connections.get(self._in_use))
                 for connection in self._all_connections():
+                    if connection.address in self._nodes and connection.is_answering:
+                        connection.confirm(self.generation, self.timeout)
                     connection.tick(self.generation, wanted=connection in wanted)
 
     async def find_nodes(self, deadline: float | None = None) -> None:
@@ -398,6 +402,7 @@ class Cluster:
         if response.code != OK:
             raise failure(response)
         nodes = list(response.coordinated.nodes)
+        self._nodes = set(nodes)
         random.shuffle(nodes)
         self._addresses = nodes + [seed for seed in self._seeds if seed not in nodes]
 

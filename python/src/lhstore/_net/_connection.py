@@ -15,7 +15,7 @@ import google_crc32c
 from google.protobuf.message import DecodeError
 
 from lhstore._errors import LimitError
-from lhstore._net._names import Names
+from lhstore._net._names import Names, is_numeric
 from lhstore._net._uplink import Uplink
 from lhstore._schema import OK, UNSUPPORTED, Frame, Message, Request
 
@@ -111,6 +111,7 @@ class Connection(asyncio.Protocol):
         self._outgoing: list[bytes] = []
         self._incoming = bytearray()
         self._greeted = False
+        self._confirming = False
         self._uplink = Uplink()
         self._certified_until = math.inf
         # In ticks, so that an event loop that its program has blocked does not blame the node.
@@ -141,6 +142,10 @@ class Connection(asyncio.Protocol):
         return self._peer is not None
 
     @property
+    def is_answering(self) -> bool:
+        return self._greeted and not self._silence
+
+    @property
     def is_crowded(self) -> bool:
         """Whether a slow transfer occupies it, either way. A node reads nothing from a client that it owes much."""
         return self._transferring >= _CROWD_TICKS
@@ -164,6 +169,25 @@ class Connection(asyncio.Protocol):
         now, way = self._loop.time(), range(self._uplink.arrived, self._uplink.queued)
         self._pending[self._last_id] = _Pending(answer, now, deadline, patience, impatient, way, moved_at=now)
         return answer
+
+    def confirm(self, generation: int, seconds: float) -> None:
+        """For a name that is one node's own. It may still lead to an address that has passed to another node."""
+        if self._confirming or self.closed or is_numeric(split_address(self.address)[0]):
+            return
+        self._confirming = True
+
+        def hear(answer: asyncio.Future[Message | None]) -> None:
+            response = answer.result()
+            self._confirming = response is not None
+            # A node's later loops have a slash and a number after its address.
+            reached = response.info.member.address.partition("/")[0] if response else ""
+            if reached not in ("", self.address):
+                if self._peer:
+                    self._names.note_failure(self._peer)
+                self.close(f"it leads to the node {reached}")
+
+        question = Request(inspect={})
+        self.ask(question, generation, self._loop.time() + seconds, seconds, impatient=False).add_done_callback(hear)
 
     def post(self, request: Message, generation: int) -> None:
         # Serialized frames that are put end to end parse as one frame with all their requests.

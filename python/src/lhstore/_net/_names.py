@@ -14,7 +14,7 @@ _PATIENCE_SECONDS = 0.25
 
 
 @functools.cache
-def _is_numeric(host: str) -> bool:
+def is_numeric(host: str) -> bool:
     try:
         ipaddress.ip_address(host)
     except ValueError:
@@ -37,14 +37,14 @@ class Names:
         self._failed_at: dict[tuple[str, int], float] = {}
 
     def has_answer(self, host: str) -> bool:
-        return host in self._answers or _is_numeric(host)
+        return host in self._answers or is_numeric(host)
 
     def _is_known(self, host: str) -> bool:
         return isinstance(self._answers.get(host), list)
 
     async def look_up(self, host: str, port: int) -> list[tuple[str, int]]:
         """Those that have not failed come first, and the one that failed last comes last."""
-        if _is_numeric(host):
+        if is_numeric(host):
             return [(host, port)]
         lookup = self.begin(host)
         left = max(0, lookup.began + _PATIENCE_SECONDS - time.monotonic())

@@ -120,7 +120,7 @@ final class LoopServer implements AutoCloseable {
     private void tick() {
         node.tick(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - ORIGIN), System.currentTimeMillis());
         network.refuse(node.revoked());
-        network.setMember(node.isMember());
+        network.setCluster(node.cluster());
         long period = TimeUnit.MILLISECONDS.toNanos(config.settings().get(Setting.TICK_MILLIS));
         // Only a little at a time, since the node measures its queue by how late a tick comes after the last.
         long sooner = Math.min((System.nanoTime() - ORIGIN) % period, period / 10);

@@ -4,6 +4,7 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
@@ -11,7 +12,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.net.UnknownHostException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -20,11 +20,12 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The addresses of one name, for all connections of this process. The system's lookup blocks, so it has a thread of its
  * own, and connections share it. While name servers are slow or fail, the addresses found last are used. That is safe
- * though they may have passed to another machine, since every frame names its sender and its cluster.
+ * though they may have passed to another machine, since each connection checks whom it has reached.
  */
 final class HostName {
     /** A lookup that takes longer serves only later connections, if the name has been found before. */
@@ -60,11 +61,7 @@ final class HostName {
         return ALL.computeIfAbsent(host, same -> new HostName(() -> InetAddress.getAllByName(host), PATIENCE_NANOS));
     }
 
-    synchronized boolean hasSeveral() {
-        return known.size() > 1;
-    }
-
-    /** Has a channel connect to the address whose turn it is. Once that channel closes, it is the next one's. */
+    /** Has a channel connect to the address whose turn it is, or to one of the other family if only that is open. Once that channel closes, it is the next one's turn. */
     ChannelHandler connector(int port) {
         return new ChannelOutboundHandlerAdapter() {
             @Override
@@ -77,16 +74,34 @@ final class HostName {
                     found.cancel(false);
                     passOver(itsTurn);
                 });
-                found.addListener(done -> {
-                    if (found.isSuccess()) {
-                        context.connect(new InetSocketAddress(found.getNow(), port), local, connected);
-                    } else {
-                        connected.tryFailure(found.cause());
-                    }
-                    context.pipeline().remove(this);
+                found.addListener(lookedUp -> {
+                    Promise<InetAddress> chosen =
+                            inOpenFamily(found, port, context.channel().eventLoop());
+                    chosen.addListener(done -> {
+                        if (chosen.isSuccess()) {
+                            context.connect(new InetSocketAddress(chosen.getNow(), port), local, connected);
+                        } else {
+                            connected.tryFailure(chosen.cause());
+                        }
+                        if (!context.isRemoved()) {
+                            context.pipeline().remove(this);
+                        }
+                    });
                 });
             }
         };
+    }
+
+    private Promise<InetAddress> inOpenFamily(Promise<InetAddress> found, int port, EventLoop loop) {
+        InetAddress other = found.isSuccess() ? ofOtherFamily(found.getNow()) : null;
+        return other == null ? found : Probes.firstOpen(loop, found.getNow(), other, port);
+    }
+
+    private synchronized @Nullable InetAddress ofOtherFamily(InetAddress address) {
+        List<InetAddress> others = known.stream()
+                .filter(other -> other.getAddress().length != address.getAddress().length)
+                .toList();
+        return others.isEmpty() ? null : others.get(Math.floorMod(turn, others.size()));
     }
 
     private synchronized int turn() {
@@ -117,11 +132,7 @@ final class HostName {
 
     private void lookUp() {
         try {
-            InetAddress[] found = lookup.find();
-            // Only addresses of the preferred family take turns: the others are the same machines, and often closed.
-            found(Arrays.stream(found)
-                    .filter(address -> address.getAddress().length == found[0].getAddress().length)
-                    .toList());
+            found(List.of(lookup.find()));
         } catch (Throwable failure) {
             failed(failure);
         }

@@ -155,11 +155,6 @@ public final class Transport {
         return String.valueOf(channel.remoteAddress()).replaceFirst(".*/", "");
     }
 
-    /** Whether the next connection may reach another machine, by the last lookup of the name. */
-    public static boolean leadsToSeveral(Address address) {
-        return !address.isNumeric() && HostName.of(address.host()).hasSeveral();
-    }
-
     /** For a connection that has just been made. Its round trip is that of its handshake, as the kernel timed it. */
     public static FlushPolicy.Link link(Channel channel, Runnable write) {
         // Within a machine, a slow handshake says only that the processors were busy.

@@ -90,7 +90,7 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
     public void passOver(String address) {
         Connection connection = open.get(Loops.process(address));
         if (connection != null
-                && (connection.isStuck() || Transport.leadsToSeveral(Address.parse(connection.address)))) {
+                && (connection.isStuck() || !Address.parse(connection.address).isNumeric())) {
             List.copyOf(connection.loops).forEach(this::close);
         }
     }

@@ -7,6 +7,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.FrameDecoder;
+import io.lhstore.transport.Identity;
 import io.lhstore.transport.PacedLoop;
 import io.lhstore.transport.Transport;
 import io.netty.channel.Channel;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.util.function.LongFunction;
 import java.util.function.ObjLongConsumer;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection that carries frames, to a client or a peer: its rights, its share of memory and its signs of life. Its
@@ -55,6 +57,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     private FlushPolicy.Link link;
 
     private volatile boolean toPeer;
+    /** Of a call from here, until the answer shows for good that it has reached the wanted node. */
+    private @Nullable Peer unconfirmed;
+    /** One of the two was in no cluster at the last answer. */
+    private boolean asksAgain;
+    /** The caller wanted another node. */
+    private boolean misdirected;
+
     private boolean admitted;
     private boolean hasDelivered;
     private long unfinishedBytes;
@@ -87,9 +96,30 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
         return queue.bytes();
     }
 
-    void joinPeer() {
+    private void joinPeer() {
         toPeer = true;
         network.identified(channel);
+    }
+
+    /** Frames follow without waiting for the answer, since a node that is not the wanted one drops them. */
+    void call(Peer wanted) {
+        unconfirmed = wanted;
+        joinPeer();
+        write(Greeting.of(network.identity(), wanted.address));
+        write(Identity.QUESTION);
+    }
+
+    private void confirm(Peer wanted, Identity reached) {
+        Identity expected = new Identity(wanted.address, network.identity().cluster());
+        String mismatch = reached.mismatch(expected);
+        if (mismatch != null) {
+            wanted.misled(mismatch);
+            close();
+        } else if (reached.cluster() == 0 || expected.cluster() == 0) {
+            asksAgain = true;
+        } else {
+            unconfirmed = null;
+        }
     }
 
     void whenClosed(Runnable action) {
@@ -160,6 +190,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
         } else if (toPeer) {
             if (sweepsSinceRead > SILENT_PEER_SWEEPS || ++sweepsSinceUse > UNUSED_PEER_SWEEPS) {
                 close();
+            } else if (asksAgain) {
+                asksAgain = false;
+                write(Identity.QUESTION);
             } else if (sweepsSinceWrite++ > 0) {
                 write(KEEP_ALIVE);
             }
@@ -201,6 +234,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
             return;
         }
         sweepsSinceUse = 0;
+        Peer wanted = unconfirmed;
+        Identity reached = wanted == null ? null : Identity.answeredIn(frame);
         if (network.revocations.includes(holder)) {
             turnAway(
                     frame,
@@ -209,7 +244,17 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
         } else if (!holder.role.maySend(frame)) {
             refuse("it sent what only a node may send, with the " + holder.role + " certificate");
         } else if (!admitted && !hasDelivered && !frame.getCaller().isEmpty()) {
-            network.calledBy(frame.getCaller(), this);
+            joinPeer();
+            misdirected = !Greeting.isFor(network.identity(), frame);
+            if (!misdirected) {
+                network.calledBy(frame.getCaller(), this);
+            }
+        } else if (wanted != null && reached != null) {
+            confirm(wanted, reached);
+        } else if (misdirected && !frame.equals(Identity.QUESTION)) {
+            if (Greeting.isForAnybody(frame)) {
+                deliver(Greeting.forAnybody(frame));
+            }
         } else if (!toPeer && !isAdmitted()) {
             String reason = network.whyFull();
             turnAway(frame, reason, id -> traffic.refuse(id, new Refusal(Reason.CONNECTIONS, reason)));

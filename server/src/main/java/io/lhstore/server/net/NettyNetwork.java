@@ -8,6 +8,7 @@ import io.lhstore.transport.Address;
 import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.FrameDecoder;
 import io.lhstore.transport.FrameEncoder;
+import io.lhstore.transport.Identity;
 import io.lhstore.transport.Transport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -189,7 +190,8 @@ public final class NettyNetwork {
     }
 
     /** The callback gets null if the node cannot be reached, and whether the call was refused. */
-    void dial(String address, BiConsumer<@Nullable Connection, Boolean> ended) {
+    void dial(Peer peer, BiConsumer<@Nullable Connection, Boolean> ended) {
+        String address = peer.address;
         Address target;
         try {
             target = Address.parse(address);
@@ -205,8 +207,7 @@ public final class NettyNetwork {
                 // If not even a socket could be made, the listener runs on another thread.
                 .addListener(dial -> loop.execute(() -> loop.guard(() -> {
                     if (dial.isSuccess()) {
-                        connection.joinPeer();
-                        connection.write(Frame.newBuilder().setCaller(self).build());
+                        connection.call(peer);
                         ended.accept(connection, false);
                     } else {
                         LOG.debug("cannot reach {}", address, dial.cause());
@@ -215,8 +216,11 @@ public final class NettyNetwork {
                 })));
     }
 
+    Identity identity() {
+        return new Identity(self, of(0).cluster());
+    }
+
     void calledBy(String address, Connection connection) {
-        connection.joinPeer();
         loop.guard(() -> peer(address).accept(connection));
     }
 

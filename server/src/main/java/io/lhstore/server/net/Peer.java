@@ -17,7 +17,10 @@ final class Peer {
     /** A proxy takes a call for a process that has ended, and hangs up at once. No timeout is as short as this. */
     private static final long HANG_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final String address;
+    /** A name that leads to another node is seldom right at the next try. */
+    private static final long MISLED_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    final String address;
     private final boolean prefersDialed;
     private final NettyNetwork network;
     private final Traffic traffic;
@@ -26,7 +29,9 @@ final class Peer {
     private volatile @Nullable Connection dialed;
     private volatile @Nullable Connection accepted;
     private boolean dialing;
-    private long lastDial = System.nanoTime() - REDIAL_NANOS;
+    private volatile long dialAt = System.nanoTime();
+    /** The last call was for this very node, and not for any that an address in {@code --join} may stand for. */
+    private volatile boolean wantsThisNode;
 
     Peer(String self, String address, NettyNetwork network, Traffic traffic) {
         this.address = address;
@@ -42,7 +47,7 @@ final class Peer {
             connection.write(frame);
             return;
         }
-        boolean dial = !dialing && System.nanoTime() - lastDial >= REDIAL_NANOS;
+        boolean dial = !dialing && System.nanoTime() - dialAt >= 0;
         if ((dial || dialing) && waitingBytes < Limits.FRAME_TARGET_BYTES) {
             waiting.add(frame);
             waitingBytes += frame.getSerializedSize();
@@ -51,8 +56,17 @@ final class Peer {
         }
         if (dial) {
             dialing = true;
-            lastDial = System.nanoTime();
-            network.dial(address, this::dialEnded);
+            dialAt = System.nanoTime() + REDIAL_NANOS;
+            wantsThisNode = !Greeting.isForAnybody(frame);
+            network.dial(this, this::dialEnded);
+        }
+    }
+
+    /** From any thread: its call has reached another node. The next one looks the name up again. */
+    void misled(String how) {
+        dialAt = System.nanoTime() + MISLED_NANOS;
+        if (wantsThisNode) {
+            traffic.misled(how);
         }
     }
 

@@ -27,6 +27,7 @@ final class Traffic {
     final LongAdder queuedForClients = new LongAdder();
     final LongAdder framesDropped = new LongAdder();
     private long connectionsRefused;
+    private long connectionsMisled;
     private final Map<String, Long> refusals = new HashMap<>();
     private int warnings;
 
@@ -39,6 +40,13 @@ final class Traffic {
         connectionsRefused++;
         if (warnings++ < WARNINGS_PER_SWEEP) {
             LOG.warn("closed the connection with {}: {}", remote, reason);
+        }
+    }
+
+    synchronized void misled(String how) {
+        connectionsMisled++;
+        if (warnings++ == 0) {
+            LOG.warn("{}: calling again", how);
         }
     }
 
@@ -62,6 +70,8 @@ final class Traffic {
                 Math.round(100 * flushPressure),
                 "connections_refused_total",
                 connectionsRefused,
+                "connections_misled_total",
+                connectionsMisled,
                 "frames_dropped_total",
                 framesDropped.sum(),
                 "network_queued_bytes",

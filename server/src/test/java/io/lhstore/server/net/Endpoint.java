@@ -5,6 +5,7 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.transport.Address;
+import io.lhstore.transport.Identity;
 import io.lhstore.transport.Tls;
 import io.netty.util.concurrent.Future;
 import java.io.IOException;
@@ -23,11 +24,14 @@ import java.util.stream.Stream;
 final class Endpoint implements AutoCloseable {
     static final long BUFFER_BYTES = 16 << 20;
 
+    static final long CLUSTER = 7;
+
     /** A request with this id is never answered. */
     static final long IGNORED = 1L << 40;
 
     final BlockingQueue<Frame> received = new LinkedBlockingQueue<>();
     final Address address;
+    private volatile long cluster = CLUSTER;
     private final List<NodeLoop> loops;
     private final NodeLoop loop;
     private final NettyNetwork network;
@@ -59,7 +63,7 @@ final class Endpoint implements AutoCloseable {
         IntStream.range(0, count)
                 .forEach(index -> on(index, own -> {
                             loops.get(index).endTurnsWith(own::flush, nanos -> {});
-                            own.setMember(true);
+                            own.setCluster(CLUSTER);
                             own.receiveWith((frame, connection) -> receive(index, frame, connection), this::lose);
                         })
                         .syncUninterruptibly());
@@ -85,6 +89,14 @@ final class Endpoint implements AutoCloseable {
     }
 
     private void receive(int index, Frame frame, long connection) {
+        if (frame.equals(Identity.QUESTION)) {
+            Response.Builder answer =
+                    Response.newBuilder().setId(frame.getRequests(0).getId());
+            answer.getInfoBuilder().setCluster(cluster).getMemberBuilder().setAddress(address.toString());
+            network.of(index)
+                    .reply(connection, Frame.newBuilder().addResponses(answer).build());
+            return;
+        }
         receivers.add(index);
         received.add(frame);
         for (Request request : frame.getRequestsList()) {
@@ -104,6 +116,11 @@ final class Endpoint implements AutoCloseable {
 
     void send(Object address, Frame frame) {
         on(0, own -> own.send(address.toString(), frame)).syncUninterruptibly();
+    }
+
+    void enter(long other) {
+        cluster = other;
+        on(0, own -> own.setCluster(other)).syncUninterruptibly();
     }
 
     void useSocketThreads(int count) {

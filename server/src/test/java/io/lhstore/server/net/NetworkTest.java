@@ -9,6 +9,7 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.Address;
+import io.lhstore.transport.Identity;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
@@ -36,8 +37,9 @@ class NetworkTest {
     @Test
     void twoNodesShareOneConnection() throws Exception {
         try (Endpoint a = new Endpoint(null);
-                Endpoint b = new Endpoint(null)) {
-            a.send("localhost:" + b.address.port(), NOTE);
+                Endpoint b = new Endpoint(
+                        new Address("localhost", Endpoint.freeAddress().port()), null, 100)) {
+            a.send(b.address, NOTE);
             assertThat(b.received.take()).isEqualTo(NOTE);
             b.send(a.address, NOTE);
             assertThat(a.received.take()).isEqualTo(NOTE);
@@ -95,6 +97,7 @@ class NetworkTest {
             a.send(address, NOTE);
             try (Caller second = new Caller(silent.accept())) {
                 assertThat(second.receive().getCaller()).isEqualTo(a.address.toString());
+                assertThat(second.receive()).isEqualTo(Identity.QUESTION);
                 assertThat(second.receive()).isEqualTo(NOTE);
             }
             assertThat(quiet.metric("connections")).isOne();

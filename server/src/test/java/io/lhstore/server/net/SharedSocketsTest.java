@@ -68,7 +68,7 @@ class SharedSocketsTest {
     @Test
     void clientsThatNameNoLoopAreSpreadOverTheMembers() throws Exception {
         try (Endpoint node = process()) {
-            node.on(1, own -> own.setMember(false)).sync();
+            node.on(1, own -> own.setCluster(0)).sync();
             Set<Integer> answered = new HashSet<>();
             for (int i = 0; i < 6; i++) {
                 try (Caller client = new Caller(node.address).greet()) {

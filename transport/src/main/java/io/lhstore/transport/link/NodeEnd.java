@@ -1,6 +1,8 @@
 package io.lhstore.transport.link;
 
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.transport.Address;
+import io.lhstore.transport.Identity;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
@@ -28,6 +30,8 @@ final class NodeEnd extends Trunk {
     private final TimestampBatches batches;
     private int lastRoute = Gateway.AGENT;
     private int ticks;
+    /** The name has led to another node. */
+    private boolean misled;
 
     NodeEnd(Switchboard board, Socket socket, String process) {
         super(socket);
@@ -81,6 +85,9 @@ final class NodeEnd extends Trunk {
 
     @Override
     protected void greeted() {
+        if (!Address.parse(process).isNumeric()) {
+            send(Kind.FRAME, Gateway.AGENT, Identity.QUESTION);
+        }
         routes.values().forEach(route -> route.worker().send(Kind.OPENED, route.atWorker(), ""));
         if (routes.isEmpty()) {
             close("no worker needs it");
@@ -101,7 +108,7 @@ final class NodeEnd extends Trunk {
                         route.worker().holdIfBehind(route);
                     }
                 } else if (number == Gateway.AGENT && kind == Kind.FRAME) {
-                    batches.share(frame());
+                    hear(frame());
                 }
             }
             case CLOSE -> {
@@ -111,6 +118,18 @@ final class NodeEnd extends Trunk {
                 }
             }
             default -> throw unexpected(kind);
+        }
+    }
+
+    private void hear(Frame frame) {
+        Identity reached = Identity.answeredIn(frame);
+        // Workers know their cluster, and check that themselves.
+        String mismatch = reached == null ? null : reached.mismatch(new Identity(process, 0));
+        if (mismatch == null) {
+            batches.share(frame);
+        } else {
+            misled = true;
+            close(mismatch);
         }
     }
 
@@ -134,10 +153,11 @@ final class NodeEnd extends Trunk {
     @Override
     protected void ended(String reason) {
         ticks = 0;
-        if (isGreeted()) {
+        boolean served = isGreeted() && !misled;
+        if (served) {
             board.nodes.remove(process);
         }
-        routes.values().forEach(route -> route.worker().end(route, isGreeted() ? Kind.BROKEN : Kind.CLOSE, reason));
+        routes.values().forEach(route -> route.worker().end(route, served ? Kind.BROKEN : Kind.CLOSE, reason));
         routes.clear();
     }
 }

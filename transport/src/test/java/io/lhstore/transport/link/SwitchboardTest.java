@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.transport.Identity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -62,6 +63,21 @@ class SwitchboardTest {
         settle();
         assertThat(one.kinds).filteredOn(Kind.LAST_PIECE::equals).hasSize(5);
         assertThat(board.metrics()).containsEntry("queued_bytes", 0L);
+    }
+
+    @Test
+    void aNameThatLeadsToAnotherNodeIsGivenUpThoughAWorkerIsIdleThere() {
+        Response.Builder answer =
+                Response.newBuilder().setId(Identity.QUESTION.getRequests(0).getId());
+        answer.getInfoBuilder().getMemberBuilder().setAddress("b:1");
+        for (Node node : List.of(a, b)) {
+            assertThat(node.askedWhoItIs).isTrue();
+            node.way("").send(Frame.newBuilder().addResponses(answer).build());
+        }
+        settle();
+
+        assertThat(board.metrics()).containsEntry("nodes", 1L);
+        assertThat(one.kinds).containsExactly(Kind.CLOSE);
     }
 
     @Test
@@ -264,21 +280,28 @@ class SwitchboardTest {
         final Map<String, Way> ways = new HashMap<>();
         final List<Frame> frames = new ArrayList<>();
 
+        final Map<String, Way> agents = new HashMap<>();
+        boolean askedWhoItIs;
+
         Node() {
             super(SOCKET);
         }
 
         Way way(String worker) {
-            return Objects.requireNonNull(ways.get(worker));
+            return Objects.requireNonNull((worker.isEmpty() ? agents : ways).get(worker));
         }
 
         @Override
         protected Client admit(Way way, String address, String subject) {
-            ways.put(address, way);
+            (address.isEmpty() ? agents : ways).put(address, way);
             return new Client() {
                 @Override
                 public void arrived(Frame frame, int bytes) {
-                    frames.add(frame);
+                    if (frame.equals(Identity.QUESTION)) {
+                        askedWhoItIs = true;
+                    } else {
+                        frames.add(frame);
+                    }
                 }
 
                 @Override

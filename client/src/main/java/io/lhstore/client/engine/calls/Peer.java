@@ -41,6 +41,8 @@ public final class Peer {
     String trouble = "";
     /** Its last answer came from another cluster. */
     boolean foreign;
+    /** The table has a node at this address. Otherwise it may stand for any. */
+    boolean listed;
     /** The table says to route around it. */
     boolean down;
     /** The table says that it should lead nothing. */

@@ -214,10 +214,21 @@ public final class Peers {
     }
 
     /** The next connection looks the name up again, and may so reach another node. */
-    void heardForeigner(Peer peer, String reason) {
+    void heardAnother(Peer peer, String reason) {
         peer.hungUp(reason);
-        peer.foreign = true;
         peer.line.peers.forEach(loop -> transport.close(loop.address));
+    }
+
+    void heardForeigner(Peer peer, String reason) {
+        heardAnother(peer, reason);
+        peer.foreign = true;
+    }
+
+    /** It may be the wanted node with an empty disk, whose answers count, or one that has taken over its address. */
+    void heardNodeInNoCluster(Peer peer) {
+        if (peer.line.peers.stream().allMatch(loop -> loop.waiting == 0)) {
+            transport.passOver(peer.address);
+        }
     }
 
     /** Whether to send to this peer. Wanting a suspect one is what gets it tried again. */

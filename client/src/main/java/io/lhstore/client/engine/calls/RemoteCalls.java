@@ -102,6 +102,13 @@ public final class RemoteCalls extends Calls {
             refuse(peer, frame);
             return;
         }
+        Peer impostor = router.impostor(peer, frame);
+        if (impostor != null) {
+            String reason = "it leads to the node " + impostor.address;
+            peers.heardAnother(peer, reason);
+            List.copyOf(peer.line.peers).forEach(loop -> disconnected(loop, reason));
+            return;
+        }
         peers.heard(peer);
         router.learn(peer, frame);
         for (int i = 0; i < frame.getResponsesCount(); i++) {
@@ -112,6 +119,14 @@ public final class RemoteCalls extends Calls {
             }
         }
         tables.heardOf(peer, frame.getTableVersion());
+        if (frame.getCluster() == 0 && peer.listed && isOfNoCluster(frame)) {
+            peers.heardNodeInNoCluster(peer);
+        }
+    }
+
+    /** What a node's sockets answer by themselves names no cluster either. */
+    private static boolean isOfNoCluster(Frame frame) {
+        return frame.getResponsesList().stream().anyMatch(answer -> answer.getCode() == Response.Code.NOT_INITIALIZED);
     }
 
     private void answer(Call call, Peer peer, int node, Response response) {

@@ -55,6 +55,9 @@ public final class Router {
     private final ReadRelays readRelays = new ReadRelays(layout);
     private int image = 1;
     private int recordedLevel;
+    /** In which the table was last fetched. A recovery may give out ids again. */
+    private long tableGeneration;
+
     private boolean frozen;
     private int[] leaders = new int[0];
     private @Nullable Peer[] byId = new Peer[0];
@@ -278,6 +281,13 @@ public final class Router {
         return addresses.stream().filter(address -> peers.at(address).foreign).count();
     }
 
+    /** The node that has answered in that one's place, if the table shows it to be another. */
+    @Nullable
+    Peer impostor(Peer peer, Frame frame) {
+        Peer sender = peer.listed && frame.getCluster() == tableGeneration ? member(frame.getFrom()) : null;
+        return sender == null || sender.line == peer.line ? null : sender;
+    }
+
     private boolean isUsable(int id) {
         Peer peer = member(id);
         return peer != null && peers.usable(peer);
@@ -362,6 +372,7 @@ public final class Router {
         if (!layout.apply(table)) {
             return;
         }
+        tableGeneration = cluster.id();
         hint(table.getBuckets());
         if (table.getMembersCount() > 0) {
             indexMembers();
@@ -386,7 +397,8 @@ public final class Router {
             // In id order, so a node that took over a removed one's address has the last word.
             peer.impaired = member.getImpairment() != Impairment.UNIMPAIRED;
             peer.down = member.getState() == Member.State.DOWN || member.getState() == Member.State.REMOVED;
-            if (member.getState() == Member.State.REMOVED) {
+            peer.listed = member.getState() != Member.State.REMOVED;
+            if (!peer.listed) {
                 retired.add(member.getAddress());
             } else {
                 byId[member.getId()] = peer;

@@ -33,7 +33,7 @@ public interface Transport {
         return false;
     }
 
-    /** Nothing answers there. If the name has other addresses, the next frame goes to another. */
+    /** The wanted node does not answer there. If it is a name, the next frame goes where that leads by then. */
     default void passOver(String address) {}
 
     /** The connection is no longer wanted. */
