@@ -9,18 +9,17 @@ This is a model's reasoning, not a run. Most arguments have one form: two histor
 One replica of a bucket is down. In the first history a transaction writes a key there and a key elsewhere. In the second it writes only the other key. Then the bucket's two current disks are lost.
 Both leave one version, with its start and its commit. To undo it loses a whole, acknowledged commit in the second history. To keep it tears the first. The lost value is nowhere.
 
-If each version named its transaction's other buckets, the report could tell the two apart, at a cost for every write. It still could not complete the transaction, nor undo it once others have read it.
-So the report [lists what was written in the time in doubt](bugs/recovery-leaves-half-transaction.md).
+From 0.7.0 on, each version names its transaction's other rows, which tells the two apart. That can't complete the transaction, nor undo it once others have read it. So what is left is [refused](keys-in-doubt.md).
 
 ### A value that was read, and is rolled back
 
 The survivor has a lock, and missed its end. Either the lost replicas committed it and a reader saw the value, or they rolled it back and its owner ran it again. To complete it does the second one's work twice.
-So it is rolled back and listed, unless [some key shows the commit](bugs/recovery-rolls-back-last-commit.md). `RecoveryFaultsTest.aCommitThatAReaderHasSeenIsNotRolledBack` is expected to fail.
+So its keys are refused until an operator decides, unless [some key shows the commit](bugs/recovery-rolls-back-last-commit.md).
 
 ### A listed transaction that ended long ago
 
 A stale survivor has a lock, and its primary's records have been cleaned up. Either it was rolled back, or it committed and its keys were overwritten. In the second history the survivor lacks an acknowledged write, so it must be listed in both.
-Only outcomes that are kept for ever would tell. `RecoveryFaultsTest.aTransactionThatWasRolledBackLongAgoIsNotListed` is expected to fail.
+Only outcomes that are kept for ever would tell. The key is refused, and `lhstore doubts keep` gives it back as it should be.
 
 ### Runs that are repeated or lost
 

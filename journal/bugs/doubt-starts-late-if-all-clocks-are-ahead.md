@@ -15,10 +15,9 @@ A node also remembers how far its time of day was set back while it ran (`Setbac
 
 We had [held this to be beyond any fix](doubt-with-all-clocks-ahead.md). That argument covers only part of what is left below.
 
-**What is left.** The oracle's clock was ahead too, the survivor's has been set right, it has restarted since, and the recovery comes later than their error. `TimeOfDayTest.soItDoesThoughAllThreeAreTrue` is expected to fail.
-If the clock was set while the node was down, a run with right clocks and later writes leaves the same disks and clocks, so no code can tell. The same holds if the operator's clock is as far ahead as all others.
-If it was set while the node ran, a record in the log and the checkpoint would tell. That was not built.
+**Then no clock at all.** That time still began late if the oracle's clock was ahead too, the survivor's had been set right, it had restarted since, and the recovery came later than their error. No time of day can be right there.
+So a bucket's report now gives [a timestamp that its log vouches for](../keys-in-doubt.md#from-when-on), and the keys in doubt go by that. `TimeOfDayTest.aTimestampCoversItThoughAllThreeAreTrue` tests it.
 
-**Test.** The six tests before that one, and `LossesTest.theDoubtBeginsNoLaterThanTheSurvivorsNewestTimestamp`. The plants are `doubt-believes-fast-survivor`, `doubt-begins-in-the-future`, `doubt-ignores-setback` and `tables-doubt-ignores-setback`.
+**Test.** The six tests before it, and `LossesTest.theDoubtBeginsNoLaterThanTheSurvivorsNewestTimestamp`. The plants are `doubt-believes-fast-survivor`, `doubt-begins-in-the-future`, `doubt-ignores-setback` and `tables-doubt-ignores-setback`.
 
 **Cost.** The period begins earlier by as long as the command takes to ask the survivor, and by as much as the operator's clock is behind. A setback also counts against later writes, until the clocks have passed the time from which they were set back.

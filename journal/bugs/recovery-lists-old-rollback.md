@@ -6,8 +6,8 @@
 
 **Cause.** Its primary looked only for a record, which clean-up had removed.
 
-**Fix.** For a recovery, a primary whose value is older than the transaction answers "rolled back". One that is absent, or was written since, still can't tell.
+**Fix.** For a recovery, a primary whose value is older than the transaction answers "rolled back". One that is absent, or was written since, still can't tell, and [no code can](../beyond-any-fix.md#a-listed-transaction-that-ended-long-ago). The key is then [in doubt](../keys-in-doubt.md), with its right value.
 
-**Test.** `RecoveryFaultsTest.norIsOneWhosePrimaryStillHasAnOlderValue`. The plant is `recovery-ignores-older-primary`.
+**Test.** `RecoveryFaultsTest.butNotIfItsPrimaryStillHasAnOlderValue`. The plant is `recovery-ignores-older-primary`.
 
 **Cost.** One read for each such transaction.

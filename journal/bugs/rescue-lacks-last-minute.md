@@ -15,4 +15,4 @@
 
 **Cost.** The newest values in the log must fit the command's heap. If they don't, it says so, and a smaller `--range` helps.
 
-**What is left.** Without `LOG_END`, nothing shows that the log's last batches have vanished whole too.
+**What is left.** Without `LOG_END`, nothing shows that the log's last batches have vanished whole too. The command now says so and exits with 1, which the same test checks.

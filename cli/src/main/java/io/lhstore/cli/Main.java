@@ -19,6 +19,7 @@ import io.lhstore.cli.admin.SweepCommands;
 import io.lhstore.cli.admin.TopCommand;
 import io.lhstore.cli.admin.UpkeepCommands;
 import io.lhstore.cli.backup.BackupCommands;
+import io.lhstore.cli.backup.DoubtsCommand;
 import io.lhstore.cli.backup.RecoverCommand;
 import io.lhstore.cli.backup.RescueCommand;
 import io.lhstore.cli.backup.RestoreCommand;
@@ -123,6 +124,7 @@ public final class Main {
         return program.setExpandAtFiles(false)
                 // Or the value -hello would ask for help, and the command would exit 0.
                 .setPosixClusteredShortOptionsAllowed(false)
+                .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionStrategy(Main::execute)
                 .setParameterExceptionHandler((failure, _) -> badUsage(failure))
                 .setExecutionExceptionHandler(
@@ -166,6 +168,7 @@ public final class Main {
                 AdminCommands.Locks.class,
                 AdminCommands.Verify.class,
                 RecoverCommand.class,
+                DoubtsCommand.class,
                 UpkeepCommands.Maintenance.class,
                 UpkeepCommands.Configure.class,
                 BulkCommands.Export.class,

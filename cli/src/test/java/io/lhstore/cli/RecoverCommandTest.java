@@ -76,7 +76,7 @@ class RecoverCommandTest {
         assertThat(plan.code()).isEqualTo(1);
         assertThat(plan.out())
                 .contains("the oracle", "the control group", "0000000000000000-3fffffffffffffff", "node 3")
-                .contains("writes since", "Nothing was changed");
+                .contains("commits from timestamp", "Nothing was changed");
         assertThat(cli.run("status").ok()).contains("a majority is lost", "lhstore recover");
 
         assertThat(cli.run("recover", "--lost", "1,2", "--accept-loss").ok())
@@ -150,24 +150,33 @@ class RecoverCommandTest {
             store.observers().define("indexer", "content");
             cli.run("backup", "saved").ok();
             store.transact(tx -> {
-                IntStream.range(0, 40).forEach(row -> tx.put(Key.of("half" + row), new byte[1]));
+                IntStream.range(0, 400).forEach(row -> tx.put(Key.of("half" + row), new byte[1]));
                 return null;
             });
-            assertThat(cli.run("scan", "--row-prefix", "half").ok().lines()).hasSize(40);
+            assertThat(cli.run("scan", "--row-prefix", "half").ok().lines()).hasSize(400);
         }
         empty(3);
 
         String report = cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
                 .ok();
-        try (var store = cluster.builder().connect();
-                Snapshot now = store.snapshot()) {
-            assertThat(now.scan(Scan.all().rowPrefix("half")))
-                    .as(report)
-                    .hasSizeBetween(1, 39)
-                    .allMatch(
-                            left -> report.contains("(" + new String(left.key().row(), UTF_8) + ", )"));
-        }
-        assertThat(report).doesNotContain("parked", "(key", "cut short");
+        List<String> listed = rowsInDoubt(report);
+        cli.run("get", listed.getFirst()).fails(2, "lhstore doubts");
+        cli.run("scan").fails(2, "in doubt");
+        cli.run("backup", "after").fails(2, "in doubt");
+        assertThat(report).doesNotContain("parked");
+
+        cli.run("doubts", "keep", listed.getFirst()).ok();
+        cli.run("get", listed.getFirst()).ok();
+        cli.run("doubts", "keep", listed.getFirst()).fails(1, "not in doubt");
+        cli.run("doubts", "apply", listed.getLast()).fails(2, "no undecided write");
+        cli.run("doubts", "keep").fails(2, "--all");
+        assertThat(cli.run("doubts").out()).hasLineCount(listed.size() - 1);
+        cli.run("doubts", "keep", "--all").ok();
+        assertThat(cli.run("scan", "--row-prefix", "half").ok().lines().map(line -> line.split("\t")[0]))
+                .hasSizeBetween(101, 399)
+                .containsExactlyInAnyOrderElementsOf(listed);
+        assertThat(cli.run("doubts").ok()).isEmpty();
+        assertThat(cli.run("status").out()).doesNotContain("lhstore doubts");
     }
 
     @Test
@@ -180,15 +189,24 @@ class RecoverCommandTest {
                 .ok();
         empty(3);
 
-        String report = cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
-                .ok();
+        List<String> listed = rowsInDoubt(cli.run("recover", "--lost", "3", "--accept-loss", "--backup", "saved")
+                .ok());
+        cli.run("doubts", "delete", "--all").ok();
 
         String left = cli.run("scan").ok();
         assertThat(rows)
-                .as(report)
                 .filteredOn(row -> !left.contains(row + "\t"))
                 .hasSizeBetween(1, 39)
-                .allMatch(row -> report.contains("(" + row + ", )"));
+                .containsExactlyInAnyOrderElementsOf(listed);
+    }
+
+    /** From the file that the report names. */
+    private List<String> rowsInDoubt(String report) throws IOException {
+        assertThat(report).contains("keys in doubt");
+        Path list = folder.resolve(report.replaceFirst("(?s).* (doubts-\\w+\\.jsonl) .*", "$1"));
+        return Files.readAllLines(list).stream()
+                .map(line -> line.split("\"")[3])
+                .toList();
     }
 
     @Test

@@ -80,6 +80,13 @@ class RescueCommandTest {
         return all;
     }
 
+    private static String rescuedWithoutLogEnd(Cli cli, String data) {
+        Cli.Result rescue = cli.run("node", "rescue", data);
+        assertThat(rescue.code()).isEqualTo(1);
+        assertThat(rescue.err().lines()).hasSize(2).anyMatch(line -> line.startsWith("LOG_END is missing"));
+        return rescue.out();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3})
     void commitsThatOnlyTheLogHasCountAndTheirLossIsTold(int replicas) throws IOException {
@@ -89,7 +96,7 @@ class RescueCommandTest {
         Path contents = cluster.data(1).resolve("current");
 
         Path end = Files.move(contents.resolve("LOG_END"), folder.resolve("LOG_END"));
-        assertThat(cli.run("node", "rescue", contents.toString()).ok())
+        assertThat(rescuedWithoutLogEnd(cli, contents.toString()))
                 .hasLineCount(1)
                 .contains("new");
 
@@ -121,13 +128,14 @@ class RescueCommandTest {
         cluster.start(3);
 
         cli.run("recover", "--lost", "3", "--accept-loss", "--open-empty").ok();
+        cli.run("doubts", "keep", "--all").ok();
         assertThat(cli.run("scan").ok()).isNotEqualTo(before);
         await().atMost(PATIENCE).until(() -> cli.run("status").out().contains("lhstore node rescue"));
 
         String damaged = cluster.data(3).resolve("damaged").toString();
         cli.run("node", "rescue", damaged, "--range", "8-f").fails(2, "--range");
         cli.run("node", "rescue", folder.toString()).fails(2, "has no rows");
-        cli.piped(cli.run("node", "rescue", damaged).ok(), "import", "-").ok();
+        cli.piped(rescuedWithoutLogEnd(cli, damaged), "import", "-").ok();
         assertThat(cli.run("scan").ok()).isEqualTo(before);
     }
 }

@@ -80,9 +80,10 @@ public final class Footprints {
     private static ByteString list(long[] positions, int[] counts, int rows) {
         byte[] list = new byte[rows * ROW_BYTES];
         for (int row = 0; row < rows; row++) {
-            long entry = positions[row] >>> ROW_SHIFT << COUNT_BITS | (counts[row] > MOST_COUNTED ? 0 : counts[row]);
+            long entry =
+                    ((positions[row] >>> ROW_SHIFT) << COUNT_BITS) | (counts[row] > MOST_COUNTED ? 0 : counts[row]);
             for (int i = 0; i < ROW_BYTES; i++) {
-                list[row * ROW_BYTES + i] = (byte) (entry >>> (ROW_BYTES - 1 - i) * Byte.SIZE);
+                list[row * ROW_BYTES + i] = (byte) (entry >>> ((ROW_BYTES - 1 - i) * Byte.SIZE));
             }
         }
         return UnsafeByteOperations.unsafeWrap(list);
@@ -113,7 +114,7 @@ public final class Footprints {
         for (int at = 0; at < footprint.size(); at += ROW_BYTES) {
             int entry = 0;
             for (int i = 0; i < ROW_BYTES; i++) {
-                entry = entry << Byte.SIZE | Byte.toUnsignedInt(footprint.byteAt(at + i));
+                entry = (entry << Byte.SIZE) | Byte.toUnsignedInt(footprint.byteAt(at + i));
             }
             int row = entry >>> COUNT_BITS;
             if (row >= range.first() >>> ROW_SHIFT && row <= range.last() >>> ROW_SHIFT) {

@@ -6,11 +6,13 @@ import io.lhstore.checker.History;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
+import io.lhstore.client.admin.KeyInDoubt;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.admin.survey.ClusterView;
 import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Member;
@@ -30,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +96,32 @@ final class Rescuer implements NodeLink {
     /** As {@code recover --open-empty}. */
     void openEmpty() {
         new Restorer(cluster, new History()).openEmpty();
+        awaitReview();
+    }
+
+    private void awaitReview() {
+        recovery.last().ifPresent(last -> recovery.await(last, stage -> {}));
+    }
+
+    /** As {@code doubts}. */
+    List<KeyInDoubt> doubts(long snapshot) {
+        List<KeyInDoubt> keys = new ArrayList<>();
+        recovery.doubts().list(snapshot, keys::add, range -> {});
+        return keys;
+    }
+
+    /** The same once the cluster has found them all, with the snapshot kept open meanwhile. */
+    void showDoubts(BiConsumer<Long, List<KeyInDoubt>> judge) {
+        awaitReview();
+        Txn snapshot = client.engine.begin();
+        long timestamp = finish(on(snapshot::start));
+        judge.accept(timestamp, doubts(timestamp));
+        client.submit(snapshot::close);
+    }
+
+    /** As {@code doubts keep --all}. */
+    void keepAll() {
+        recovery.doubts().keepAll(recovery.doubts().newest());
     }
 
     /** Older commits may have been lost, but new ones must keep every promise. */

@@ -206,7 +206,7 @@ public final class Simulation {
         workload.check();
         if (nemesis.mayHaveCostAMajority() && waitsForALostMajority()) {
             world.count("runs that lost a majority", 1);
-            recover(restorer);
+            recover(restorer, losses.orElseThrow());
             sweeping.ifPresent(Sweeping::awaitEnd);
             auditLosses(workload, observing);
             losses.orElseThrow()
@@ -292,7 +292,7 @@ public final class Simulation {
         restorer.rejoin();
         world.await(Cluster.PATIENCE, restorer::unfinished);
         world.await(Cluster.PATIENCE, workload::unfinished);
-        serveAgain(new Rescuer(cluster), restorer);
+        serveAgain(new Rescuer(cluster), restorer, losses);
         auditLosses(workload, observing);
         if (losses.check(restorer, _ -> false)) {
             observing.ifPresent(observers -> observers.checkAfter(losses));
@@ -340,15 +340,17 @@ public final class Simulation {
         return frame;
     }
 
-    private void recover(Restorer restorer) {
+    private void recover(Restorer restorer, LossCheck losses) {
         Rescuer rescuer = new Rescuer(cluster);
         rescuer.recover();
-        serveAgain(rescuer, restorer);
+        serveAgain(rescuer, restorer, losses);
     }
 
-    private void serveAgain(Rescuer rescuer, Restorer restorer) {
+    private void serveAgain(Rescuer rescuer, Restorer restorer, LossCheck losses) {
         awaitRest();
         restorer.openEmpty();
+        rescuer.showDoubts(losses::noteDoubts);
+        rescuer.keepAll();
         rescuer.writeEverywhere();
         awaitRest();
     }

@@ -10,6 +10,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
+import io.lhstore.protocol.wire.RecoveryReport;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.load.Recorded;
@@ -98,10 +99,12 @@ class LongRecoveryListTest extends Script {
     @Test
     void aPlanThatTakesOverFromALostControlGroupHasItsVerdicts() {
         strand(TRANSACTIONS);
-        hold(
-                Request.class,
-                request -> isFirstAt(Stage.SETTLING) && request.getAdmin().hasRecoveryReport());
-        begin();
+        Recovery.Plan first = rescuer.recovery.plan(lost).orElseThrow();
+        hold(Request.class, request -> {
+            RecoveryReport report = request.getAdmin().getRecoveryReport();
+            return report.getId() == first.id() && report.getStep() == Stage.SETTLING_VALUE;
+        });
+        rescuer.begin(first);
         eventually("it settles", () -> isFirstAt(Stage.SETTLING));
         seconds(5);
         lose(Groups.CONTROL);
@@ -143,6 +146,7 @@ class LongRecoveryListTest extends Script {
         assertThat(casualties.stream().filter(each -> !isNamed(each)).count())
                 .as("not fully named")
                 .isZero();
+        rescuer.keepAll();
         stranded.values()
                 .forEach(key ->
                         assertThat(send(getAt(key, timestamp())).getValue()).isEmpty());

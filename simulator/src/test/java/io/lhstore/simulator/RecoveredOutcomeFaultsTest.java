@@ -20,6 +20,7 @@ import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
@@ -147,6 +148,11 @@ class RecoveredOutcomeFaultsTest extends Script {
             new Rescuer(cluster).recover(ids);
         }
         someone = client();
+        // Timestamps leap at each of the oracle's ticks, so the next steps must fit between two.
+        long before = timestamp();
+        while (timestamp() - before < Timestamps.ofMillis(1)) {
+            world.run(World.MILLI / 10);
+        }
         advanceOracle(start - 4);
         long again = timestamp();
         while (again < start) {

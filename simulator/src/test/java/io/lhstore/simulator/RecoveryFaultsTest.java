@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
+import io.lhstore.client.admin.KeyInDoubt;
 import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.client.admin.survey.ClusterView;
@@ -17,11 +18,11 @@ import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Command;
@@ -102,6 +103,7 @@ class RecoveryFaultsTest extends Script {
         third.stopCatching();
 
         assertThat(recover().casualties).extracting(Casualty::fate).containsExactly(Casualty.Fate.COMPLETED);
+        new Rescuer(cluster).keepAll();
         assertThat(peek(primary)).isEqualTo("last");
     }
 
@@ -192,6 +194,7 @@ class RecoveryFaultsTest extends Script {
         assertThat(recover().casualties)
                 .extracting(Casualty::fate, Casualty::commit)
                 .containsExactly(tuple(hasLock ? Casualty.Fate.COMPLETED : Casualty.Fate.TORN, commit));
+        new Rescuer(cluster).keepAll();
         assertThat(peek(locked)).isEqualTo("v");
         assertThat(peek(primary)).isEqualTo(hasLock ? "v" : "");
     }
@@ -205,6 +208,7 @@ class RecoveryFaultsTest extends Script {
         doomed.forEach(Script::restartEmpty);
 
         assertThat(recover().casualties).extracting(Casualty::fate).containsExactly(Casualty.Fate.ROLLED_BACK);
+        new Rescuer(cluster).keepAll();
         keys.forEach(key -> assertThat(get(key)).isNull());
     }
 
@@ -309,6 +313,7 @@ class RecoveryFaultsTest extends Script {
         doomed.forEach(Host::destroy);
 
         assertThat(recover().casualties).extracting(Casualty::fate).containsExactly(Casualty.Fate.ROLLED_BACK);
+        new Rescuer(cluster).keepAll();
         assertThat(peek(locked)).isEmpty();
     }
 
@@ -400,7 +405,7 @@ class RecoveryFaultsTest extends Script {
                 // The rebuilt group's only voter can't tell its restart from the return of an old copy.
                 Advice.trust(cluster, cluster.running());
             }
-            return cluster.layout.recovery().getStage() == RecoveryPlan.Stage.DONE;
+            return cluster.layout.recovery().hasLineage() && !RecoveryPlans.hasWork(cluster.layout.recovery());
         });
         assertThat(crashedAt).hasSizeGreaterThan(4);
         assertThat(get("k/")).isEqualTo("kept");
@@ -579,47 +584,23 @@ class RecoveryFaultsTest extends Script {
         assertThat(peek("k/")).isEmpty();
     }
 
-    @KnownIssue("the writes of one transaction")
-    void aTransactionThatTheSurvivorMissedIsWholeOrGone() {
-        startWith(8, BUCKETS);
-        String primary = keyIn(safeBucket(), BUCKETS, "p");
-        String lost = keyIn(0, BUCKETS, "lost");
-        survivor.crash();
-        long start = timestamp();
-        List.of(primary, lost).forEach(key -> send(prewrite(key, start, primary, "v")));
-        long commit = timestamp();
-        send(commit(primary, start, commit));
-        send(secondaryCommit(lost, start, commit));
-        recoverFromTheReturningSurvivor();
-        assertThat(peek(lost)).as("the writes of one transaction").isEqualTo(peek(primary));
-    }
-
-    @KnownIssue("the value that was read")
-    void aCommitThatAReaderHasSeenIsNotRolledBack() {
-        startWith(5, 1);
-        long start = timestamp();
-        send(prewrite("k/", start, "k/", "seen"));
-        world.run(SECOND / 5);
-        survivor.crash();
-        send(commit("k/", start, timestamp()));
-        assertThat(peek("k/")).isEqualTo("seen");
-        assertThat(recoverFromTheReturningSurvivor().casualties)
-                .extracting(Casualty::start)
-                .containsExactly(start);
-        assertThat(peek("k/")).as("the value that was read").isEqualTo("seen");
-    }
-
-    @KnownIssue("the listed transactions")
-    void aTransactionThatWasRolledBackLongAgoIsNotListed() {
-        assertAnOldRollbackIsNotListed(false);
+    /** It may as well have committed, and its primary have been deleted since. */
+    @Test
+    void aTransactionWhoseRecordIsCleanedUpLeavesItsKeyInDoubt() {
+        assertThat(recoverFromAnOldRollback(false).doubts(timestamp()))
+                .singleElement()
+                .matches(doubt -> doubt.cause() == KeyInDoubt.Cause.UNDECIDED
+                        && doubt.value().isEmpty());
     }
 
     @Test
-    void norIsOneWhosePrimaryStillHasAnOlderValue() {
-        assertAnOldRollbackIsNotListed(true);
+    void butNotIfItsPrimaryStillHasAnOlderValue() {
+        Rescuer rescuer = recoverFromAnOldRollback(true);
+        assertThat(rescuer.casualties).as("the listed transactions").isEmpty();
+        assertThat(rescuer.doubts(timestamp())).noneMatch(doubt -> doubt.cause() == KeyInDoubt.Cause.UNDECIDED);
     }
 
-    private void assertAnOldRollbackIsNotListed(boolean hasValue) {
+    private Rescuer recoverFromAnOldRollback(boolean hasValue) {
         retentionMillis = 1000;
         startWith(8, BUCKETS);
         List<String> keys = List.of(keyIn(safeBucket(), BUCKETS, "p"), keyIn(0, BUCKETS, "stale"));
@@ -633,9 +614,7 @@ class RecoveryFaultsTest extends Script {
         keys.forEach(key -> send(rollback(key, start)));
         eventually("its outcome is cleaned up", () -> cluster.layout.safePoint() > start);
         seconds(5);
-        assertThat(recoverFromTheReturningSurvivor().casualties)
-                .as("the listed transactions")
-                .isEmpty();
+        return recoverFromTheReturningSurvivor();
     }
 
     private Rescuer recoverFromTheReturningSurvivor() {
@@ -659,6 +638,7 @@ class RecoveryFaultsTest extends Script {
         reconnect.run();
 
         assertThat(recover().casualties).extracting(Casualty::fate).containsExactly(Casualty.Fate.ROLLED_BACK);
+        new Rescuer(cluster).keepAll();
         assertThat(peek(key)).isEmpty();
     }
 
@@ -684,6 +664,7 @@ class RecoveryFaultsTest extends Script {
         assertThat(recover().casualties)
                 .extracting(Casualty::start, Casualty::fate)
                 .containsExactly(tuple(rival, Casualty.Fate.ROLLED_BACK), tuple(start, Casualty.Fate.COMPLETED));
+        new Rescuer(cluster).keepAll();
         survivor.crash();
         survivor.start();
         assertThat(peek(primary)).isEqualTo("v");
@@ -745,6 +726,7 @@ class RecoveryFaultsTest extends Script {
         send(secondaryCommit(other, start, commit));
         verdict.stopCatching();
         rescuer.await(plan);
+        rescuer.keepAll();
         assertThat(peek(other)).isEqualTo(peek(primary));
     }
 

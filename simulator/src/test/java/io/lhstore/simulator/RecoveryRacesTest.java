@@ -67,6 +67,7 @@ class RecoveryRacesTest extends Script {
         cut.repair();
         slow.forEach(Hold::stopCatching);
         rescuer.await(plan);
+        rescuer.keepAll();
         assertThat(List.of(primary, committed, locked))
                 .allMatch(key -> peek(key).equals("v"));
     }
@@ -94,6 +95,7 @@ class RecoveryRacesTest extends Script {
         Rescuer rescuer = new Rescuer(cluster);
         rescuer.recover();
         assertThat(rescuer.casualties).extracting(Casualty::start).containsExactly(first);
+        rescuer.keepAll();
         assertThat(peek(hot)).isEmpty();
     }
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.within;
 import io.lhstore.client.Times;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Loss;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -289,12 +288,24 @@ class TimeOfDayTest extends Script {
         assertDoubtCoversALossWithFastClocks(HOUR, this::correctClocksAndRestart);
     }
 
-    @KnownIssue("the start of the period in doubt")
-    void soItDoesThoughAllThreeAreTrue() {
-        assertDoubtCoversALossWithFastClocks(30_000, () -> {
+    /** No time of day can be right here. */
+    @Test
+    void aTimestampCoversItThoughAllThreeAreTrue() {
+        cluster.hosts().forEach(host -> host.clock().shiftWall(30_000));
+        seconds(1);
+        long kept = await(write(someone, "kept", "early/"));
+        seconds(1);
+        long lostFrom = timestamp();
+        List<Loss> losses = loseFollowersAndRecover(() -> {
             correctClocksAndRestart();
             seconds(60);
         });
+
+        assertThat(losses)
+                .filteredOn(loss -> Groups.isBucket(loss.group()))
+                .isNotEmpty()
+                .allMatch(loss -> loss.since() <= lostFrom)
+                .anyMatch(loss -> loss.since() >= kept - Timestamps.ofMillis(1000));
     }
 
     private void correctClocksAndRestart() {
@@ -318,18 +329,25 @@ class TimeOfDayTest extends Script {
     private void assertDoubtCoversALoss(Runnable afterTheLoss) {
         put("early/", "kept");
         seconds(1);
+        long lostMillis = trueMillis();
+
+        assertThat(loseFollowersAndRecover(afterTheLoss).stream()
+                        .mapToLong(Loss::sinceMillis)
+                        .max()
+                        .orElseThrow())
+                .as("the start of the period in doubt")
+                .isLessThanOrEqualTo(lostMillis);
+    }
+
+    private List<Loss> loseFollowersAndRecover(Runnable afterTheLoss) {
         List<Host> lost = followers(0);
         List<Integer> ids = lost.stream().map(this::id).toList();
         lost.forEach(Host::destroy);
-        long lostMillis = trueMillis();
         afterTheLoss.run();
         ids.forEach(_ -> cluster.add(Member.Role.ANY));
         Rescuer rescuer = new Rescuer(cluster);
         rescuer.recover(ids);
-
-        assertThat(rescuer.rebuilt.stream().mapToLong(Loss::sinceMillis).max().orElseThrow())
-                .as("the start of the period in doubt")
-                .isLessThanOrEqualTo(lostMillis);
+        return rescuer.rebuilt;
     }
 
     private void restartUntilItLeads(Host wrong, long error, List<Host> restarted) {

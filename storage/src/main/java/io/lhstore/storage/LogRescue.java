@@ -34,6 +34,8 @@ public final class LogRescue {
             boolean reachesTables = log.last() >= versions.sequence();
             if (!reachesTables || !log.isWhole()) {
                 gaps.accept("the log is unreadable after batch " + log.last());
+            } else if (!log.hasEnd()) {
+                gaps.accept(DataFolder.LOG_END + " is missing or damaged, so nothing shows that the log is whole");
             }
             return reachesTables ? changes : LastChanges.none();
         } catch (IOException | RocksDBException | RuntimeException e) {

@@ -243,7 +243,7 @@ class RowsModelTest {
             if (random.nextInt(10) == 0) {
                 changes.add(new RollbackMarker(key, start - 1));
             } else {
-                changes.add(new Version(key, start, start + 2, value));
+                changes.add(new Version(key, start, start + 2, value, noise.substring(0, (int) (start / 2 % 17) * 3)));
                 committed.put(key, start + 2);
             }
         }

@@ -9,6 +9,9 @@ import io.lhstore.client.admin.Backups;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -65,6 +68,13 @@ public final class RecoverCommand implements Callable<Integer> {
             names = "--open-empty",
             description = "Open the buckets that have no survivor without their data. They can't be filled after that.")
     boolean openEmpty;
+
+    @Option(
+            names = "--doubts",
+            paramLabel = "FILE",
+            description = "Where to list the keys that are left in doubt. Default: doubts-ID.jsonl in this folder.")
+    @Nullable
+    Path doubts;
 
     @Option(names = "--history", description = "Show the report of every recovery so far, and change nothing.")
     boolean history;
@@ -138,11 +148,28 @@ public final class RecoverCommand implements Callable<Integer> {
         List<Range> awaiting = store.admin().restores().standbyAdvice().isPresent()
                 ? store.admin().restores().awaiting()
                 : Refill.run(store, backup, openEmpty, this::withOptions);
-        if (plan != null && awaiting.isEmpty()) {
-            SurvivingWrites.print(store, plan);
+        if (awaiting.isEmpty()) {
+            recovery.last().ifPresent(last -> listDoubts(store, recovery.await(last, _ -> {})));
         }
         ParkedCommand.report(store.observers());
         return explain(store, awaiting);
+    }
+
+    private void listDoubts(Store store, Recovery.Plan done) {
+        if (!done.findsDoubts()) {
+            System.out.println(
+                    "not all nodes are upgraded, so no key is refused: any transaction from the time in doubt"
+                            + " may have lost its writes in a rebuilt bucket, and kept the others");
+        } else if (isServing(store)) {
+            DoubtList.save(store, doubts != null ? doubts : Path.of("doubts-%x.jsonl".formatted(done.id())));
+        }
+    }
+
+    /** No transaction has written during a whole restore, and a read would wait for it. */
+    private static boolean isServing(Store store) {
+        ClusterJob restore =
+                Restorations.running(store.admin().copying().confirmedLayout().jobs());
+        return restore == null || !Restorations.isWhole(restore.getRestore()) || Restorations.hasOpenedWhole(restore);
     }
 
     private Backups withOptions(Backups backups) {

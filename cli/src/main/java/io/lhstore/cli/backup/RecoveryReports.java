@@ -8,6 +8,7 @@ import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -54,7 +55,7 @@ public final class RecoveryReports {
         done.givenUp()
                 .forEach(node -> System.out.printf(
                         "node %d is given up: use an empty folder if its machine comes back%n", node));
-        if (done.losses().stream().anyMatch(loss -> Groups.isBucket(loss.group()))) {
+        if (done.losses().stream().anyMatch(loss -> Groups.isBucket(loss.group()) && !loss.whole())) {
             System.out.println("any observer may have lost pending notifications: see `lhstore observers backfill`");
             System.out.println(
                     "a sweep is undone in a lost bucket if it ran in the period in doubt, or after the backup that"
@@ -73,7 +74,6 @@ public final class RecoveryReports {
                         + " `lhstore observers`, `hold list`, `configure` and `status`, and give them again. Old versions"
                         + " are kept for a day, or until `lhstore hold release " + hold + "`"));
         done.casualties().forEach(RecoveryReports::print);
-        System.out.println("no transaction is left undecided");
     }
 
     static String text(Range range) {
@@ -100,6 +100,12 @@ public final class RecoveryReports {
             return "no data";
         } else if (Groups.isBucket(loss.group()) && loss.survivor() == 0) {
             return "all its keys";
+        }
+        if (loss.whole()) {
+            return "nothing";
+        } else if (loss.since() != 0) {
+            return "commits from timestamp %d on (about %s)"
+                    .formatted(loss.since(), Instant.ofEpochMilli(Timestamps.millis(loss.since())));
         }
         String what = loss.group() == Groups.CONTROL ? "order" : "write";
         return loss.sinceMillis() == 0 ? "any " + what : what + "s since " + Instant.ofEpochMilli(loss.sinceMillis());
@@ -129,7 +135,8 @@ public final class RecoveryReports {
                 switch (casualty.fate()) {
                     case COMPLETED -> "had committed, and is completed";
                     case TORN -> "is TORN: it had committed, and its write of the primary is lost";
-                    case ROLLED_BACK -> "shows no commit and is rolled back, though it may have been acknowledged";
+                    case ROLLED_BACK ->
+                        "shows no commit, though it may have been acknowledged: its writes are set aside";
                 });
     }
 }

@@ -4,9 +4,12 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.client.Key;
+import io.lhstore.client.admin.KeyInDoubt;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.Locale;
+import java.util.Optional;
 
 /** Writes one JSON object a key. Text stays text; other bytes go into a field whose name ends in "Base64". */
 public final class JsonLinesWriter implements Closeable {
@@ -26,6 +29,30 @@ public final class JsonLinesWriter implements Closeable {
         begin(key);
         json.writeBooleanField("deleted", true);
         end();
+    }
+
+    /** The timestamp is a string, as below. */
+    public void writeDoubt(KeyInDoubt doubt) throws IOException {
+        begin(doubt.key());
+        json.writeStringField("cause", doubt.cause().name().toLowerCase(Locale.ROOT));
+        if (doubt.transaction() != 0) {
+            json.writeStringField("transaction", Long.toString(doubt.transaction()));
+        }
+        writeValueOrDeletion(doubt.value());
+        if (doubt.cause() == KeyInDoubt.Cause.UNDECIDED) {
+            json.writeObjectFieldStart("undecided");
+            writeValueOrDeletion(doubt.undecidedWrite());
+            json.writeEndObject();
+        }
+        end();
+    }
+
+    private void writeValueOrDeletion(Optional<byte[]> value) throws IOException {
+        if (value.isPresent()) {
+            writeField(Field.VALUE, value.get());
+        } else {
+            json.writeBooleanField("deleted", true);
+        }
     }
 
     /** Sends on all lines so far. The timestamp is a string, since many readers of JSON round such large numbers. */

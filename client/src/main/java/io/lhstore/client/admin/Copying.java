@@ -117,11 +117,6 @@ public final class Copying {
         return ScanPages.dated(driver, timestamp, scan);
     }
 
-    /** Like the changes since then, without values. It is never too old, and lacks the deletions that were cleaned up. */
-    public Pager storedSince(long since, long timestamp) {
-        return ScanPages.storedSince(driver, since, timestamp);
-    }
-
     /** For {@code Snapshot.changes}. Each entry has its commit, and says whether it is a deletion. */
     public Pager changes(long since, long timestamp, Scan scan, boolean keysOnly) {
         return ScanPages.changes(driver, since, timestamp, scan, keysOnly);

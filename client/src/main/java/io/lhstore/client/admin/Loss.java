@@ -15,8 +15,19 @@ import java.util.List;
  * @param survivor the node with the most of its history, or 0 if none has any
  * @param sinceMillis whatever the survivor lacks was acknowledged at this Unix time or later, by the cluster's
  *     clocks or the planner's, whichever are behind. 0 if no such time is known
+ * @param since a transaction whose writes the survivor lacks committed at this timestamp or later, whatever the clocks
+ *     said, or else it has left locks. 0 if no such timestamp is known
+ * @param whole every commit needed the survivor, so nothing is lost
  */
-public record Loss(int group, int level, List<Integer> down, List<Integer> emptied, int survivor, long sinceMillis) {
+public record Loss(
+        int group,
+        int level,
+        List<Integer> down,
+        List<Integer> emptied,
+        int survivor,
+        long sinceMillis,
+        long since,
+        boolean whole) {
     static Loss of(LostGroup lost, Layout layout) {
         return new Loss(
                 lost.getGroup(),
@@ -24,6 +35,8 @@ public record Loss(int group, int level, List<Integer> down, List<Integer> empti
                 Loops.nodesOf(lost.getDownList(), layout),
                 Loops.nodesOf(lost.getEmptiedList(), layout),
                 Loops.nodeOf(lost.getSurvivor(), layout),
-                lost.getSinceMillis());
+                lost.getSinceMillis(),
+                lost.getSince(),
+                lost.getWhole());
     }
 }

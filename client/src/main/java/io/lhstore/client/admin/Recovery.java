@@ -10,6 +10,7 @@ import io.lhstore.client.admin.survey.NodeLink;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.Loops;
@@ -27,6 +28,7 @@ import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -86,7 +88,12 @@ public final class Recovery {
         }
 
         public boolean isDone() {
-            return recorded.getStage() == RecoveryPlan.Stage.DONE;
+            return recorded.getStage() == RecoveryPlan.Stage.DONE && !RecoveryPlans.hasWork(recorded);
+        }
+
+        /** Whether keys are refused if it leaves them in doubt, which needs all nodes to be upgraded. */
+        public boolean findsDoubts() {
+            return layout.featureLevel() >= FeatureLevel.DOUBTS;
         }
 
         /** What it may have cost was committed below this. 0 until it has taken one. */
@@ -172,7 +179,11 @@ public final class Recovery {
 
     private static final int POLL_MILLIS = 250;
 
-    /** No stage but the search for commits takes so many polls, unless it waits for something. */
+    /** These read buckets. */
+    private static final Set<RecoveryPlan.Stage> READING =
+            EnumSet.of(RecoveryPlan.Stage.SEARCHING, RecoveryPlan.Stage.DONE);
+
+    /** No other stage takes so many polls, unless it waits for something. */
     private static final int POLLS = 120;
 
     /** Long enough for an election, and for a leader without a quorum to give up. */
@@ -189,6 +200,10 @@ public final class Recovery {
         this.link = link;
         this.random = random;
         listings = new FetchedListings(link);
+    }
+
+    public DoubtfulKeys doubts() {
+        return new DoubtfulKeys(link);
     }
 
     /** The nodes that are silent or have lost copies, and those that an unfinished recovery names. */
@@ -349,7 +364,7 @@ public final class Recovery {
             link.pause(POLL_MILLIS);
             ClusterView view = link.look(Cluster.BRIEF);
             Plan now = last(view).orElse(seen);
-            if (seen.recorded.getStage() == RecoveryPlan.Stage.SEARCHING) {
+            if (READING.contains(seen.recorded.getStage())) {
                 // The search takes as long as the data needs. It stands still only while one group stays without a
                 // leader.
                 leaderless.retainAll(leaderless(view));

@@ -74,15 +74,6 @@ public final class ScanPages {
         return Pager.withFullPages(new ScanPages(driver, timestamp, scan, changes, false, level).stretches());
     }
 
-    /** The keys that were last written or deleted after {@code since}, as far as clean-up has left their deletions. */
-    public static Pager storedSince(Driver driver, long since, long timestamp) {
-        Request.Scan.Builder changes = Request.Scan.newBuilder().setKeysOnly(true);
-        changes.getFilterBuilder().setStoredSince(Math.max(1, since));
-        int level = Math.max(bucketLevel(driver), LEVEL_FOR_MANY);
-        return Pager.withFullPages(
-                new ScanPages(driver, timestamp, Scan.all(), changes.build(), false, level).stretches());
-    }
-
     public static Pager dated(Driver driver, long timestamp, Scan scan) {
         return new Pager(plain(driver, timestamp, scan, true));
     }

@@ -40,6 +40,12 @@ public final class BucketDoubts {
         return rules.isEmpty() && marks.isEmpty();
     }
 
+    /** Whether that mark would change anything. */
+    public boolean lacks(DoubtMark mark) {
+        DoubtMark old = marks.get(mark.getKey());
+        return old == null || !later(old, mark).equals(old);
+    }
+
     void apply(DoubtState change) {
         tableVersion = Math.max(tableVersion, change.getTableVersion());
         rules = Stream.concat(rules.stream(), change.getDoubtsList().stream())
@@ -55,8 +61,8 @@ public final class BucketDoubts {
 
     /** A key has one mark. That of the later transaction ends last. */
     private static DoubtMark later(DoubtMark old, DoubtMark mark) {
-        boolean replaces = mark.getTransaction() > old.getTransaction()
-                || mark.getDoubt() > old.getDoubt()
+        boolean replaces = mark.getDoubt() > old.getDoubt()
+                || (mark.getDoubt() == old.getDoubt() && mark.getTransaction() > old.getTransaction())
                 || (old.getCause() == Doubt.Cause.UNDECIDED
                         && isWrittenSince(old)
                         && mark.getCause() == Doubt.Cause.TORN);

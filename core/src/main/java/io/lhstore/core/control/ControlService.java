@@ -135,7 +135,7 @@ public final class ControlService implements Service {
             return;
         }
         AdminRequest order = call.request().getAdmin();
-        if (order.hasRecover() || order.hasRecoveryReport()) {
+        if (order.hasRecover() || order.hasRecoveryReport() || order.hasSettleDoubts()) {
             recovery.serve(call);
             return;
         }

@@ -214,6 +214,7 @@ final class Inspection {
                 .setServing(replica.service() != null)
                 .setLastIndex(raft.lastIndex())
                 .setLastTerm(raft.lastTerm())
+                .setFloor(machine instanceof Bucket bucket ? bucket.floor() : 0)
                 .setNewest(machine.newestTimestamp())
                 .setWrittenMillis(Math.max(0, written - context.clock.setBackSince(written)))
                 .setAppliedTerm(raft.appliedPoint().getTerm())

@@ -1,14 +1,23 @@
 package io.lhstore.core.recovery;
 
 import io.lhstore.protocol.table.StrandedList;
+import io.lhstore.protocol.wire.DoubtRange;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** What one step of a recovery has brought so far, on one node or on all. Hearing a thing twice changes nothing. */
 final class Findings {
     final Coverage done = new Coverage();
+
+    /** By first position: the lost ranges whose survivors have been read. */
+    final Map<Long, DoubtRange> survived = new TreeMap<>();
+
+    /** Whether a review has met a key that is in doubt. */
+    boolean found;
 
     private final StrandedList list = new StrandedList();
     private final List<StrandedTransaction> news = new ArrayList<>();

@@ -4,11 +4,17 @@ import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.StrandedList;
 import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.wire.DoubtMark;
+import io.lhstore.protocol.wire.DoubtState;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
@@ -17,15 +23,21 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Ends the transactions that began before a recovery, as far as anybody knows their outcome. For one step. */
 final class OldLocks {
     private final PeerContext context;
     private final long timestamp;
+    private final @Nullable Doubt rule;
     private final LongSet asked = new LongOpenHashSet();
+
+    /** By tenure, the numbers of the locks whose marks are proposed. */
+    private final Map<BucketService, LongSet> marking = new HashMap<>();
 
     /** Their primaries can't tell. */
     private final LongSet stranded = new LongOpenHashSet();
@@ -36,6 +48,7 @@ final class OldLocks {
     OldLocks(PeerContext context, RecoveryPlan plan, StrandedList listed) {
         this.context = context;
         timestamp = plan.getTimestamp();
+        rule = Doubts.ofRecovery(plan, timestamp).orElse(null);
         listed.decided().forEach(transaction -> outcomes.put(transaction.getStart(), transaction.getCommit()));
     }
 
@@ -73,6 +86,9 @@ final class OldLocks {
             service.raiseHorizon(timestamp);
             return false;
         }
+        if (!areMarked(left, bucket, service)) {
+            return false;
+        }
         for (Command lock : left) {
             findings.add(StrandedTransaction.newBuilder()
                     .setStart(lock.getStart())
@@ -82,6 +98,25 @@ final class OldLocks {
                     .build());
         }
         return true;
+    }
+
+    /** Before any of them can be rolled back. A commit that is found after all ends its marks. */
+    private boolean areMarked(List<Command> undecided, Bucket bucket, BucketService service) {
+        if (rule == null) {
+            return true;
+        }
+        boolean areAll = true;
+        for (Command lock : undecided) {
+            DoubtMark mark = Doubts.undecided(lock, rule);
+            if (KeyKind.of(lock.getKey()) == KeyKind.USER && bucket.doubts().lacks(mark)) {
+                areAll = false;
+                if (marking.computeIfAbsent(service, _ -> new LongOpenHashSet()).add(lock.getLock())) {
+                    service.propose(new BucketCommand.Doubts(
+                            DoubtState.newBuilder().addMarks(mark).build()));
+                }
+            }
+        }
+        return areAll;
     }
 
     private List<Command> old(Bucket bucket) {

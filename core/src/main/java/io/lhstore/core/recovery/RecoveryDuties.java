@@ -1,6 +1,7 @@
 package io.lhstore.core.recovery;
 
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.io.RowChange;
 import io.lhstore.core.replica.Rebuilder;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
@@ -9,10 +10,13 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.wire.DoubtRange;
 import io.lhstore.protocol.wire.Lineage;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Placement;
@@ -22,7 +26,9 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +36,8 @@ import org.jspecify.annotations.Nullable;
 public final class RecoveryDuties {
     /** Every node reports all that it has done, so reports are rarer in a large cluster. */
     private static final int REPORT_MILLIS_PER_NODE = 2;
+
+    private static final int TIDY_MILLIS = 5000;
 
     private final Context context;
     private final Replicas replicas;
@@ -41,7 +49,9 @@ public final class RecoveryDuties {
     private StrandedList listed = new StrandedList();
     private ReportPages pages;
     private OldLocks locks;
+    private DoubtReview review;
     private boolean searching;
+    private long tidyAt;
     private long nextAt;
 
     /** @param adopt moves the node on to a generation, or says why it can't */
@@ -53,6 +63,11 @@ public final class RecoveryDuties {
         this.adopt = adopt;
         pages = newPages();
         locks = new OldLocks(context, plan, listed);
+        review = new DoubtReview(context.layout, findings, batchBytes());
+    }
+
+    private int batchBytes() {
+        return context.settings.getInt(Setting.BATCH_BYTES);
     }
 
     private ReportPages newPages() {
@@ -92,13 +107,16 @@ public final class RecoveryDuties {
                     ? StrandedList.of(plan, context.layout.listings())
                     : new StrandedList();
             locks = new OldLocks(context, plan, listed);
+            review = new DoubtReview(context.layout, findings, batchBytes());
             nextAt = 0;
             var _ = adopt.apply(plan.getLineage());
         }
+        if (plan.hasLineage() && context.now() >= tidyAt) {
+            tidyAt = context.now() + TIDY_MILLIS;
+            tidy();
+        }
         // The generation may be ahead of the table, and then this plan has been replaced.
-        if (!RecoveryPlans.isRunning(plan)
-                || context.generation() != RecoveryPlans.id(plan)
-                || context.now() < nextAt) {
+        if (!RecoveryPlans.hasWork(plan) || context.generation() != RecoveryPlans.id(plan) || context.now() < nextAt) {
             return;
         }
         nextAt = context.now()
@@ -113,6 +131,16 @@ public final class RecoveryDuties {
         pages.send(report);
     }
 
+    private void tidy() {
+        for (Replica replica : replicas.all()) {
+            if (replica.service() instanceof BucketService service
+                    && replica.machine() instanceof Bucket bucket
+                    && !bucket.doubts().isEmpty()) {
+                DoubtReview.tidy(bucket, service, context.layout, batchBytes());
+            }
+        }
+    }
+
     private void work(RecoveryReport.Builder report) {
         Rebuilder rebuilder = new Rebuilder(context, replicas, plan);
         switch (plan.getStage()) {
@@ -122,7 +150,7 @@ public final class RecoveryDuties {
                 // Any later, and its ancestor's rebuilding could give it back a majority that has not been sealed.
                 rebuilder.rebuildBuckets(LostGroup::getStalled);
                 plan.getGroupsList().stream().filter(LostGroup::getStalled).forEach(rebuilder::makeWayForHost);
-                rebuilder.lostBuckets().forEach(lost -> findings.done.add(Range.of(lost.getGroup(), lost.getLevel())));
+                readSurvivors();
                 forEachLed(locks::seal);
             }
             case REBUILDING -> {
@@ -131,7 +159,8 @@ public final class RecoveryDuties {
             }
             case SEARCHING -> search();
             case SETTLING -> forEachLed((bucket, service) -> locks.settle(bucket, service, findings));
-            case DONE, UNRECOGNIZED -> {}
+            case DONE -> review();
+            case UNRECOGNIZED -> {}
         }
     }
 
@@ -164,16 +193,79 @@ public final class RecoveryDuties {
                     && replica.machine() instanceof Bucket bucket
                     && bucket.fence() >= plan.getTimestamp()
                     && !findings.done.covers(bucket.range())) {
-                searching = true;
                 LongOpenHashSet starts = LongOpenHashSet.toSet(listed.all().stream()
                         .filter(transaction -> !transaction.getDecided())
                         .mapToLong(StrandedTransaction::getStart));
-                CommitSearch.run(context, replica, starts, findings, () -> {
-                    searching = false;
-                    search();
-                });
+                Findings step = findings;
+                Range range = bucket.range();
+                read(replica, range, new CommitSearch(starts, step)::read, () -> step.done.add(range), this::search);
                 return;
             }
         }
+    }
+
+    /** Before they are rebuilt, since a lock that is settled afterwards would look like the proof of a whole transaction. */
+    private void readSurvivors() {
+        if (plan.getStage() != RecoveryPlan.Stage.SEALING) {
+            return;
+        }
+        List<DoubtRange> doubted = Doubts.ofRecovery(plan, plan.getTimestamp())
+                .map(Doubt::getRangesList)
+                .orElse(List.of());
+        for (LostGroup lost : new Rebuilder(context, replicas, plan).lostBuckets()) {
+            Range range = Range.of(lost.getGroup(), lost.getLevel());
+            DoubtRange doubt = doubted.stream()
+                    .filter(each -> Doubts.range(each).equals(range))
+                    .findFirst()
+                    .orElse(null);
+            Replica survivor = replicas.holding(range.first());
+            if (doubt == null || survivor == null || !(survivor.machine() instanceof Bucket bucket)) {
+                findings.done.add(range);
+            } else if (!searching && !findings.done.covers(range)) {
+                WholeTransactions whole = new WholeTransactions(doubt);
+                whole.readLog(survivor, bucket);
+                Findings step = findings;
+                Runnable report = () -> {
+                    step.survived.put(range.first(), whole.result());
+                    step.done.add(range);
+                };
+                read(survivor, range, whole::readRow, report, this::readSurvivors);
+            }
+        }
+    }
+
+    private void review() {
+        if (RecoveryPlans.isRunning(plan) || !RecoveryPlans.hasWork(plan)) {
+            return;
+        }
+        for (Replica replica : replicas.all()) {
+            if (replica.service() instanceof BucketService service
+                    && replica.machine() instanceof Bucket bucket
+                    && !findings.done.covers(bucket.range())
+                    && review.isDue(bucket, service)
+                    && !searching) {
+                DoubtReview step = review;
+                TornKeys torn = step.newSearch();
+                Range range = bucket.range();
+                Runnable propose = () -> step.propose(replica, service, range, torn);
+                if (torn.needsRows()) {
+                    read(replica, range, torn::read, propose, this::review);
+                } else {
+                    propose.run();
+                }
+            }
+        }
+    }
+
+    /** One pass at a time. One that has not seen all is begun again at a later tick. */
+    private void read(Replica replica, Range range, Consumer<RowChange> visitor, Runnable sawAll, Runnable next) {
+        searching = true;
+        new RowPass(context.rows, batchBytes()).run(replica, range, visitor, isWhole -> {
+            searching = false;
+            if (isWhole) {
+                sawAll.run();
+                next.run();
+            }
+        });
     }
 }

@@ -6,10 +6,13 @@ import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
+import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.Generation;
 import io.lhstore.protocol.wire.Listing;
 import io.lhstore.protocol.wire.Member;
@@ -54,6 +57,7 @@ public final class RecoveryJob {
     private RecoveryPlan.@Nullable Builder concluded;
 
     private List<StrandedTransaction> unlisted = List.of();
+    private long settling;
     private long highest;
     private long timestamp;
     private boolean askingOracle;
@@ -68,6 +72,8 @@ public final class RecoveryJob {
     public void serve(Call call) {
         if (call.request().getAdmin().hasRecover()) {
             order(call);
+        } else if (call.request().getAdmin().hasSettleDoubts()) {
+            settle(call);
         } else {
             hear(call);
         }
@@ -83,6 +89,21 @@ public final class RecoveryJob {
             call.reply(Code.OK);
         } else {
             call.reply(Code.INVALID, "another recovery has begun since this one was planned: run the command again");
+        }
+    }
+
+    /** OK means that a coming change will show it, unless a recovery begins or this leader is deposed first. */
+    private void settle(Call call) {
+        long through = call.request().getAdmin().getSettleDoubts();
+        if (through < 0 || through > layout.version() || !layout.recovery().hasLineage()) {
+            call.reply(Code.INVALID, "there are no such doubts");
+        } else if (layout.featureLevel() < FeatureLevel.DOUBTS) {
+            call.reply(Code.UNSUPPORTED, FeatureLevel.advice(FeatureLevel.DOUBTS));
+        } else if (RecoveryPlans.hasWork(layout.recovery())) {
+            call.reply(Code.RETRY, RecoveryPlans.describe(layout.recovery()));
+        } else {
+            settling = Math.max(settling, through);
+            call.reply(Code.OK);
         }
     }
 
@@ -104,6 +125,8 @@ public final class RecoveryJob {
             paged.merge(report.getSeries(), report.getSkipped() + report.getTransactionsCount(), Math::max);
             reporters.add(report.getNode());
             highest = Math.max(highest, report.getHighest());
+            report.getSurvivedList().forEach(range -> findings.survived.put(range.getFirst(), range));
+            findings.found |= report.getFound();
             findings.done.addEncoded(report.getRangesList());
             report.getTransactionsList().forEach(findings::add);
         }
@@ -112,13 +135,29 @@ public final class RecoveryJob {
 
     /** The plan that the table should have next, together with that change, or null. It must apply before the next call. */
     public @Nullable RecoveryPlan nextChange(@Nullable Table change) {
+        RecoveryPlan next = advance(change);
+        Doubt.Builder refill = DoubtRules.ofRefill(change, layout);
+        if (refill == null) {
+            return next;
+        }
+        RecoveryPlan plan = next != null ? next : current();
+        return Doubts.add(plan.toBuilder(), refill, layout)
+                .setStep(plan.getStep() + 1)
+                .build();
+    }
+
+    private @Nullable RecoveryPlan advance(@Nullable Table change) {
         RecoveryPlan order = ordered;
         ordered = null;
         if (order != null && isNext(order)) {
             return RecoveryPlans.succeed(layout, sparingNewcomers(order, change));
         }
         RecoveryPlan plan = current();
-        if (!RecoveryPlans.isRunning(plan) || context.generation() != RecoveryPlans.id(plan)) {
+        if (!RecoveryPlans.hasWork(plan)) {
+            return settling > plan.getDoubtsSettled()
+                    ? DoubtRules.settled(plan, settling).build()
+                    : null;
+        } else if (context.generation() != RecoveryPlans.id(plan)) {
             return null;
         }
         RecoveryPlan.Builder next = next(plan);
@@ -150,7 +189,6 @@ public final class RecoveryJob {
 
     private RecoveryPlan current() {
         if (!RecoveryPlans.isSameStep(heardFor, layout.recovery())) {
-            heardFor = layout.recovery();
             findings = new Findings();
             reporters.clear();
             paged.clear();
@@ -158,6 +196,7 @@ public final class RecoveryJob {
             unlisted = List.of();
             timestamp = 0;
         }
+        heardFor = layout.recovery();
         return heardFor;
     }
 
@@ -168,11 +207,14 @@ public final class RecoveryJob {
             askOracle(plan);
             return timestamp == 0
                     ? null
-                    : plan.toBuilder().setStage(Stage.SEALING).setTimestamp(timestamp);
+                    : DoubtRules.open(plan.toBuilder().setStage(Stage.SEALING).setTimestamp(timestamp), layout);
         } else if (!findings.done.covers(Range.ALL)) {
             return null;
         } else if (plan.getStage() == Stage.SEALING) {
-            return plan.toBuilder().setStage(Stage.REBUILDING);
+            return DoubtRules.narrow(plan.toBuilder().setStage(Stage.REBUILDING), findings.survived);
+        } else if (plan.getStage() == Stage.DONE) {
+            askOracle(plan);
+            return timestamp == 0 ? null : DoubtRules.reviewed(plan, findings.found, timestamp);
         }
         if (concluded == null) {
             concluded = conclude(plan);

@@ -36,7 +36,9 @@ final class ReportPages {
         List<StrandedTransaction> page = StrandedList.page(rest, context.settings.getInt(Setting.BATCH_BYTES));
         boolean isLast = page.size() == rest.size();
         if (isLast) {
-            report.addAllRanges(findings.done.encode());
+            report.addAllRanges(findings.done.encode())
+                    .addAllSurvived(findings.survived.values())
+                    .setFound(findings.found);
         } else if (series == 0) {
             series = context.random.nextLong() | 1;
         }

@@ -10,6 +10,7 @@ import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.SaveCheckpoint;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -278,6 +279,32 @@ public abstract class RowsContract {
             assertThat(rows.outcome(KEY, 30)).isEqualTo(Rows.ROLLED_BACK);
             assertThat(rows.read(deleted, 30)).isIn(null, version(deleted, 20, null));
         }
+    }
+
+    @Test
+    void versionsAndMarkersKeepTheirFootprints() {
+        ByteString longest = ByteString.copyFromUtf8("f".repeat(Footprints.MOST_BYTES));
+        ByteString large = ByteString.copyFromUtf8("v".repeat(5000));
+        List<Version> versions = List.of(
+                new Version(KEY, 9, 10, large, longest),
+                new Version(KEY, 19, 20, null, longest),
+                new Version(KEY, 29, 30, ByteString.EMPTY, Footprints.ANYWHERE));
+        CommitMarker marker = new CommitMarker(KEY, 3, 4, longest);
+        write(versions);
+        write(marker);
+        rows.flush();
+        rows = restart();
+
+        assertThat(versions).allMatch(version -> version.equals(rows.read(KEY, version.commit() + 1)));
+        assertThat(drain(rows.commits(Range.ALL)))
+                .isEqualTo(versions.stream().map(Version::marker).toList());
+        assertThat(drain(rows.history(Range.ALL)))
+                .map(row -> row instanceof Version version ? version.marker() : row)
+                .containsExactlyInAnyOrder(
+                        versions.get(0).marker(),
+                        versions.get(1).marker(),
+                        versions.get(2).marker(),
+                        marker);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package io.lhstore.protocol.request;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
@@ -81,6 +82,9 @@ public final class Validation {
         }
         if (request.getPrewrite().hasValue() && request.getKey().equals(ReservedRows.RESTORE_MARK)) {
             return "this command is too old to restore into this cluster: use that of the nodes' release";
+        }
+        if (request.getPrewrite().getFootprint().size() > Footprints.MOST_BYTES) {
+            return "the footprint is over " + Footprints.MOST_BYTES + " bytes";
         }
         if (request.getPrewrite().getValue().size() > Limits.STORED_VALUE_BYTES) {
             return "the value is over " + Limits.VALUE_BYTES + " bytes";

@@ -2,14 +2,20 @@ package io.lhstore.protocol.table;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Footprints;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtMark;
 import io.lhstore.protocol.wire.DoubtRange;
 import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.StrandedTransaction;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** What the table's {@link Doubt}s imply. Later tables only narrow a rule, so one that is old refuses too much. */
 public final class Doubts {
@@ -64,6 +70,26 @@ public final class Doubts {
             }
         }
         return false;
+    }
+
+    /** For a rebuilt bucket's locks that earlier recoveries have rolled back undecided. It may have lost their marks. */
+    public static List<DoubtMark> rolledBack(List<Command> locks, Layout table) {
+        List<DoubtMark> marks = new ArrayList<>();
+        List<RecoveryPlan> plans = RecoveryPlans.all(table.recovery()).toList();
+        for (int count = 1; count < plans.size(); count++) {
+            Optional<Doubt> rule =
+                    ofRecovery(table.recovery(), plans.get(count - 1).getTimestamp());
+            if (rule.isPresent()) {
+                Set<Long> starts = StrandedList.of(plans.subList(0, count), table.listings()).decided().stream()
+                        .filter(transaction -> transaction.getCommit() == 0)
+                        .map(StrandedTransaction::getStart)
+                        .collect(Collectors.toSet());
+                locks.stream()
+                        .filter(lock -> starts.contains(lock.getStart()) && KeyKind.of(lock.getKey()) == KeyKind.USER)
+                        .forEach(lock -> marks.add(undecided(lock, rule.get())));
+            }
+        }
+        return marks;
     }
 
     /** For people. */

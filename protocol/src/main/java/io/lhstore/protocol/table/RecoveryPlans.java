@@ -27,6 +27,21 @@ public final class RecoveryPlans {
         return plan.hasLineage() && plan.getStage() != RecoveryPlan.Stage.DONE;
     }
 
+    /** Whether it is running, or the keys that it or a refill has left in doubt are yet to be found. */
+    public static boolean hasWork(RecoveryPlan plan) {
+        return isRunning(plan) || Doubts.awaitReview(plan);
+    }
+
+    /** Whether it is a bucket that may have lost all trace of a write. */
+    public static boolean mayLackLocks(LostGroup lost) {
+        return Groups.isBucket(lost.getGroup()) && !lost.getWhole() && !lost.getStalled();
+    }
+
+    /** Whether the survivors of all its buckets have every commit. */
+    public static boolean losesNoWrite(RecoveryPlan plan) {
+        return plan.getGroupsList().stream().allMatch(lost -> lost.getWhole() || !Groups.isBucket(lost.getGroup()));
+    }
+
     public static boolean isSameStep(RecoveryPlan one, RecoveryPlan other) {
         return id(one) == id(other) && one.getStep() == other.getStep();
     }
@@ -54,6 +69,12 @@ public final class RecoveryPlans {
         RecoveryPlan.Builder next =
                 plan.toBuilder().clearTransactions().clearEarlier().setListings(last.getListings());
         next.addAllUndone(undone(layout.jobs(), plan));
+        next.clearDoubts().setDoubtsSettled(last.getDoubtsSettled());
+        // One that has yet to rebuild its buckets has lost nothing.
+        last.getDoubtsList().stream()
+                .filter(rule -> last.getStage() != RecoveryPlan.Stage.SEALING
+                        || !Doubts.ofRecovery(last, last.getTimestamp()).equals(Optional.of(rule)))
+                .forEach(next::addDoubts);
         if (isRunning(last)) {
             next.addAllStopped(last.getStoppedList()).setHold(last.getHold());
             last.getTransactionsList().stream()
@@ -66,7 +87,7 @@ public final class RecoveryPlans {
                     .clearGenerations()
                     .addGenerations(lineage.getGenerations(lineage.getGenerationsCount() - 1));
             next.addAllEarlier(last.getEarlierList())
-                    .addEarlier(last.toBuilder().clearEarlier().setLineage(own));
+                    .addEarlier(last.toBuilder().clearEarlier().clearDoubts().setLineage(own));
         }
         return next.build();
     }
@@ -80,6 +101,7 @@ public final class RecoveryPlans {
     public static boolean mayLack(RecoveryPlan plan, SweepPlan sweep) {
         return plan.getGroupsList().stream()
                 .anyMatch(lost -> Groups.isBucket(lost.getGroup())
+                        && !lost.getWhole()
                         && Timestamps.millis(sweep.getLease()) > lost.getSinceMillis());
     }
 
@@ -104,7 +126,8 @@ public final class RecoveryPlans {
                     case REBUILDING -> "rebuilding the lost buckets";
                     case SEARCHING -> "searching every bucket for commits whose records are lost";
                     case SETTLING -> "settling the transactions whose records are lost";
-                    case DONE, UNRECOGNIZED -> "done";
+                    case DONE, UNRECOGNIZED ->
+                        Doubts.awaitReview(plan) ? "searching every bucket for keys that are in doubt" : "done";
                 };
     }
 

@@ -1,11 +1,13 @@
 package io.lhstore.simulator.load;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.admin.KeyInDoubt;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
@@ -81,6 +83,9 @@ public final class LossCheck {
     private final CleanedVersions cleaned = new CleanedVersions();
     private final Map<Long, RecoveryPlan> plans = new LinkedHashMap<>();
 
+    /** The recoveries that began before all nodes were upgraded. */
+    private final Set<Long> belowLevel = new HashSet<>();
+
     private final Set<Listing> listings = new LinkedHashSet<>();
 
     /** By plan: when its buckets began to be rebuilt. */
@@ -92,10 +97,22 @@ public final class LossCheck {
     /** By key, in lost buckets: the versions that either the loss or clean-up has taken. */
     private final Map<ByteString, List<RowChange.Version>> obsolete = new HashMap<>();
 
+    /** What the operator was shown at {@link #listedAt}. */
+    private final Map<ByteString, KeyInDoubt> doubts = new HashMap<>();
+
+    private long listedAt;
+
     public LossCheck(Cluster cluster) {
         this.cluster = cluster;
         cluster.watchRows(cleaned::written);
         cluster.wires.tap(this::watch);
+    }
+
+    /** The keys in doubt at a snapshot from after all recoveries and refills. */
+    public void noteDoubts(long snapshot, List<KeyInDoubt> listed) {
+        listedAt = snapshot;
+        listed.forEach(doubt -> doubts.put(doubt.key().encoded(), doubt));
+        listed.forEach(doubt -> cluster.world.count("keys in doubt as " + doubt.cause(), 1));
     }
 
     private Frame watch(Port from, Port to, Frame frame) {
@@ -119,6 +136,9 @@ public final class LossCheck {
         listings.addAll(table.getListingsList());
         RecoveryPlan plan = table.getRecovery();
         if (plan.hasLineage()) {
+            if (cluster.layout.featureLevel() < FeatureLevel.DOUBTS) {
+                belowLevel.add(RecoveryPlans.id(plan));
+            }
             plans.merge(RecoveryPlans.id(plan), plan, (one, other) -> one.getStep() > other.getStep() ? one : other);
             if (plan.getStageValue() >= RecoveryPlan.Stage.REBUILDING_VALUE) {
                 rebuiltAt.putIfAbsent(RecoveryPlans.id(plan), cluster.world.now());
@@ -312,6 +332,7 @@ public final class LossCheck {
         // It is rolled back as a whole only if its decision was in doubt.
         boolean listed =
                 !torn && rollbacksOf(writer, _ -> true).anyMatch(stranded -> isInDoubt(writer, stranded.getPrimary()));
+        checkDoubts(writer, torn && !missing.isEmpty(), checked);
         for (ByteString key : missing) {
             String what = FrameText.key(key) + " of " + writer.start;
             Violation.unless(
@@ -326,6 +347,34 @@ public final class LossCheck {
                 Violation.unless(listed || isInDoubt(writer, key), () -> "P1: lost, and not reported: " + what);
             }
         }
+    }
+
+    /** No key may show a part of a transaction, or hide one that was acknowledged and then rolled back. */
+    private void checkDoubts(Transaction writer, boolean isTorn, Predicate<ByteString> checked) {
+        if (listedAt == 0 || plans.values().stream().anyMatch(plan -> !mayRefuse(plan))) {
+            return;
+        }
+        for (ByteString key : writer.writes.keySet()) {
+            Map.Entry<Long, RowChange.Version> newest = versions(key).lowerEntry(listedAt);
+            long newestStart = newest == null ? 0 : newest.getValue().start();
+            if (!checked.test(key) || KeyKind.of(key) != KeyKind.USER || doubts.containsKey(key)) {
+                continue;
+            }
+            Violation.unless(
+                    !isTorn || newestStart != writer.start || newest.getValue().value() == null,
+                    () -> "torn, and not refused: " + FrameText.key(key) + " of " + writer.start);
+            boolean wasDropped = writer.acknowledgedMillis != 0
+                    && !isLost(key)
+                    && rollbacksOf(writer, _ -> true)
+                            .anyMatch(stranded -> stranded.getLockedList().contains(key));
+            Violation.unless(
+                    !wasDropped || newestStart > writer.start,
+                    () -> "rolled back, and not refused: " + FrameText.key(key) + " of " + writer.start);
+        }
+    }
+
+    private boolean mayRefuse(RecoveryPlan plan) {
+        return !belowLevel.contains(RecoveryPlans.id(plan));
     }
 
     /** Two clocks that run ahead can make the period begin late. */

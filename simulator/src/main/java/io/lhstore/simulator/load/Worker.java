@@ -2,15 +2,18 @@ package io.lhstore.simulator.load;
 
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Engine;
+import io.lhstore.protocol.table.Doubts;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Programs.Program;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -55,12 +58,19 @@ public final class Worker {
             case CommitUnknownException unknown ->
                 mayBeUnavailable || unknown.getCause() instanceof SnapshotTooOldException;
             case UnavailableException _ -> mayBeUnavailable || client.isStranded();
+            case RefusedException refusal -> mayBeUnavailable && isInDoubt(refusal);
             default -> false;
         };
         if (!expected) {
             throw new AssertionError(client.name() + " got " + failure, failure);
         }
         world.count("client " + failure.getClass().getSimpleName(), 1);
+    }
+
+    /** {@link LossCheck} judges which keys are. */
+    static boolean isInDoubt(Throwable failure) {
+        return Engine.cause(failure) instanceof RefusedException refusal
+                && refusal.reason().equals(Optional.of(Doubts.REASON));
     }
 
     boolean hasRoom() {

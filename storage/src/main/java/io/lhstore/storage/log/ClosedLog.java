@@ -62,6 +62,11 @@ public final class ClosedLog {
         return last;
     }
 
+    /** Without it, the last batches may have vanished whole, and nothing would show that. */
+    public boolean hasEnd() {
+        return end != null;
+    }
+
     /** Whether nothing suggests that a later batch was acknowledged. Only {@link LogEnd} tells a torn one from a lost one. */
     public boolean isWhole() {
         if (frames.isEmpty()) {

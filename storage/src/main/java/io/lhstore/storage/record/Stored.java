@@ -74,7 +74,7 @@ public final class Stored {
     }
 
     private int kind() {
-        return bytes.get(KIND_AT) & (1 << KIND_BITS) - 1;
+        return bytes.get(KIND_AT) & ((1 << KIND_BITS) - 1);
     }
 
     private int footprintCode() {
@@ -171,7 +171,7 @@ public final class Stored {
         if (footprint.size() > Footprints.MOST_BYTES || footprint.equals(Footprints.ANYWHERE)) {
             out.put((byte) kind);
         } else {
-            footprint.copyTo(out.put((byte) (footprint.size() + 1 << KIND_BITS | kind)));
+            footprint.copyTo(out.put((byte) (((footprint.size() + 1) << KIND_BITS) | kind)));
         }
         if (value != null && kind == LARGE) {
             out.putLong(values.append(version.key(), value)).putInt(value.size());

@@ -367,6 +367,9 @@ public final class Losses {
             survivors.put(group, survivor);
             NodeInfo.Replica replica = survivor.replica;
             loss.setSurvivor(survivor.node)
+                    .setSince(replica.getFloor())
+                    // A child goes on without a voter that has missed its split.
+                    .setWhole(best != null && best.holdsEveryCommit())
                     .setIndex(survivor.holdsEveryCommit() ? replica.getLastIndex() : replica.getApplied())
                     .setTerm(survivor.holdsEveryCommit() ? replica.getLastTerm() : replica.getAppliedTerm());
         }

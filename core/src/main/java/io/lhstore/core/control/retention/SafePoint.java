@@ -3,6 +3,7 @@ package io.lhstore.core.control.retention;
 import io.lhstore.core.control.placement.Plan;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.GroupFact;
@@ -85,6 +86,8 @@ public final class SafePoint {
         if (safe == fence
                 && collectable > fence
                 && now - raisedAt >= roundMillis()
+                // The search for torn transactions needs the versions that others have replaced.
+                && !Doubts.awaitReview(layout.recovery())
                 && !StandbyPlans.isRecovered(layout)
                 && !StandbyPlans.isAboutToOpen(layout.jobs())) {
             fence = collectable;

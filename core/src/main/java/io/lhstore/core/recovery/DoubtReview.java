@@ -1,0 +1,109 @@
+package io.lhstore.core.recovery;
+
+import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.replica.Replica;
+import io.lhstore.core.txn.BucketService;
+import io.lhstore.core.txn.view.DoubtCheck;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.wire.DoubtMark;
+import io.lhstore.protocol.wire.DoubtState;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Has the buckets that this node leads log their marks for the table's doubts. For one step. */
+final class DoubtReview {
+    /** Its last entry has that version of the table. */
+    private record Proposed(BucketService service, Range range, long tableVersion, boolean found) {}
+
+    private final Layout layout;
+    private final Findings findings;
+    private final int batchBytes;
+    private final Map<Integer, Proposed> proposed = new HashMap<>();
+
+    DoubtReview(Layout layout, Findings findings, int batchBytes) {
+        this.layout = layout;
+        this.findings = findings;
+        this.batchBytes = batchBytes;
+    }
+
+    /** Returns whether the bucket has yet to be read. */
+    @SuppressWarnings("ReferenceEquality") // Each tenure has a service of its own.
+    boolean isDue(Bucket bucket, BucketService service) {
+        Proposed marks = proposed.get(bucket.number());
+        if (marks == null || marks.service != service) {
+            return true;
+        } else if (bucket.doubts().tableVersion() >= marks.tableVersion) {
+            findings.found |= marks.found;
+            findings.done.add(marks.range);
+        }
+        return false;
+    }
+
+    /** By the rules of earlier recoveries too, since this one may have lost their marks. */
+    TornKeys newSearch() {
+        return new TornKeys(layout.recovery().getDoubtsList().reversed().stream()
+                .filter(rule -> rule.getCause() == Doubt.Cause.TORN && rule.getRangesCount() > 0)
+                .toList());
+    }
+
+    /** Does nothing unless the leader and the range are still those that were read. */
+    @SuppressWarnings("ReferenceEquality") // As above.
+    void propose(Replica replica, BucketService service, Range range, TornKeys torn) {
+        if (replica.service() != service
+                || !(replica.machine() instanceof Bucket bucket)
+                || !range.equals(bucket.range())) {
+            return;
+        }
+        DoubtCheck check = DoubtCheck.of(bucket, layout);
+        DoubtState.Builder change = DoubtState.newBuilder();
+        int bytes = 0;
+        for (DoubtMark mark : torn.marks()) {
+            if (bytes > batchBytes) {
+                service.propose(new BucketCommand.Doubts(change.build()));
+                change.clear();
+                bytes = 0;
+            }
+            change.addMarks(mark);
+            bytes += mark.getSerializedSize();
+        }
+        service.propose(new BucketCommand.Doubts(
+                change.setTableVersion(layout.version()).build()));
+        boolean marked = check.marks().values().stream().anyMatch(mark -> awaitsReview(mark, check));
+        proposed.put(
+                bucket.number(), new Proposed(service, bucket.range(), layout.version(), marked || torn.foundNew()));
+    }
+
+    private static boolean awaitsReview(DoubtMark mark, DoubtCheck check) {
+        return !check.hasEnded(mark, Long.MAX_VALUE)
+                && check.rules().stream()
+                        .anyMatch(rule -> rule.getId() == mark.getDoubt() && Doubts.awaitsReview(rule));
+    }
+
+    /** Drops what no snapshot is refused for any more. */
+    static void tidy(Bucket bucket, BucketService service, Layout layout, int batchBytes) {
+        DoubtCheck check = DoubtCheck.of(bucket, layout);
+        long settled = layout.recovery().getDoubtsSettled();
+        DoubtState.Builder change = DoubtState.newBuilder();
+        if (bucket.doubts().rules().stream().anyMatch(rule -> rule.getId() <= settled)) {
+            change.setSettled(settled);
+        }
+        int bytes = 0;
+        for (DoubtMark mark : check.marks().values()) {
+            boolean hasRule = check.rules().stream().anyMatch(rule -> rule.getId() == mark.getDoubt());
+            if (mark.getDoubt() <= settled) {
+                change.setSettled(settled);
+            } else if (bytes < batchBytes
+                    && (hasRule ? check.hasEnded(mark, layout.safePoint()) : mark.getDoubt() <= layout.version())) {
+                change.addUnmarked(mark.getKey());
+                bytes += mark.getKey().size();
+            }
+        }
+        if (change.getSettled() != 0 || bytes > 0) {
+            service.propose(new BucketCommand.Doubts(change.build()));
+        }
+    }
+}

@@ -1,0 +1,98 @@
+package io.lhstore.core.recovery;
+
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.wire.DoubtRange;
+import io.lhstore.protocol.wire.LostGroup;
+import io.lhstore.protocol.wire.RecoveryPlan;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.Table;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The changes that the control group makes to the table's rules for torn transactions. */
+final class DoubtRules {
+    private DoubtRules() {}
+
+    /** Once the plan has its timestamp. A range with no survivor gets its rule when it is known what fills it. */
+    static RecoveryPlan.Builder open(RecoveryPlan.Builder plan, Layout table) {
+        if (table.featureLevel() < FeatureLevel.DOUBTS
+                || StandbyPlans.running(table.jobs()) != null
+                || plan.getGroupsList().stream().noneMatch(lost -> Groups.isBucket(lost.getGroup()))) {
+            return plan;
+        }
+        Doubt.Builder rule = Doubt.newBuilder().setUntil(plan.getTimestamp());
+        for (LostGroup lost : plan.getGroupsList()) {
+            if (RecoveryPlans.mayLackLocks(lost) && lost.getHost() != 0 && lost.getSurvivor() != 0) {
+                rule.addRanges(
+                        Doubts.over(Range.of(lost.getGroup(), lost.getLevel())).setSince(lost.getSince()));
+            }
+        }
+        return Doubts.add(plan, rule, table);
+    }
+
+    /** @param survived what the survivors have reported, by first position */
+    static RecoveryPlan.Builder narrow(RecoveryPlan.Builder plan, Map<Long, DoubtRange> survived) {
+        for (Doubt.Builder rule : plan.getDoubtsBuilderList()) {
+            if (Doubts.awaitsReview(rule.build()) && rule.getUntil() == plan.getTimestamp()) {
+                List<DoubtRange> ranges = rule.getRangesList();
+                rule.clearRanges();
+                ranges.forEach(range -> rule.addRanges(survived.getOrDefault(range.getFirst(), range)));
+            }
+        }
+        return plan;
+    }
+
+    /** The rule for a refill that opens with this change, if there is one. It also does if there is no backup. */
+    static Doubt.@Nullable Builder ofRefill(@Nullable Table change, Layout table) {
+        ClusterJob job = change == null ? null : Restorations.running(change.getJobsList());
+        if (job == null
+                || !isOpening(job)
+                || table.featureLevel() < FeatureLevel.DOUBTS
+                || table.jobs().stream().anyMatch(shown -> shown.getId() == job.getId() && isOpening(shown))) {
+            return null;
+        }
+        // The ranges have taken no lock since they were lost.
+        long until = RecoveryPlans.all(table.recovery())
+                .mapToLong(RecoveryPlan::getTimestamp)
+                .max()
+                .orElseThrow();
+        Doubt.Builder rule = Doubt.newBuilder().setUntil(until);
+        Restorations.ranges(job.getRestore())
+                .forEach(range -> rule.addRanges(
+                        Doubts.over(range).setSince(job.getRestore().getBackupTimestamp())));
+        return until == 0 ? null : rule;
+    }
+
+    private static boolean isOpening(ClusterJob job) {
+        return job.getRestore().getPhase() == RestorePlan.Phase.OPENING && !Restorations.isWhole(job.getRestore());
+    }
+
+    /** @param found whether any key is in doubt by the rules that were reviewed. If none is, they go. */
+    static RecoveryPlan.Builder reviewed(RecoveryPlan plan, boolean found, long timestamp) {
+        RecoveryPlan.Builder next = plan.toBuilder().clearDoubts();
+        for (Doubt rule : plan.getDoubtsList()) {
+            if (!Doubts.awaitsReview(rule)) {
+                next.addDoubts(rule);
+            } else if (found) {
+                next.addDoubts(rule.toBuilder().setReviewed(timestamp));
+            }
+        }
+        return next;
+    }
+
+    static RecoveryPlan.Builder settled(RecoveryPlan plan, long through) {
+        RecoveryPlan.Builder next = plan.toBuilder().clearDoubts().setDoubtsSettled(through);
+        plan.getDoubtsList().stream().filter(rule -> rule.getId() > through).forEach(next::addDoubts);
+        return next;
+    }
+}
