@@ -517,7 +517,7 @@ the product was fixed for [a fast clock](bugs/fast-clock-shortens-retention.md),
 | test | change | was the old one wrong? | as strict? |
 |---|---|---|---|
 | `EarlyPromotionTest.soHasOneBeforeIt` | It gives the order and waits 150 s, with a retention time of 10 s. It had waited for the buckets to open. | Yes: that they opened was the bug. | Yes. It now demands the old value of both keys. |
-| `StandbyFaultsTest.soItHasThoughTheSurvivorIsSlowToSettle` | The survivor's reads hang for 120 s. They had hung until a new replica led. | Yes, in the same way. | Yes. It also demands the repair, and its plant is caught. |
+| `StandbyFaultsTest.itHasWholeTransactionsThoughTheSurvivorIsSlowToSettle` | The survivor's reads hang for 120 s. They had hung until a new replica led. | Yes, in the same way. | Yes. It also demands the repair, and its plant is caught. |
 | `StandbyTimeTest` | It lists its snapshots with `addWhole`, and their timestamps are ahead of the time. | Yes: its record had the answer nowhere but in a timestamp. | Yes. |
 
 ## The reading since 77be2769
@@ -532,7 +532,7 @@ A model that had written none of them read each change from 77be2769 to b788b32d
 | The simulator's scans and mirror in stretches | Kept, though the workload changed for a failed seed: real clients read 16 stretches too, and the limit is the same. **A little narrower** from 512 buckets on, where keys that a page has beyond its stretch go unchecked. Seed 11026 has not been seen to pass. |
 | `noLeaseGoesByTheTimeIfTwoStartWithDifferentClocks` | **It asks for less** than the expected failure did: a refusal, and not the right time. Kept, since two clocks can't give that. The manual names the refusal. |
 | The handle of a repeated start, `GenerationFaultsTest` | As strict. "Not committed" may be false there. |
-| `soItHasThoughTheSurvivorIsSlowToSettle`, `StandbyTimeTest`, `OldCopiesTest`, the first tick | As strict, or stricter. |
+| `itHasWholeTransactionsThoughTheSurvivorIsSlowToSettle`, `StandbyTimeTest`, `OldCopiesTest`, the first tick | As strict, or stricter. |
 | `readsThatWaitForALockHoldUpNoOtherBehindLargeAnswers` | As strict. Its new form fails with its fix taken back. |
 | `promotion-outgrows-followers.sh`, deleted | It was right in one run on 33073b6a. Its successors are only simulated. |
 | Ten changed plants | Nine were run, and caught. `standby-keeps-later-deletions` was only read. `read-marked-at-answer` named a test that misses it, and now names one that does not. |

@@ -63,7 +63,35 @@ It asks through another node, and tries its own link meanwhile. Handing its buck
 
 ## A recovery of the standby
 
-A restore starts over when one of its buckets is rebuilt. Inherited as it was, that would have dropped the only copy left after the loss of the source. So a standby with a whole snapshot stops instead, and can still be promoted.
+A restore starts over when one of its buckets is rebuilt. Inherited as it was, that would have dropped the only copy left after the loss of the source. So until 0.7.0 a standby with a whole snapshot stopped instead.
+That left it [torn](bugs/recovered-standby-has-parts-of-transactions.md) beside a source that had the truth.
+
+Now it gives up the round that was under way, and begins another once the recovery has ended. A bucket always asked for the changes since its *own* last snapshot, so one that was set back needs nothing new, but for two things:
+
+- It lacks the snapshots between. It logs that gap with the round's first page, refuses reads in it, and reports it, so a promotion in the middle still knows what it has.
+- The source has dropped the deletions from before the snapshot that the standby acknowledged. So on "too old" it lists all the source's keys, and compares (`Comparison`). It writes only those with later commits, and deletes those that are gone.
+
+| option | verdict |
+|---|---|
+| Empty the range, and copy it as the first time | The source may die meanwhile, and the older snapshot is then all that there is. |
+| Take the whole standby back to the common snapshot, and go on from there | Readers would see snapshots go back, and beyond the retention time there is none. |
+| Acknowledge the feed only as far as the slowest replica | One dead node of the standby would stop the source's erasure. |
+| **Keep the rows, and compare** | Chosen, and the only one built. It reads the range once from the source. |
+
+If the source is gone and no snapshot is common, something must be refused.
+
+| refuse | verdict |
+|---|---|
+| The keys that the sound buckets have changed since the older snapshot | That is a list, and often a short one. But clean-up has removed their deletions, so "delete A, write B" would pass with both absent. And it gives up the newer data. |
+| **Every key of the bucket that is behind** | Chosen. Nothing can say which of them changed, but all that is served is exactly the kept snapshot. It is one rule of the mechanism for doubtful keys. |
+
+## Expiry rules
+
+A promotion and a restore both dropped them, so data outlived its deadline. They now come along, in the one field of the restore job that both are. They are paused, since the source may have dropped a rule after it was last heard,
+and a restore may be for the very keys that a rule took. A recovery of the control group, which stopped the rules for the first reason, pauses them too.
+
+A paused rule is a stopped one that does not end. A new stage was weighed, but a dozen places ask whether a sweep is stopping, to know whether it may delete, and each would have had to learn of it.
+Setting the rule again replaces it, as it always did, so `expire resume` needs no order of its own, and scripts that set their rules after a restore go on working. For their sake `status` warns, but stays healthy.
 
 ## Checks
 

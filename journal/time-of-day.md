@@ -27,11 +27,32 @@ as do a lease's early end, a restore and one fast clock, and they return at an e
 | The control group's clock for everything | Transactions and queues must work without that group. |
 | Of two clocks, have timestamps stay with the one that did not jump | A clock that merely runs slowly never jumps. Keys would expire early, where now they expire late. |
 
+## Keys whose timestamps are ahead
+
+A rule took a key's age from its timestamp, so a jump of an hour delayed expiry by an hour, and one of 100 days by 100 days. While the oracle hears only one other clock, no choice of timestamps avoids the jump:
+a clock that leaps ahead looks just like the first of two slow ones that is set right. This page once concluded that only hindsight tells those apart. But nothing need tell them apart, since **the time that has passed since** is the same in both.
+
+So the oracle counts it (`Ages`), in a second timeline of at most 64 marks that is never cut off. A rule takes a key if it is old by its timestamp, as before, or by that count. The count errs only downwards.
+
+| option | verdict |
+|---|---|
+| Date keys by the timeline of the time of day, as a design study proposed | Tried as the plant `ages-go-by-time-of-day`. When two slow clocks are set right one after the other, keys expire an hour early. |
+| Count by the clock that retention goes by, the earlier of two | Tried as `ages-go-by-earlier-clock`. A clock that is behind and being slewed is the earlier one, and runs fast. Keys expired early. |
+| Subtract the skips that retention keeps | Not built. They end at the safe point, and timestamps that are ahead go at 7/8 of the time, so a rule of 90 days would be 13 days late. |
+| Each rule notes a timestamp at each pass | Not built. It knows nothing of the keys from before it was set, and its notes would be in every change of the table. |
+| **Count while both middle clocks and the node's own go on, and only beside another machine** | Chosen. |
+
+With a rule of 60 s and a clock an hour ahead, the simulator's keys are there at 60 s and gone by 74, where 66 is on time. On three real processes with a rule of 30 s, 0.6.0 still had the key after 90 s, and now it was gone after 39.
+In a simulated year with ten failovers a day and a jump of up to 100 days each month, 64 marks dated no timestamp early, and none over 4 minutes late.
+It costs the oracle's log up to 1.5 KB in each entry, about one a second, and each rule one more request a second. No commit is touched.
+
+I first tested the rule about another machine in a cluster with one replica, and its plant survived: the oracle has three members even there. `AgesTest` has it now.
+
 ## What is left
 
-- While the oracle hears only one other clock, a fast one still moves the timestamps. Keys that are written then expire late, and a feed that is being read shows too small a lag. `TimeOfDayTest` has this as an expected failure.
-  No choice of timestamps avoids it: a clock that jumps an hour ahead looks just like the first of two slow ones that is set right, and then keys would expire an hour early, which is a loss.
-  Only hindsight tells the two apart. A rule would have to date each key by the timeline, and that would have to be kept for the longest rule's time, through recoveries too. That was not built.
+- While the oracle hears only one other clock, a fast one still moves the timestamps, and a feed that is being read then shows too small a lag.
+- Time that no oracle has counted is lost to a key whose timestamp is ahead: while the cluster is down, before feature level 7, before a promotion, and since the last entry that a rebuilt oracle has.
+  Such a key is late by that time, or by its timestamp's lead if that is less. Only a time of day could fill the gap, and it is the thing in doubt.
 - If two nodes start at once with different clocks and hear no third, each believes its own. Snapshots by the times of that period are refused, and [so are leases](bugs/leases-go-by-one-clock.md), but lags go by the leader's clock.
 - While most clocks are wrong, as the only one of a single machine can be, an age counts back from their time.
 - With more than 512 marks in the history that is kept, the older ones are thinned out. Each line knows by how much it may be off, and a time that is in doubt by over a second is refused.

@@ -23,8 +23,12 @@
 | Stop the fence as soon as a bucket is silent | Built first. Its plant was not caught, since a stalled standby's retention time stands still anyway. |
 | Trust that all nodes have kept the snapshot | Built first. One that gets the replica later has not, and would take each missing version for a deletion. |
 
-**What is left.** If the survivor was behind by more than the retention time, or is behind the kept snapshot of a promotion that others have served, no snapshot is whole. That is [half a transaction](../beyond-any-fix.md#half-a-transaction), and `promote` or `recover` says so.
-The observers are those of the later snapshot, and a backfill that ended between the two is not resumed.
+That left two cases in 0.6.0, in which no snapshot is whole: a survivor that was behind by more than the retention time, and one that is behind a promotion that others have served. [Since 0.7.0](../standby.md#a-recovery-of-the-standby):
+
+4. While the source lives, the standby goes on following, and the bucket copies what it lacks. So does one without a survivor.
+5. Otherwise the bucket refuses all its keys from the moment that it opens, until each is written or the operator keeps them. So does one that can no longer take back a later snapshot.
+
+**What is left.** The observers are those of the later snapshot, and a backfill that ended between the two is not resumed.
 
 **What failed.** For the first, clean-up was made to wait for the replica that is furthest behind: each node reported its oldest whole snapshot, and the fence stayed below all of them. Two forms were built, simulated with a retention time of 2 s, and dropped.
 
@@ -36,11 +40,11 @@ The observers are those of the later snapshot, and a backfill that ended between
 With the first form, one dead node fills the others' disks, which stops the copying, and no deleted value is erased. The second misses the usual way to be so far behind, and a follower with a full disk would hold up the clean-up that it needs.
 Any limit on the wait is only a longer retention time, which can be set already.
 
-The second has no fix. A promotion must work with one replica of three down. It then serves a snapshot that only two disks have. If both are lost, the values are nowhere, and going back would undo what readers have seen and writers have built on.
+No fix makes the second whole. A promotion must work with one replica of three down. It then serves a snapshot that only two disks have. If both are lost, the values are nowhere, and going back would undo what readers have seen and writers have built on.
 
 **Test.** In `StandbyFaultsTest`, `itTakesBackItsPartOfALaterSnapshotThoughCleanUpHasPassedThat` and the two after it, with three plants.
-`itHasWholeTransactionsThoughItsSurvivorLaggedBeyondTheRetentionTime` and the one after it show the two ways to parts of transactions that are left, and are expected to fail.
-`soItHasThoughTheSurvivorIsSlowToSettle` has the plant `unsettled-survivor-is-repaired`.
+`RecoveredStandbyTest` has the fourth and fifth, with four plants. A quarter of the seeds with two sites recover the standby under load.
+`itHasWholeTransactionsThoughTheSurvivorIsSlowToSettle` has the plant `unsettled-survivor-is-repaired`.
 
-**Cost.** Such a promotion drops the commits between the two snapshots from the sound buckets too, and the source's feed may no longer list them. A recovered standby cleans up nothing until it is promoted or abandoned. One field in the log and the checkpoint.
+**Cost.** Such a promotion drops the commits between the two snapshots from the sound buckets too, and the source's feed may no longer list them. A recovered standby cleans up nothing until it has caught up, or is promoted or abandoned. One field in the log and the checkpoint.
 A survivor that missed the promotion stays the only replica for as long as it takes to settle, and needs room on its own disk for that.

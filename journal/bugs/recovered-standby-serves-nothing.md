@@ -6,7 +6,7 @@
 
 **Cause.** A recovery raises each rebuilt bucket's horizon, since older snapshots may lack lost commits. That put it above the only snapshot that readers get.
 
-**Fix.** The horizon does not count while a bucket is closed with a whole copy: its own log says what it has. It is still recorded, and counts once the bucket opens, since the lost replicas may have been promoted and written to. A survivor that is some rounds behind refuses the later snapshots, and names its own. It copies no further round, with which it would seem to have those between.
+**Fix.** The horizon does not count while a bucket is closed with a whole copy: its own log says what it has. It is still recorded, and counts once the bucket opens, since the lost replicas may have been promoted and written to. A survivor that is some rounds behind refuses the later snapshots, and names its own. It must not seem to have those between when it [copies a further round](../standby.md#a-recovery-of-the-standby).
 
 Its promotion had [a bug of its own](recovered-standby-has-parts-of-transactions.md).
 

@@ -8,7 +8,7 @@
 
 **Fix.** A leader says which of its closed buckets no restore is filling. `recover` and `status` name those, and advise starting the standby again if its source is alive. `recover` exits with 1.
 
-**Test.** `StandbyTest.itsRecoveryNamesTheRangesWithoutASurvivor`.
+**Test.** `StandbyTest.itsRecoveryNamesTheRangesWithoutASurvivorAndCopiesThemAgain`.
 
 **Cost.** None.
 

@@ -78,6 +78,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "the standby is behind its source: see lhstore standby status"}
+      - alert: LhstoreExpiryPaused
+        expr: quantile by (job) (0.5, lhstore_expiry_rules_paused) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "expiry rules are paused, so keys stay beyond their time: see lhstore expire list"}
       - alert: LhstoreBackupBehind
         expr: quantile by (job) (0.5, lhstore_backup_lag_seconds - 2 * lhstore_backup_interval_seconds) > 600
         labels: {severity: warning}

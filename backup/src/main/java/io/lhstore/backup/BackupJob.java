@@ -5,6 +5,7 @@ import io.lhstore.backup.archive.Durable;
 import io.lhstore.backup.format.Backfill;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.ExpiryRule;
 import io.lhstore.backup.format.Parent;
 import io.lhstore.backup.format.PartFile;
 import io.lhstore.backup.format.Plan;
@@ -19,6 +20,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.Restorations;
@@ -296,6 +298,7 @@ final class BackupJob {
                 millis,
                 gaps.list().stream().map(Gap::encoded).toList(),
                 layout.parameters().getRevokedList(),
+                ExpiryRules.in(layout.jobs()).stream().map(ExpiryRule::of).toList(),
                 written);
         finish(holds, own.seal(archive));
     }

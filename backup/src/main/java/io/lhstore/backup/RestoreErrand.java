@@ -116,6 +116,7 @@ final class RestoreErrand {
             plan.clearRanges();
         }
         if (Restorations.isWhole(plan)) {
+            contents.rules().forEach(rule -> plan.addRules(rule.task()));
             contents.observers().forEach(observer -> plan.addObservers(observer.definition()));
         }
         return plan.build();

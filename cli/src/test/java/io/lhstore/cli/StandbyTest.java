@@ -10,6 +10,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.standby.SourceClient;
 import io.lhstore.client.standby.Standby;
@@ -22,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -106,7 +108,7 @@ class StandbyTest {
     }
 
     @Test
-    void itsRecoveryNamesTheRangesWithoutASurvivor() throws IOException {
+    void itsRecoveryNamesTheRangesWithoutASurvivorAndCopiesThemAgain() throws IOException {
         LocalCluster.Options options =
                 LocalCluster.Options.forTests().replicas(1).buckets(3);
         try (LocalCluster east = LocalCluster.at(folder.resolve("east")).up(options.nodes(1));
@@ -117,7 +119,12 @@ class StandbyTest {
                 await().atMost(Duration.ofMinutes(2))
                         .until(() -> cli.run("standby", "status").out().startsWith("following"));
             };
+            List<String> rows = IntStream.range(0, 30).mapToObj(i -> "row" + i).toList();
+            try (Store source = east.builder().connect()) {
+                rows.forEach(row -> put(source, row));
+            }
             follow.run();
+            east.kill(1);
             west.kill(3);
             Files.move(west.data(3), folder.resolve("lost"));
             west.start(3);
@@ -125,9 +132,19 @@ class StandbyTest {
             for (Cli.Result result :
                     List.of(cli.run("recover", "--lost", "3", "--accept-loss"), cli.run("recover", "--open-empty"))) {
                 assertThat(result.code()).as(result.err()).isEqualTo(1);
-                assertThat(result.out()).contains("had no survivor", "standby abandon");
+                assertThat(result.out()).contains("had no survivor", "copies them again");
             }
             assertThat(cli.run("status").out()).contains("lost the data").doesNotContain("Promote it as it is");
+
+            east.start(1);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> !cli.run("standby", "status").out().contains("recovered"));
+            try (Store standby = west.builder().connect()) {
+                await().atMost(Duration.ofMinutes(1))
+                        .ignoreExceptionsInstanceOf(StoreException.class)
+                        .untilAsserted(() -> assertThat(rows(standby)).containsExactlyInAnyOrderElementsOf(rows));
+            }
+            assertThat(cli.run("status").out()).doesNotContain("lost the data");
 
             cli.run("standby", "abandon").ok();
             follow.run();

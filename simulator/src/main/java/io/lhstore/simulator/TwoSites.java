@@ -17,7 +17,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
-/** One seed's run with a standby: both clusters have faults and change their shape, and then the source is lost. */
+/** One seed's run with a standby: both clusters have faults and change their shape, and then the source is lost. The standby may be recovered before. */
 final class TwoSites {
     /** The seeds from here on are such runs. */
     static final long FIRST_SEED = 1_000_000_000_000L;
@@ -65,8 +65,13 @@ final class TwoSites {
         }
         keepCutting(sites);
         world.run(dice.nextLong(load.duration(), 2 * load.duration()));
+        boolean recovers = dice.chance(0.25);
+        if (recovers) {
+            world.after(dice.nextLong(load.duration()), standby.nemesis::heal);
+            new Disaster(standby.cluster).play();
+        }
         standby.heal();
-        if (dice.chance(0.3) || StandbyPlans.whole(sites.job()) == 0) {
+        if (recovers || dice.chance(0.3) || StandbyPlans.whole(sites.job()) == 0) {
             healed = true;
             source.heal();
             sites.awaitCaughtUp();

@@ -114,18 +114,6 @@ class ExpiryClocksTest extends SweepScript {
         assertThat(leader(Groups.ORACLE)).isEqualTo(oracle);
     }
 
-    @Test
-    void norDoesItIfTheOracleHearsNoOtherClock() {
-        replicas = 1;
-        start(3, 1);
-        jumpAhead();
-        leader(Groups.ORACLE).clock().setRate(150);
-        setRule();
-        storeKeys();
-
-        assertKeysLast();
-    }
-
     private Host loseOneOfThree() {
         Host down = followers(Groups.ORACLE).getFirst();
         down.crash();
@@ -147,13 +135,9 @@ class ExpiryClocksTest extends SweepScript {
         store("young", keys);
     }
 
-    private void assertKeysLast() {
+    private void assertKeysExpireOnTime(int lateSeconds) {
         world.run(storedAt + AFTER_SECONDS * World.SECOND - 100 * World.MILLI - world.now());
         assertThat(values(keys)).as("before their time").containsOnly("young");
-    }
-
-    private void assertKeysExpireOnTime(int lateSeconds) {
-        assertKeysLast();
         seconds(lateSeconds);
         assertThat(values(keys)).as("after their time").containsOnly(ABSENT);
     }

@@ -11,6 +11,7 @@ import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
@@ -63,7 +64,12 @@ class ForgottenOrdersFaultsTest extends Script {
         seconds(40);
 
         assertThat(values()).containsOnly("kept");
-        assertThat(end(job).getFailure()).contains("control group was recovered");
+        if (action == Action.EXPIRE) {
+            assertThat(ExpiryRules.pausedIn(cluster.layout.jobs()))
+                    .containsExactly(job.getSweep().getTask());
+        } else {
+            assertThat(end(job).getFailure()).contains("control group was recovered");
+        }
         assertThat(done.stoppedSweeps()).singleElement().asString().contains("--row-prefix \"site\"");
     }
 

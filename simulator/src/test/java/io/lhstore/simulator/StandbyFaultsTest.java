@@ -13,7 +13,6 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
@@ -390,7 +389,7 @@ class StandbyFaultsTest extends Script {
         copyOnlyTheLowerHalfOf("new");
         sites.cut = _ -> true;
         loseTwoReplicasOf(standby, 0);
-        eventually("it stops", () -> status().trouble().contains("it was recovered"));
+        eventually("it says so", () -> status().trouble().contains("it was recovered"));
         sites.promote();
     }
 
@@ -510,50 +509,14 @@ class StandbyFaultsTest extends Script {
 
     @Test
     void aRecoveredOneIsPromotedWithTheLastSnapshotThatAllBucketsHave() {
-        setBackTheLowerHalf(20_000, 1);
+        setBackTheLowerHalf();
 
         assertThat(valuesAtStandby()).containsOnly("old");
         assertThat(status().trouble()).contains("gone back");
     }
 
     @Test
-    void itSaysSoIfCleanUpHasLeftNone() {
-        setBackTheLowerHalf(2000, 20);
-
-        assertThat(status().trouble()).contains("in part");
-        assertThat(valuesAtStandby()).containsExactly("old", "new");
-    }
-
-    @KnownIssue("the keys of one transaction")
-    void itHasWholeTransactionsThoughItsSurvivorLaggedBeyondTheRetentionTime() {
-        setBackTheLowerHalf(2000, 20);
-
-        assertBothKeysAgree();
-    }
-
-    @KnownIssue("the keys of one transaction")
-    void soItHasThoughItsSurvivorIsBehindAPromotionThatHasServed() {
-        follow();
-        seconds(1);
-        Host survivor = standby.host(standby.layout.replicas(0).get(2));
-        survivor.kill();
-        Hold<RaftMessage> news =
-                new Hold<>(standby.wires, RaftMessage.class, sent -> sent.getGroup() == 0).to(survivor.port());
-        Hold<PeerMessage> copies =
-                new Hold<>(standby.wires, PeerMessage.class, PeerMessage::hasSnapshotPart).to(survivor.port());
-        survivor.start();
-        await(write(someone, "new", LOW, HIGH));
-        sites.awaitCaughtUp();
-        sites.promote();
-        news.stopCatching();
-        copies.stopCatching();
-        loseTwoReplicasOf(standby, 0);
-
-        assertBothKeysAgree();
-    }
-
-    @Test
-    void soItHasThoughTheSurvivorIsSlowToSettle() {
+    void itHasWholeTransactionsThoughTheSurvivorIsSlowToSettle() {
         follow();
         long later = copyOnlyTheLowerHalfOf("new");
         Host survivor = standby.host(standby.layout.replicas(0).get(2));
@@ -578,17 +541,12 @@ class StandbyFaultsTest extends Script {
         return news;
     }
 
-    private void assertBothKeysAgree() {
-        List<String> values = valuesAtStandby();
-        assertThat(values).as("the keys of one transaction").containsOnly(values.getFirst());
-    }
-
-    /** Promotes a standby that lost a majority long before, and whose survivor had lagged so long in one bucket. */
-    private void setBackTheLowerHalf(int keptMillis, int lagSeconds) {
+    /** Promotes a standby that lost a majority long before, and whose survivor had lagged in one bucket. */
+    private void setBackTheLowerHalf() {
         standby.admin(
                 standby.hosts().getFirst(),
                 AdminRequest.newBuilder()
-                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(keptMillis)));
+                        .setConfigure(AdminRequest.Configure.newBuilder().setRetentionMillis(20_000)));
         IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.CONTROL));
         eventually(
                 "clean-up will outlive the loss",
@@ -608,7 +566,8 @@ class StandbyFaultsTest extends Script {
                 new Hold<>(standby.wires, PeerMessage.class, PeerMessage::hasSnapshotPart).to(survivor.port());
         await(write(someone, "new", LOW, HIGH));
         sites.awaitCaughtUp();
-        seconds(lagSeconds);
+        seconds(1);
+        sites.cut = _ -> true;
         lost.forEach(Host::destroy);
         news.stopCatching();
         copies.stopCatching();
@@ -667,6 +626,7 @@ class StandbyFaultsTest extends Script {
         follow();
         seconds(2);
         recoverStandby();
+        sites.cut = _ -> false;
         sites.order(JobOrder.newBuilder().setRound(sites.job().getRound()).setAbandon(true));
 
         eventually("its feed is dropped", () -> cluster.layout.feeds().isEmpty());
@@ -957,9 +917,11 @@ class StandbyFaultsTest extends Script {
                                 .setMillis(600_000))));
     }
 
+    /** Without its source, from which it would catch up. */
     private void recoverStandby() {
+        sites.cut = _ -> true;
         loseTwoReplicasOf(standby, 0);
-        eventually("it stops", () -> status().trouble().contains("it was recovered"));
+        eventually("it says so", () -> status().trouble().contains("it was recovered"));
         seconds(1);
         reader = new Client(standby, new History(), "later", Options.DEFAULT);
     }

@@ -47,6 +47,7 @@ import org.jspecify.annotations.Nullable;
  * @param keys in its own files, deletions among them
  * @param gaps what it left out; it is whole only if there is none
  * @param revoked the serial numbers of the certificates that the cluster refused when the backup ended
+ * @param rules the cluster's expiry rules when the backup ended; none before release 0.7.0
  * @param parts in the order of their names; from format 2 on, their ranges follow one another and cover all positions
  */
 public record Contents(
@@ -61,6 +62,7 @@ public record Contents(
         List<KeyGap> gaps,
         List<Observer> observers,
         List<String> revoked,
+        List<ExpiryRule> rules,
         List<Part> parts) {
     /** Its column prefix is in hexadecimal, and null if only triggers notify it. */
     public record Observer(
@@ -103,10 +105,11 @@ public record Contents(
     private static final HexFormat HEX = HexFormat.of();
 
     public static Contents of(Plan plan, long millis, List<KeyGap> gaps, List<Part> parts) {
-        return of(plan, millis, gaps, List.of(), parts);
+        return of(plan, millis, gaps, List.of(), List.of(), parts);
     }
 
-    public static Contents of(Plan plan, long millis, List<KeyGap> gaps, List<String> revoked, List<Part> parts) {
+    public static Contents of(
+            Plan plan, long millis, List<KeyGap> gaps, List<String> revoked, List<ExpiryRule> rules, List<Part> parts) {
         return new Contents(
                 FORMAT,
                 plan.cluster(),
@@ -119,6 +122,7 @@ public record Contents(
                 gaps,
                 plan.observers(),
                 revoked,
+                rules,
                 parts.stream().sorted(Comparator.comparing(Part::file)).toList());
     }
 
@@ -137,6 +141,7 @@ public record Contents(
                 List.of(),
                 List.of(),
                 newest.revoked,
+                List.of(),
                 parts);
     }
 
@@ -234,6 +239,7 @@ public record Contents(
                     gaps,
                     list(manifest.path("observers"), Observer.class),
                     list(manifest.path("revoked"), String.class),
+                    list(manifest.path("expiryRules"), ExpiryRule.class),
                     parts);
         } catch (JsonProcessingException e) {
             throw new DamagedBackupException(archive, MANIFEST, "is not a manifest");
@@ -355,6 +361,9 @@ public record Contents(
         manifest.putPOJO("observers", observers);
         if (!revoked.isEmpty()) {
             manifest.putPOJO("revoked", revoked);
+        }
+        if (!rules.isEmpty()) {
+            manifest.putPOJO("expiryRules", rules);
         }
         ArrayNode leftOut = manifest.putArray("leftOut");
         gaps.forEach(gap -> leftOut.addObject()

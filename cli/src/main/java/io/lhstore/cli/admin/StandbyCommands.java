@@ -94,6 +94,7 @@ public final class StandbyCommands {
             status.sweeps()
                     .forEach(
                             sweep -> System.out.println("not copied, so run it again if it is still wanted: " + sweep));
+            ExpireCommands.paused(admin).forEach(System.out::println);
             return Exit.DONE;
         }
     }

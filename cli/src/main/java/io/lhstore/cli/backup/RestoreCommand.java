@@ -1,6 +1,7 @@
 package io.lhstore.cli.backup;
 
 import io.lhstore.bench.ClusterOptions;
+import io.lhstore.cli.admin.ExpireCommands;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Moment;
 import io.lhstore.cli.text.BadInputException;
@@ -103,6 +104,7 @@ public final class RestoreCommand extends CopyCommand {
                 ? chosen.restore(url)
                 : time == null ? chosen.restore(url, to.limit()) : chosen.restore(url, time);
         earlier = end.repeated();
+        ExpireCommands.paused(store.admin()).forEach(System.err::println);
         return end;
     }
 

@@ -173,7 +173,11 @@ final class Diagnosis {
                 backup.orElse(null),
                 problems,
                 holdups(),
-                Stream.concat(warnings().stream(), feeds.stream().flatMap(feed -> feed.warning().stream()))
+                Stream.of(
+                                warnings().stream(),
+                                feeds.stream().flatMap(feed -> feed.warning().stream()),
+                                RestoreReport.pausedRules(layout))
+                        .flatMap(Function.identity())
                         .toList(),
                 layout.parameters().getMaintenanceMillis(),
                 Configuration.of(layout.parameters()).settings(),

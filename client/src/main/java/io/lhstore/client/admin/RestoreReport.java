@@ -3,6 +3,8 @@ package io.lhstore.client.admin;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.ExpiryRules;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobProgress;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What {@code status} says of an unfinished restore, and of ranges that await their data. */
 final class RestoreReport {
@@ -44,12 +47,20 @@ final class RestoreReport {
         return problems;
     }
 
+    static Stream<String> pausedRules(Layout table) {
+        return ExpiryRules.pausedIn(table.jobs()).stream()
+                .map(rule -> "the expiry rule " + rule.getName() + " is paused, so its keys stay beyond their time."
+                        + " Run `lhstore expire resume` or `lhstore expire drop` for it.");
+    }
+
     static String standbyAdvice(ClusterJob job) {
         String open = "run `lhstore recover --open-empty`, and import the lost keys";
         return job.getRestore().getStandby().getPromoting()
                 ? "Wait for the promotion to end, " + open
-                : "If this standby's source is alive, run `lhstore standby abandon` and start it again. If not, promote it, "
-                        + open;
+                : (job.getRestore().getStandby().getStopped().isEmpty()
+                                ? "This standby copies them again if its source is alive: see `lhstore standby status`."
+                                : "If this standby's source is alive, run `lhstore standby abandon` and start it again.")
+                        + " If not, promote it, " + open;
     }
 
     private static String describe(ClusterJob job) {

@@ -46,7 +46,9 @@ public record Sweep(
         STOPPING,
         DONE,
         STOPPED,
-        FAILED
+        FAILED,
+        /** An expiry rule that deletes nothing until it is {@linkplain Sweeps#resumeExpiryRule resumed}. */
+        PAUSED
     }
 
     /** What a sweep is to do. It needs one of the two prefixes, and an empty one is refused. */
@@ -173,7 +175,7 @@ public record Sweep(
                 switch (plan.getStage()) {
                     case STARTING, SWEEPING -> State.RUNNING;
                     case RESTING -> State.WAITING;
-                    case STOPPING, UNRECOGNIZED -> State.STOPPING;
+                    case STOPPING, UNRECOGNIZED -> plan.getPaused() ? State.PAUSED : State.STOPPING;
                 };
         };
         return new Sweep(

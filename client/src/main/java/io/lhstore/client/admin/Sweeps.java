@@ -8,6 +8,7 @@ import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
@@ -191,7 +192,8 @@ public final class Sweeps {
 
     private Sweep stop(ClusterJob job) {
         return Sweep.of(jobs.await(job, running -> {
-            if (running.getSweep().getStage() != SweepPlan.Stage.STOPPING) {
+            if (running.getSweep().getStage() != SweepPlan.Stage.STOPPING
+                    || running.getSweep().getPaused()) {
                 jobs.order(running, JobOrder.newBuilder().setAbandon(true));
             }
         }));
@@ -202,6 +204,7 @@ public final class Sweeps {
         return all().stream().map(Sweep::of).toList();
     }
 
+    /** With those that are {@linkplain Sweep.State#PAUSED paused}, after a restore, a promotion or a recovery. */
     public List<Rule> expiryRules() {
         // Of two with one name, the later has replaced the earlier.
         Map<String, ClusterJob> byName = new LinkedHashMap<>();
@@ -218,6 +221,15 @@ public final class Sweeps {
                             Sweep.of(job));
                 })
                 .toList();
+    }
+
+    /** Puts a paused rule in force, as setting it again does. Returns false if there is no rule of that name. */
+    public boolean resumeExpiryRule(String name) {
+        Optional<SweepTask> rule = ExpiryRules.in(all()).stream()
+                .filter(task -> task.getName().equals(name))
+                .findAny();
+        rule.ifPresent(task -> start(new Sweep.Task(task.toBuilder())));
+        return rule.isPresent();
     }
 
     /** Returns when the rule can delete nothing more, or false at once if there is none of that name. */

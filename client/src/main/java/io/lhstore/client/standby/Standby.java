@@ -148,8 +148,11 @@ public final class Standby {
                 throw new RefusedException(
                         "the cursor " + after + " is not of the source that this standby has copied");
             } else if (StandbyPlans.isRecovered(cluster.confirmedLayout())) {
-                throw new RefusedException(
-                        "this standby was recovered, and may lack commits from before that cursor, so nothing was changed");
+                String setback =
+                        "this standby was recovered, and may lack commits from before that cursor, so nothing was changed";
+                throw status.state().equals("following")
+                        ? new UnavailableException(setback)
+                        : new RefusedException(setback);
             } else if (status.timestamp() >= after.timestamp()) {
                 // A recovery of that bucket could take the promotion back to before the cursor.
                 if (!job.getRestore().getStandby().getPromoting() && leaderless.getAsInt() > 0) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param takenMillis the Unix time of that snapshot
  * @param lagMillis the age of that snapshot, or of the first copy while that is under way
  * @param trouble why it has stopped or is held up, or empty
- * @param sweeps those that were running at the source at that snapshot, expiry rules included. They are not copied
+ * @param sweeps those that were running at the source at that snapshot, and are not copied. Its expiry rules are, paused
  * @param backfills the observers whose backfills were unfinished at that snapshot. A promoted cluster finishes those
  * @param cursor that snapshot as the source's {@link Cursor}, from which it lists the changes that the standby lacks
  */
@@ -70,7 +70,9 @@ public record StandbyStatus(
 
     /** What keeps a standby from being healthy. */
     public Optional<String> problem() {
-        if (state.equals("following") && lagMillis < HEALTHY_LAG_MILLIS) {
+        if (state.equals("following")
+                && lagMillis < HEALTHY_LAG_MILLIS
+                && !trouble.startsWith(StandbyPlans.RECOVERED)) {
             return Optional.empty();
         }
         String advice = (timestamp == 0 ? " Run" : " Promote it as it is, or run")

@@ -15,12 +15,12 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.core.txn.BucketServices;
 import io.lhstore.protocol.table.ContinuousPlans;
+import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
-import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.raft.Leader;
 import io.lhstore.raft.Raft;
 import java.util.Comparator;
@@ -114,6 +114,8 @@ final class Inspection {
         if (standby != null) {
             info.getConditionBuilder().setStandbyLagMillis(StandbyPlans.lagMillis(standby, context.clock.timeOfDay()));
         }
+        info.getConditionBuilder()
+                .setPausedRules(ExpiryRules.pausedIn(context.layout.jobs()).size());
         ClusterJob backup = ContinuousPlans.running(context.layout.jobs());
         if (backup != null) {
             info.getConditionBuilder().setBackup(ContinuousPlans.lag(backup, context.clock.timeOfDay()));
@@ -167,7 +169,7 @@ final class Inspection {
                     info.addClosedBuilder()
                             .setFirst(bucket.range().first())
                             .setLast(bucket.range().last());
-                    if (bucket.availability().step().getKind() != RestoreStep.Kind.CLOSED) {
+                    if (!bucket.availability().hasWholeCopy()) {
                         info.addLostRanges(info.getClosed(info.getClosedCount() - 1));
                     }
                 }

@@ -1,5 +1,6 @@
 package io.lhstore.core.replica;
 
+import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.NamedHold;
@@ -45,7 +46,9 @@ final class ForgottenOrders {
                 job.setFailure("the control group was recovered, and may have forgotten an order to stop it."
                                 + " Run its command again if it is still wanted")
                         .getSweepBuilder()
-                        .setStage(Stage.STOPPING);
+                        .setStage(Stage.STOPPING)
+                        .setPaused(SweepPlans.isRule(job.getSweep().getTask())
+                                && table.getFeatureLevel() >= ExpiryRules.PAUSE_LEVEL);
                 table.getRecoveryBuilder().addStopped(job.getSweep().getTask());
             }
         }

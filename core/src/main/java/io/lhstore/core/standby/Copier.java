@@ -23,6 +23,7 @@ import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestoreStep;
 import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +72,9 @@ public final class Copier {
     }
 
     private boolean has(StandbyPlan plan, long timestamp) {
-        return written != 0 && (timestamp == written || (timestamp < written && StandbySnapshots.has(plan, timestamp)));
+        return written != 0
+                && (timestamp == written || (timestamp < written && StandbySnapshots.has(plan, timestamp)))
+                && !StandbySnapshots.hasSkipped(progress(), timestamp);
     }
 
     /** Changes lie between two snapshots. */
@@ -102,21 +105,27 @@ public final class Copier {
             context.count(Counter.TOO_OLD);
             call.reply(Response.Code.TOO_OLD, StandbySnapshots.lack(plan, timestamp));
             return true;
-        } else if (timestamp > copied() && isSetBack(plan) && !plan.getStopped().isEmpty() && !plan.getPromoting()) {
+        } else if (((timestamp > copied() && isSetBack(plan)) || StandbySnapshots.hasSkipped(progress(), timestamp))
+                && !plan.getPromoting()) {
+            long last = StandbySnapshots.lastIn(progress(), timestamp);
             call.reply(
                     Response.Code.INVALID,
                     Groups.name(bucket.number()) + " lacks that snapshot, since a recovery has left it with "
-                            + (copied() == 0 ? "none" : "the one at " + copied()));
+                            + (last == 0 ? "none" : "the one at " + last) + ": see `lhstore standby status`");
             return true;
         }
         return false;
     }
 
-    private long copied() {
-        return bucket.availability().step().getCopy().getWhole();
+    private CopyProgress progress() {
+        return bucket.availability().step().getCopy();
     }
 
-    /** It must then copy no later snapshot, with which it would seem to have those between too. */
+    private long copied() {
+        return progress().getWhole();
+    }
+
+    /** It then copies only a snapshot that was begun after a recovery, and logs that it lacks those between. */
     private boolean isSetBack(StandbyPlan plan) {
         return bucket.doubt() != 0 && copied() < plan.getWhole().getTimestamp();
     }
@@ -146,12 +155,14 @@ public final class Copier {
         if (plan == null || busy || context.now() < restUntil) {
             return;
         }
-        CopyProgress at = bucket.availability().step().getCopy();
+        CopyProgress at = progress();
         long next = plan.getNext().getTimestamp();
         if (written != at.getWhole()) {
             busy = true;
             afterWritten(tenure, this::noteWritten);
-        } else if (at.getStageValue() > Stage.COPIED_VALUE || next == 0 || isSetBack(plan)) {
+        } else if (at.getStageValue() > Stage.COPIED_VALUE
+                || next == 0
+                || (isSetBack(plan) && plan.getNext().getRecovery() == 0)) {
             return;
         } else if (!admission.admitsLoad()) {
             if (admission.lacksRoomForLoad()) {
@@ -160,15 +171,16 @@ public final class Copier {
         } else if (context.now() < refusedUntil && !admission.canPromise(refusedBytes, true)) {
             slots.noteTrouble(FULL, context.now());
         } else if (next > at.getNext()) {
-            fetch(
-                    plan,
-                    at.toBuilder()
-                            .clearStage()
-                            .clearResume()
-                            .clearExpired()
-                            .setNext(next)
-                            .setOwed(TakeBack.owed(at, plan.getWhole().getTimestamp()))
-                            .build());
+            CopyProgress.Builder begun = at.toBuilder()
+                    .clearStage()
+                    .clearResume()
+                    .clearExpired()
+                    .setNext(next)
+                    .setOwed(TakeBack.owed(at, plan.getWhole().getTimestamp()));
+            if (isSetBack(plan)) {
+                begun.setLacksAfter(at.getWhole()).setLacksBefore(next);
+            }
+            fetch(plan, begun.build());
         } else if (next == at.getNext() && at.getStage() != Stage.COPIED) {
             fetch(plan, at);
         }
@@ -184,13 +196,14 @@ public final class Copier {
                         tenure,
                         plan,
                         pass,
+                        bucket.doubt() != 0,
                         page -> reckon(pass, page.build(), plan.getWhole().getTimestamp()),
                         this::rest)::fetch);
     }
 
     private void reckon(Pass pass, CopyPage page, long whole) {
         if (whole == 0 || page.getWritesCount() == 0) {
-            log(tenure, page, this::noteWritten);
+            log(tenure, List.of(), page, this::noteWritten);
             return;
         }
         context.rows.read(
@@ -213,7 +226,7 @@ public final class Copier {
             admission.promise(needed);
             CopyPage.Builder owing = page.toBuilder();
             owing.getProgressBuilder().setOwed(page.getProgress().getOwed() + bytes);
-            log(tenure, owing.build(), this::noteWritten);
+            log(tenure, List.of(), owing.build(), this::noteWritten);
         } else if (isIndivisible) {
             refusedBytes = needed;
             refusedUntil = context.now() + REFUSAL_MILLIS;
@@ -225,9 +238,10 @@ public final class Copier {
         }
     }
 
-    /** Runs the action once the rows have the page. */
-    static void log(Tenure tenure, CopyPage page, Runnable then) {
+    /** Logs the page in one entry with those commands, and runs the action once the rows have it. */
+    static void log(Tenure tenure, List<BucketCommand> first, CopyPage page, Runnable then) {
         Commands entry = Commands.newBuilder()
+                .addAllCommands(first.stream().map(BucketCommand::encode).toList())
                 .addCommands(new BucketCommand.Copy(page).encode())
                 .build();
         tenure.propose(entry.toByteString(), () -> afterWritten(tenure, then));

@@ -3,6 +3,7 @@ package io.lhstore.core.standby;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.admission.BucketAdmission;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.io.LostSpans;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Settler {
     private static final int CALLS_PER_PAGE = 256;
+    private static final String TAKING_BACK = "the promotion is still taking back a part of a later snapshot";
     private static final String FULL = "a disk is full: free space or add nodes";
 
     /** A call that waits for one key or, with a prefix, for all from there on that have it. */
@@ -90,13 +92,14 @@ public final class Settler {
         Request request = call.request();
         if (call.equals(passing) || !mustWait(request)) {
             return false;
-        } else if (isForOneKey(request) || request.getScan().getPrefix().size() > Keys.POSITION_BYTES) {
+        } else if (!staysStale()
+                && (isForOneKey(request) || request.getScan().getPrefix().size() > Keys.POSITION_BYTES)) {
             wishes.add(new Wish(call, again));
             proceed();
         } else {
             // An importer leaves a refused page to a transaction, which need not wait.
             Response.Code code = request.hasPutPage() ? Response.Code.CONFLICT : Response.Code.RETRY;
-            call.reply(code, "the promotion is still taking back a part of a later snapshot");
+            call.reply(code, TAKING_BACK);
         }
         return true;
     }
@@ -155,6 +158,11 @@ public final class Settler {
         return at.getKept() <= context.cleanUpLimit();
     }
 
+    /** It has keys of a later snapshot, and can't take them back. Nothing is served until their refusal is logged. */
+    private boolean staysStale() {
+        return lacksKeptSnapshot() && at.getStage() == Stage.TAKING_BACK && at.getNext() > at.getKept();
+    }
+
     private Pass pass() {
         return Pass.ofPromotion(at, bucket.range());
     }
@@ -177,6 +185,7 @@ public final class Settler {
 
     private void settle(PromotionPage.Found keys, Pass pass) {
         boolean givesUp = lacksKeptSnapshot();
+        List<BucketCommand> refusal = staysStale() ? StaleKeys.refusal(bucket, context.layout) : List.of();
         LostSpans lost = lost();
         context.rows.read(
                 null,
@@ -186,7 +195,7 @@ public final class Settler {
                 CopyPage::getSerializedSize,
                 tenure.whileLasting((CopyPage page) -> {
                     if (fits(page)) {
-                        Copier.log(tenure, page, this::endTurn);
+                        Copier.log(tenure, refusal, page, this::endTurn);
                     } else {
                         rest(FULL);
                     }
@@ -219,6 +228,9 @@ public final class Settler {
         List<Wish> batch = new ArrayList<>();
         while (!wishes.isEmpty() && batch.size() < CALLS_PER_PAGE) {
             Wish wish = wishes.remove();
+            if (staysStale()) {
+                wish.call.reply(Response.Code.RETRY, TAKING_BACK);
+            }
             boolean isDue = !isIdle() && !lacksKeptSnapshot() && mustWait(wish.call.request());
             wish.from = isDue ? wish.from : null;
             batch.add(wish);
@@ -238,7 +250,7 @@ public final class Settler {
                     } else if (!fits(page)) {
                         refuse(batch, FULL);
                     } else {
-                        Copier.log(tenure, page, () -> release(batch));
+                        Copier.log(tenure, List.of(), page, () -> release(batch));
                     }
                 }),
                 tenure.whileLasting(_ -> refuse(batch, Copier.DAMAGED)));

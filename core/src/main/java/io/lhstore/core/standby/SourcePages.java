@@ -1,7 +1,12 @@
 package io.lhstore.core.standby;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.LostSpans;
+import io.lhstore.core.io.Rows;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
+import io.lhstore.core.runtime.Context;
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
@@ -13,10 +18,20 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.StandbyPlan;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Fetches one page of a snapshot from the source. */
+/**
+ * Fetches one page of a snapshot from the source.
+ *
+ * @param wasRebuilt the bucket may be further behind than the source's feed allows for
+ */
 record SourcePages(
-        Tenure tenure, StandbyPlan plan, Pass pass, Consumer<CopyPage.Builder> done, Consumer<String> failed) {
+        Tenure tenure,
+        StandbyPlan plan,
+        Pass pass,
+        boolean wasRebuilt,
+        Consumer<CopyPage.Builder> done,
+        Consumer<String> failed) {
     void fetch() {
         ByteString from = pass.from();
         if (from == null) {
@@ -41,17 +56,44 @@ record SourcePages(
 
     /** They include all that the bucket has of a snapshot that was given up. */
     private void fetchKeys(ByteString from) {
-        Request.Scan.Builder changes =
-                Request.Scan.newBuilder().setSince(pass.at().getWhole());
+        long since = pass.at().getWhole();
+        if (!wasRebuilt) {
+            ask(changes(from, since), this::changed);
+        } else if (since == 0) {
+            compare(from);
+        } else {
+            ask(changes(from, since), this::changed, () -> compare(from));
+        }
+    }
+
+    private Request.Builder changes(ByteString from, long since) {
+        Request.Scan.Builder changes = Request.Scan.newBuilder().setSince(since);
         changes.getFilterBuilder().setLast(pass.range().last());
-        ask(Request.newBuilder().setKey(from).setChanges(changes), answer -> {
-            CopyPage.Builder page = pass.page(answer.getResume(), following());
-            for (Response.Entry entry : answer.getEntriesList()) {
-                CopyPage.Write.Builder write = CopyPage.Write.newBuilder().setKey(entry.getKey());
-                page.addWrites(entry.getDeleted() ? write : write.setValue(entry.getValue()));
-            }
-            done.accept(Reminders.charge(page));
-        });
+        return Request.newBuilder().setKey(from).setChanges(changes);
+    }
+
+    private void changed(Response answer) {
+        CopyPage.Builder page = pass.page(answer.getResume(), following());
+        for (Response.Entry entry : answer.getEntriesList()) {
+            CopyPage.Write.Builder write = CopyPage.Write.newBuilder().setKey(entry.getKey());
+            page.addWrites(entry.getDeleted() ? write : write.setValue(entry.getValue()));
+        }
+        done.accept(Reminders.charge(page));
+    }
+
+    private void compare(ByteString from) {
+        Context context = tenure.context();
+        int bytes = context.settings.getInt(Setting.BATCH_BYTES);
+        LostSpans lost = new LostSpans(context.rows.mending().lostIn(Span.of(pass.range())));
+        // An earlier leader's last page may not be in the rows yet.
+        ask(
+                changes(from, 0),
+                all -> Copier.afterWritten(
+                        tenure,
+                        () -> context.rows.inBulk(
+                                (Rows rows) -> Comparison.changes(all, from, pass, rows, lost, bytes),
+                                tenure.whileLasting((Response found) -> changed(found)),
+                                tenure.whileLasting(_ -> failed.accept(Copier.DAMAGED)))));
     }
 
     /** Folders of format 3 have such pages at a bucket's first position, for any of its keys. No new ones are made. */
@@ -98,9 +140,16 @@ record SourcePages(
     }
 
     private void ask(Request.Builder request, Consumer<Response> answered) {
+        ask(request, answered, null);
+    }
+
+    /** @param ifTooOld another way to the same answer */
+    private void ask(Request.Builder request, Consumer<Response> answered, @Nullable Runnable ifTooOld) {
         request.setTimestamp(pass.at().getNext());
         tenure.context().source.ask(StandbyPlans.source(plan), request.build(), tenure.whileLasting(answer -> {
-            if (answer.getCode() == Response.Code.TOO_OLD && !pass.at().getExpired()) {
+            if (answer.getCode() == Response.Code.TOO_OLD && ifTooOld != null) {
+                ifTooOld.run();
+            } else if (answer.getCode() == Response.Code.TOO_OLD && !pass.at().getExpired()) {
                 done.accept(CopyPage.newBuilder()
                         .setProgress(pass.at().toBuilder().setExpired(true))
                         .setCommit(pass.commit()));

@@ -54,6 +54,7 @@ public final class Sweeper {
             if (SweepPlans.isRunning(job)
                     && (job.getSweep().getStage() == SweepPlan.Stage.SWEEPING
                             || job.getSweep().getStage() == SweepPlan.Stage.STOPPING)
+                    && !job.getSweep().getPaused()
                     && !RecoveryPlans.isRunning(context.layout.recovery())) {
                 Name name = new Name(
                         generation,

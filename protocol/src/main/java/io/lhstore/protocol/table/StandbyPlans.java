@@ -19,7 +19,10 @@ public final class StandbyPlans {
     /** The distance that a promotion's timestamps keep from a snapshot's. */
     public static final long SPAN = Limits.TIMESTAMP_BATCH;
 
-    /** How `stopped` begins if the standby's own recovery may have cost it a part of its last snapshot. */
+    /** From this level on, it goes on following after its own recovery. */
+    public static final int RECOPY_LEVEL = 7;
+
+    /** How its trouble or `stopped` begins if the standby's own recovery may have cost it a part of its last snapshot. */
     public static final String RECOVERED = "it was recovered";
 
     /** Asks the source for its confirmed table, without members and placements. */
@@ -73,13 +76,21 @@ public final class StandbyPlans {
         return commitOf(snapshot) - 2;
     }
 
-    /** Whether it is a standby with a whole snapshot, and has had a recovery since it began to copy. */
+    /** Whether it is a standby with a whole snapshot, and has had a recovery since it began to copy that. */
     public static boolean isRecovered(Layout table) {
         ClusterJob job = running(table.jobs());
         return job != null
                 && whole(job) != 0
                 && job.getRestore().getPhase() == RestorePlan.Phase.LOADING
                 && job.getRestore().getStandby().getRecovery() != RecoveryPlans.id(table.recovery());
+    }
+
+    /** Whether it is copying the first snapshot since its own recovery, which even a bucket that has lost all joins in. */
+    public static boolean copiesAgain(ClusterJob job) {
+        StandbyPlan plan = job.getRestore().getStandby();
+        return job.getRestore().getPhase() == RestorePlan.Phase.LOADING
+                && plan.getNext().getRecovery() != 0
+                && plan.getNext().getRecovery() != plan.getRecovery();
     }
 
     /** Whether a promotion has been ordered, and may still have to go back to an earlier snapshot. */

@@ -1,6 +1,7 @@
 package io.lhstore.protocol.table;
 
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.CopyProgress;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.StandbyPlan;
@@ -38,15 +39,29 @@ public final class StandbySnapshots {
                 : plan.getListedList().stream().filter(any -> any < timestamp).reduce(0L, Math::max);
     }
 
+    /** Whether a recovery has made the bucket pass over that snapshot. */
+    public static boolean hasSkipped(CopyProgress bucket, long snapshot) {
+        return bucket.getLacksAfter() < snapshot && snapshot < bucket.getLacksBefore();
+    }
+
+    /** The standby's whole snapshot if the bucket has that, and otherwise the last before it that it has, or 0. */
+    public static long lastIn(CopyProgress bucket, long whole) {
+        return hasSkipped(bucket, whole) ? bucket.getLacksAfter() : Math.min(bucket.getWhole(), whole);
+    }
+
+    /** Some bucket lacks those. */
+    public static void forgetAfter(StandbyPlan.Builder plan, long snapshot) {
+        list(plan, times(plan).headMap(snapshot, true));
+    }
+
     /** Makes an earlier one the last. Nothing says how far the backfills were then. */
     public static void goBack(StandbyPlan.Builder plan, long earlier) {
-        NavigableMap<Long, Long> times = times(plan);
         plan.getWholeBuilder()
-                .setMillis(times.getOrDefault(earlier, 0L))
+                .setMillis(times(plan).getOrDefault(earlier, 0L))
                 .setTimestamp(earlier)
                 .getBackfillsBuilderList()
                 .forEach(SweepPlan.Builder::clearPosition);
-        list(plan, times.headMap(earlier, true));
+        forgetAfter(plan, earlier);
     }
 
     /** The Unix time of each listed one, or 0 if it was listed without. */

@@ -77,6 +77,7 @@ final class LoopFigures {
                     "standby_lag_seconds",
                     Unit.millisToSeconds(node.getCondition().getStandbyLagMillis()));
         }
+        figures.put("expiry_rules_paused", node.getCondition().getPausedRules());
         figures.put("table_version", node.getTableVersion());
         return figures;
     }

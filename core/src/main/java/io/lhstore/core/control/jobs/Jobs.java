@@ -6,6 +6,7 @@ import io.lhstore.core.control.retention.Horizons;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.table.ContinuousPlans;
+import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.Restorations;
@@ -126,6 +127,10 @@ public final class Jobs {
         } else if (wanted.getRestore().hasStandby() && running().stream().anyMatch(ClusterJob.Builder::hasSweep)) {
             return "a standby runs no sweeps: stop this cluster's sweeps and expiry rules first";
         }
+        String badRules = InheritedRules.objection(wanted.getRestore().getRulesList(), all());
+        if (badRules != null) {
+            return badRules;
+        }
         JobKind kind = kind(wanted);
         List<ClusterJob.Builder> running = running().stream()
                 .filter(job -> job.getPlanCase() == wanted.getPlanCase())
@@ -160,7 +165,8 @@ public final class Jobs {
     }
 
     public boolean hasRule() {
-        return jobs.stream().anyMatch(Jobs::isRunningRule);
+        return jobs.stream()
+                .anyMatch(job -> isRunningRule(job) && !job.getSweep().getPaused());
     }
 
     private static boolean isRunningRule(ClusterJob.Builder job) {
@@ -242,6 +248,20 @@ public final class Jobs {
             } else if (!mayCarry(layout.member(job.getCarrier()))) {
                 job.setCarrier(carrierAfter(job.getCarrier()));
             }
+        }
+        jobs.stream()
+                .filter(job -> job.getRestore().getRulesCount() > 0)
+                .toList()
+                .forEach(this::inheritRules);
+    }
+
+    /** In the change of the table that opens the buckets, unless they have to wait for the end of an upgrade. */
+    private void inheritRules(ClusterJob.Builder restored) {
+        if (Restorations.hasOpenedWhole(restored) && layout.featureLevel() >= ExpiryRules.PAUSE_LEVEL) {
+            InheritedRules.paused(restored.getRestore().getRulesList(), all()).forEach(this::begin);
+            restored.getRestoreBuilder().clearRules();
+        } else if (!Restorations.hasOpenedWhole(restored) && restored.getState() != State.RUNNING) {
+            restored.getRestoreBuilder().clearRules();
         }
     }
 

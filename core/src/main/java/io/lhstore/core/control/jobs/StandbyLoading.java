@@ -3,6 +3,7 @@ package io.lhstore.core.control.jobs;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -18,14 +19,22 @@ final class StandbyLoading {
     private static final String LEADERLESS = "it waits until every bucket has a leader. If `lhstore status` shows one"
             + " that has lost its majority, bring its nodes back or run `lhstore recover`";
 
+    private static final String STOPPED =
+            StandbyPlans.RECOVERED + ", so the buckets that were rebuilt may lack a part of its snapshot";
+    private static final String CATCHING_UP =
+            StandbyPlans.RECOVERED + ", and its rebuilt buckets have yet to catch up with the source";
+
     private final Layout layout;
     private final StandbyProgress progress = new StandbyProgress();
 
     /** The buckets whose leaders have spoken since the promotion was ordered. */
     private final RangeSet heard = new RangeSet();
 
-    /** The earliest last snapshot of any bucket, since the standby's own recovery. */
+    /** The last snapshot that all buckets have, up to the whole one. Only those with some snapshot count. */
     private long earliest = Long.MAX_VALUE;
+
+    /** A bucket had none, since it had no survivor. */
+    private boolean oneLacksAll;
 
     private RangeSet copied = new RangeSet();
     private long copying;
@@ -43,8 +52,14 @@ final class StandbyLoading {
         if (StandbyPlans.isAboutToOpen(layout.jobs())) {
             heard.add(range);
         }
-        if (copy.getWhole() != 0 && StandbyPlans.isRecovered(layout)) {
-            earliest = Math.min(earliest, copy.getWhole());
+        ClusterJob job = StandbyPlans.running(layout.jobs());
+        if (job != null && StandbyPlans.isRecovered(layout)) {
+            long last = StandbySnapshots.lastIn(copy, StandbyPlans.whole(job));
+            oneLacksAll |= last == 0;
+            earliest = last == 0 ? earliest : Math.min(earliest, last);
+        } else {
+            earliest = Long.MAX_VALUE;
+            oneLacksAll = false;
         }
         if (copy.getWhole() > copying) {
             copying = copy.getWhole();
@@ -59,14 +74,11 @@ final class StandbyLoading {
     @Nullable
     String review(ClusterJob.Builder job, Context context) {
         StandbyPlan.Builder plan = job.getRestoreBuilder().getStandbyBuilder();
-        if (plan.getRecovery() != RecoveryPlans.id(layout.recovery())) {
-            if (!plan.hasWhole()) {
-                return "the standby was recovered during its first copy";
-            }
-            if (!plan.getPromoting()) {
-                plan.setStopped(
-                        StandbyPlans.RECOVERED + ", so the buckets that were rebuilt may lack a part of its snapshot");
-            }
+        boolean isRecovered = plan.getRecovery() != RecoveryPlans.id(layout.recovery());
+        if (isRecovered && !plan.hasWhole()) {
+            return "the standby was recovered during its first copy";
+        } else if (isRecovered && !plan.getPromoting()) {
+            allowForRecovery(plan);
         }
         if (plan.getPromoting() || !plan.getStopped().isEmpty()) {
             job.setTrouble(plan.getPromoting() && !heard.covers(Range.ALL) ? LEADERLESS : "");
@@ -86,9 +98,32 @@ final class StandbyLoading {
                 && !plan.getNext().hasPresumed()
                 && copying == plan.getNext().getTimestamp()
                 && copied.covers(Range.ALL)) {
+            if (isRecovered) {
+                StandbySnapshots.forgetAfter(
+                        plan.setRecovery(plan.getNext().getRecovery()), oneLacksAll ? 0 : earliest);
+                job.clearTrouble();
+                isRecovered = false;
+            }
             rounds.complete();
         }
-        return rounds.review();
+        String spoiled = isRecovered && RecoveryPlans.isRunning(layout.recovery()) ? null : rounds.review();
+        if (isRecovered && !job.getTrouble().startsWith(CATCHING_UP)) {
+            job.setTrouble(CATCHING_UP + (job.getTrouble().isEmpty() ? "" : ": " + job.getTrouble()));
+        }
+        return spoiled;
+    }
+
+    /** Lost replicas may have reported a snapshot that was begun before the recovery's end, so only a later one counts. */
+    private void allowForRecovery(StandbyPlan.Builder plan) {
+        if (layout.featureLevel() < StandbyPlans.RECOPY_LEVEL) {
+            plan.setStopped(STOPPED);
+            return;
+        } else if (plan.getStopped().equals(STOPPED)) {
+            plan.clearStopped();
+        }
+        if (plan.getNext().getRecovery() != RecoveryPlans.id(layout.recovery())) {
+            plan.clearNext().setTorn(true);
+        }
     }
 
     /**
@@ -114,7 +149,10 @@ final class StandbyLoading {
             plan.setStopped(StandbyPlans.RECOVERED + ", and has gone back to the last snapshot that all buckets had");
         } else {
             plan.setStopped(StandbyPlans.RECOVERED + ", and some buckets were left with the snapshot at " + earliest
-                    + ", which the others no longer had. Transactions since then may be there in part");
+                    + ", which the others no longer had. "
+                    + (layout.featureLevel() < FeatureLevel.DOUBTS
+                            ? "Transactions since then may be there in part"
+                            : "Their keys are refused: see `lhstore doubts`"));
         }
         return true;
     }

@@ -3,8 +3,10 @@ package io.lhstore.core.control.jobs;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -167,8 +169,7 @@ final class StandbyRounds {
             FeedOrder.Builder create = feedOrder();
             create.getCreateBuilder().setTimestamp(timestamp).setLimitMillis(FeedStates.DEFAULT_LIMIT.toMillis());
             ask(admin(AdminRequest.newBuilder().setFeed(create)), _ -> askAt = Long.MIN_VALUE);
-        } else if (feed == null
-                || (plan.hasWhole() && feed.getKeptFrom() > plan.getWhole().getTimestamp())) {
+        } else if (feed == null || hasPassed(feed)) {
             plan.setStopped("its feed at the source was dropped");
         } else if (!FeedStates.isLive(feed)) {
             plan.setStopped("its feed at the source has ended: " + feed.getEnded());
@@ -183,10 +184,24 @@ final class StandbyRounds {
         } else {
             askAt = Long.MIN_VALUE;
         }
+        if (inheritsRules()) {
+            job.getRestoreBuilder().clearRules().addAllRules(ExpiryRules.in(source.getJobsList()));
+        }
         backfills = OwedBackfills.runningIn(source);
         source.getHoldsList().stream()
                 .filter(hold -> hold.getName().startsWith(name() + "-") && hold.getTimestamp() < plan.getNewest())
                 .forEach(hold -> tell(hold(hold.getTimestamp(), 0)));
+    }
+
+    /** A rebuilt control group may have forgotten the snapshots that it had acknowledged. */
+    private boolean hasPassed(FeedState feed) {
+        return plan().hasWhole()
+                && feed.getKeptFrom() > plan().getWhole().getTimestamp()
+                && plan().getRecovery() == RecoveryPlans.id(layout.recovery());
+    }
+
+    private boolean inheritsRules() {
+        return layout.featureLevel() >= ExpiryRules.PAUSE_LEVEL;
     }
 
     /** No snapshot is begun or confirmed until this is done, so the source can tell from the feed that it is. */
@@ -253,6 +268,7 @@ final class StandbyRounds {
                 .filter(SweepPlans::isRunning)
                 .filter(sweep -> !OwedBackfills.isOne(sweep.getSweep()))
                 .map(sweep -> sweep.getSweep().getTask())
+                .filter(task -> !(inheritsRules() && SweepPlans.isRule(task)))
                 .forEach(task -> snapshot.addSweeps(
                         (task.getAction().name().toLowerCase(Locale.ROOT) + " " + task.getName()).strip()));
         return snapshot;
@@ -261,6 +277,9 @@ final class StandbyRounds {
     private void begin(StandbyPlan.Snapshot.Builder next) {
         long timestamp = next.getTimestamp();
         next.setMillis(heardMillis);
+        if (layout.featureLevel() >= StandbyPlans.RECOPY_LEVEL) {
+            next.setRecovery(RecoveryPlans.id(layout.recovery()));
+        }
         Request.Builder advance = admin(AdminRequest.newBuilder().setAdvanceOracle(StandbyPlans.endOf(timestamp)));
         context.questions.add(new PeerContext.Question(advance.build(), whenReviewed(answer -> {
             if (answer.getCode() == Response.Code.OK) {

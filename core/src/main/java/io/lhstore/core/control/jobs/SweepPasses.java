@@ -148,6 +148,7 @@ public final class SweepPasses implements JobKind {
         boolean rule = SweepPlans.isRule(task);
         long alike = running.stream()
                 .filter(other -> SweepPlans.isRule(other.getSweep().getTask()) == rule)
+                .filter(other -> !other.getSweep().getPaused())
                 .count();
         if (alike >= (rule ? MOST_RULES : MOST_OTHERS)) {
             return rule
@@ -187,8 +188,8 @@ public final class SweepPasses implements JobKind {
         if (job.getSweep().getTask().getAgain() && failure.isEmpty()) {
             return "sweep " + job.getId() + " can't be stopped: it removes keys that were deleted before a recovery,"
                     + " and that would otherwise stay on the disks, hidden";
-        } else if (job.getSweep().getStage() != Stage.STOPPING) {
-            job.setFailure(failure).getSweepBuilder().setStage(Stage.STOPPING);
+        } else if (job.getSweep().getStage() != Stage.STOPPING || job.getSweep().getPaused()) {
+            job.setFailure(failure).getSweepBuilder().setStage(Stage.STOPPING).clearPaused();
         }
         return null;
     }
@@ -206,7 +207,9 @@ public final class SweepPasses implements JobKind {
     @Override
     public @Nullable String review(ClusterJob.Builder job, Consumer<Question> ask) {
         SweepPlan plan = job.getSweep();
-        if (mayHaveLostLedger(plan)) {
+        if (plan.getPaused()) {
+            return null;
+        } else if (mayHaveLostLedger(plan)) {
             job.getSweepBuilder().setUndercounted(true);
         }
         if (plan.getStage() != Stage.STOPPING && plan.getRecovery() != recovery()) {

@@ -8,6 +8,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.oracle.OracleWatch;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.standby.StaleKeys;
 import io.lhstore.core.txn.view.Cells;
 import io.lhstore.core.txn.view.Gate;
 import io.lhstore.core.txn.view.Lease;
@@ -18,6 +19,7 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
+import io.lhstore.protocol.table.StandbySnapshots;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.CopyProgress;
 import io.lhstore.protocol.wire.DoubtState;
@@ -108,6 +110,9 @@ public final class Restoring {
                 .build();
         if (kind == Kind.OPENED && job.getRestore().hasStandby()) {
             step = step.toBuilder().setCopy(promotion(StandbyPlans.whole(job))).build();
+            if (lastSnapshot(StandbyPlans.whole(job)) < StandbyPlans.whole(job)) {
+                StaleKeys.refusal(bucket, context.layout).forEach(refusal -> cells.proposals.add(refusal, null));
+            }
         }
         if (kind == Kind.OPENED && !Restorations.isWhole(job.getRestore())) {
             prepareOpening(job.getRestore());
@@ -160,8 +165,7 @@ public final class Restoring {
                 && availability.step().getKind() == Kind.CLOSED
                 // A standby's bucket has its progress in its own log.
                 && (job.getRestore().hasStandby()
-                        ? !job.getRestore().getStandby().getPromoting()
-                                || availability.step().getCopy().getWhole() != 0
+                        ? !job.getRestore().getStandby().getPromoting() || lastSnapshot(StandbyPlans.whole(job)) != 0
                         : bucket.doubt() < job.getRestore().getTimestamp() || Plants.isOn("restore-ignores-rebuild"));
     }
 
@@ -190,7 +194,9 @@ public final class Restoring {
         RestoreStep last = availability.step();
         boolean behind = last.getRound() < job.getRound();
         boolean waiting = last.getRound() == job.getRound() && last.getKind() == Kind.CLOSED;
-        if (!(behind || waiting) || Restorations.ranges(plan).stream().noneMatch(bucket.range()::overlaps)) {
+        if (last.getRound() == job.getRound() && last.getKind() == Kind.SPOILED && StandbyPlans.copiesAgain(job)) {
+            return Kind.CLOSED;
+        } else if (!(behind || waiting) || Restorations.ranges(plan).stream().noneMatch(bucket.range()::overlaps)) {
             return Kind.NONE;
         }
         return switch (plan.getPhase()) {
@@ -219,10 +225,14 @@ public final class Restoring {
 
     /** Only a recovery leaves a bucket behind the others. */
     private CopyProgress.Builder promotion(long whole) {
-        long own = availability.step().getCopy().getWhole();
+        long own = lastSnapshot(whole);
         return CopyProgress.newBuilder()
                 .setStage(CopyProgress.Stage.TAKING_BACK)
                 .setKept(own < whole && own > context.safePoint() ? own : whole);
+    }
+
+    private long lastSnapshot(long whole) {
+        return StandbySnapshots.lastIn(availability.step().getCopy(), whole);
     }
 
     private boolean isWithin(RestorePlan plan) {
