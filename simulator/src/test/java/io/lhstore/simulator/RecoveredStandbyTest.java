@@ -156,11 +156,18 @@ class RecoveredStandbyTest extends Script {
         standby.running().forEach(Host::crash);
         standby.hosts().stream().filter(host -> !lost.contains(host)).forEach(Host::start);
         assertThatThrownBy(() -> value(ADDED)).hasMessageContaining(IN_DOUBT);
+        assertThat(isDoubtShown()).isTrue();
 
         long all = standby.layout.version();
         ask(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setSettleDoubts(all)));
         seconds(2);
         assertThat(value(UNTOUCHED)).isEqualTo("old");
+        assertThat(isDoubtShown()).isFalse();
+    }
+
+    private boolean isDoubtShown() {
+        return standby.running().stream()
+                .anyMatch(host -> host.inspect().getCondition().getHasDoubts());
     }
 
     /** Returns the standby's snapshot, which that bucket has passed over. */

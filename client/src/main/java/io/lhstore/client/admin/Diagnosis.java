@@ -108,12 +108,15 @@ final class Diagnosis {
 
         List<String> closed = RestoreReport.problems(survey);
         List<String> problems = new ArrayList<>(closed);
-        boolean recovering = RecoveryPlans.isRunning(layout.recovery());
+        boolean recovering = RecoveryPlans.hasWork(layout.recovery());
         if (recovering) {
             problems.add(
                     0,
                     RecoveryPlans.describe(layout.recovery())
                             + ". It goes on by itself, as long as the groups that do not wait for it have leaders.");
+        } else if (survey.infos().stream().anyMatch(info -> info.getCondition().getHasDoubts())) {
+            problems.add("A recovery has left keys in doubt, which reads refuse. `lhstore doubts` lists and settles"
+                    + " them, and `lhstore doubts keep --all` ends this warning.");
         }
         outages.forEach((trouble, groups) -> problems.add(name(groups) + ": " + trouble));
         problems.addAll(health.problems());

@@ -14,6 +14,7 @@ import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.core.txn.BucketServices;
+import io.lhstore.core.txn.view.DoubtCheck;
 import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -159,6 +160,9 @@ final class Inspection {
                 if (leads) {
                     info.setLeaderCount(info.getLeaderCount() + 1)
                             .setLockCount(info.getLockCount() + bucket.lockCount());
+                    if (!DoubtCheck.of(bucket, context.layout).isEmpty()) {
+                        info.getConditionBuilder().setHasDoubts(true);
+                    }
                 }
                 ObserverSet logged = bucket.pending().observers();
                 if (what.getAllReplicas()
