@@ -39,7 +39,7 @@ They could be stopped only by a lease from the others, and then every minority's
 
 Each replica has lost a block of the same stretch. In the first history the blocks had different keys, and the replicas' union is whole. In the second, a later write of one key was in all those blocks, and the union has an old value.
 Nothing says what a lost block had, so the stretch is refused in both. A replica that needs a snapshot is no help for the same reason: the lost block may have had a write that it missed.
-A list of each block's keys would tell, but that is one more parity, and some damage exceeds any. [The present one](mending.md#tables-repair-themselves) takes four lost pages in one table of each replica. `LostRowsTest` has both cases as expected failures.
+A list of each block's keys would tell, but that is one more parity, and some damage exceeds any. [The present one](mending.md#tables-repair-themselves) takes four lost pages in one table of each replica. `LostRowsTest` checks that the first case is refused, and has the second as an expected failure.
 
 ### A second opinion
 

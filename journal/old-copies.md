@@ -55,7 +55,7 @@ Each case has two runs in which all nodes that are up have the same disks and ge
 ### A second opinion
 
 Another model tried to refute these, by reasoning alone. The first, third, fifth and last two stand. So does the second for a cluster that had one node.
-Three hold only if a group may use nothing but its own replicas' folders and messages. They are choices, and only [the first way out](bugs/old-pair-serves-before-any-witness.md) was built:
+(The control group has since become [a witness that every start must ask](marks.md).) Three hold only if a group may use nothing but its own replicas' folders and messages. They are choices, and only [the first way out](bugs/old-pair-serves-before-any-witness.md) was built:
 
 | case | what could tell the runs apart | its price |
 |---|---|---|

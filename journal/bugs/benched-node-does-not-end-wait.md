@@ -12,11 +12,11 @@
 2. A second process starts as C, on a copy of its disk, and commits x with B.
 3. That process goes, B returns empty, A restarts, and the first process is in reach again. It still takes itself for proven, and is elected without x.
 
-The nodes see the same as in the tester's run, but for a gap in C's links. So the rule stays. It is a thin guard: [if A was only cut off, x is lost anyway](twin-serves-with-emptied-partner.md).
+The nodes see the same as in the tester's run, but for a gap in C's links. So the rule stays. It was a thin guard, and the wait now also needs [a word on C](twin-serves-with-emptied-partner.md).
 
 **Fix of the advice.** While A is down, `status` says that a start alone will not do. On three and on five real nodes, the start and then the `node trust` that it named gave a healthy cluster with every row. With A gone for good, so did the command that `recover` named, but for the missing replicas.
 
 **Tests.** `BenchFaultsTest.aBenchedNodeThatRestartsEndsTheWaitOfAnEmptiedOneOfThePair` is expected to fail. `statusSaysFromTheStartWhatAnEmptiedOneOfThePairWaitsFor` failed without the new advice.
-`TwinFaultsTest.norWithAnEmptiedPartnerAndABenchedNodeThatRestarted` fails with the wider rule, which is the planted bug `bench-restarted-node-completes-pair`.
+`TwinFaultsTest.norWithAnEmptiedPartnerAndABenchedNodeThatRestarted` failed with the wider rule.
 
 **Cost.** An operator's command, where 0.5.0 needed none.

@@ -10,4 +10,4 @@
 
 **Tests.** `OldCopiesTest.aCopyFromWhenTheClusterHadOneNodeStopsServingAtFirstContact` and `aRecoveryTakesTheDataOfAnOldCopyThatIsTheOnlyReplica`.
 
-**What stays.** It serves until that contact: `LostNodesIssuesTest.anOldDiskOfOneReplicaServesNothingOutOfReach` is expected to fail. That entry has the argument, the options that failed, and the cost.
+**What stays.** It serves until that contact. That is [a limit](../marks.md#what-is-left).

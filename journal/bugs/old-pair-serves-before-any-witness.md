@@ -12,5 +12,4 @@
 
 **Cost.** If both of a pair restart, their buckets wait for the control group, or for `node trust`.
 
-**What stays.** The pairs of the control group and the oracle ask nobody. And a control leader that has not heard those nodes since the copies can't tell them: in the same simulation they served if the former leader stayed down.
-That is [the first case that no rule can tell](../old-copies.md#what-no-rule-can-do).
+**What stays.** The control group's own pair asks nobody. A new control leader could not tell the copies either, [until it kept marks](old-copies-serve-without-control-group.md).

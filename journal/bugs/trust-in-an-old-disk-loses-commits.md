@@ -10,4 +10,4 @@
 
 **Tests.** `OldCopiesTest.trustInAnOldCopyLosesNothing` and `aDiskThatWasDeclaredLostReturnsAsEmptied`.
 
-**What stays.** A wrong word that no running node can contradict: `LostNodesIssuesTest.trustInAnOldDiskThatNobodyHasHeardSinceLosesNoCommit` is expected to fail. That entry has the argument, the options that failed, and the cost.
+**What stays.** A wrong word that no running node can contradict. That is [a limit](../marks.md#what-is-left).

@@ -10,4 +10,4 @@
 
 **Tests.** `OldCopiesTest.twoOldCopiesOfThreeWaitForTheTrueDisks`, and the planted bug `old-copy-passes`.
 
-**What stays.** Copies from after the last that any running node heard or logged: `LostNodesIssuesTest.twoOldDisksThatNobodyHasHeardSinceLoseNoCommit` is expected to fail. That entry has the argument, the options that failed, and the cost.
+**What stays.** Copies from after the last that any running node heard or logged. That is [a limit](../marks.md#what-is-left).

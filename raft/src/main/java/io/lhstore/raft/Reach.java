@@ -4,6 +4,7 @@ package io.lhstore.raft;
 final class Reach {
     long any;
     long intact;
+    long vetted;
     long proven;
 
     private long boot;
@@ -28,13 +29,16 @@ final class Reach {
         if (number < since || number > any) {
             return Standing.VOID;
         }
-        return number <= intact ? Standing.RESTARTED : Standing.EMPTIED;
+        return number <= vetted ? Standing.RESTARTED : number <= intact ? Standing.UNVETTED : Standing.EMPTIED;
     }
 
     void raise(long number, Standing standing) {
         any = Math.max(any, number);
         if (standing.isIntact()) {
             intact = Math.max(intact, number);
+        }
+        if (standing.isVetted()) {
+            vetted = Math.max(vetted, number);
         }
         if (standing == Standing.PROVEN) {
             proven = Math.max(proven, number);
@@ -44,6 +48,7 @@ final class Reach {
     void lower(long number) {
         any = Math.min(any, number);
         intact = Math.min(intact, number);
+        vetted = Math.min(vetted, number);
         proven = Math.min(proven, number);
     }
 }

@@ -9,6 +9,7 @@ import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -225,7 +226,7 @@ class BenchFaultsTest extends BenchScript {
     }
 
     @Test
-    void anEmptiedOneOfThePairWaitsForTheBenchedNodeAndNoOperator() {
+    void anEmptiedOneOfThePairWaitsForTheBenchedNodeAndAWordOnTheOther() {
         start(3, 1);
         Runnable reconnect = isolate(cluster.host(3).port());
         seconds(17);
@@ -237,8 +238,43 @@ class BenchFaultsTest extends BenchScript {
         assertThat(read).isNotDone();
 
         reconnect.run();
+        seconds(5);
+        assertThat(read).isNotDone();
+        assertThat(status().problems().getFirst()).contains("second process", "run `lhstore node trust 1`.");
+        trustBesideEmptied(_ -> true);
 
         assertThat(await(read)).isEqualTo("kept");
+    }
+
+    @Test
+    void thatWordAloneIsNotEnough() {
+        Host benched = emptyOneOfThePair();
+        cluster.admin(cluster.host(1), AdminRequest.newBuilder().setTrust(true));
+        seconds(5);
+        assertThat(status().leaderless()).isEqualTo(3);
+
+        benched.start();
+        trustBesideEmptied(benched::equals);
+
+        assertThat(get("k/")).isEqualTo("kept");
+    }
+
+    /** The other two of the pair would know of each other's twins. */
+    @Test
+    void fiveReplicasNeedNoSuchWord() {
+        replicas = 5;
+        start(5, 1);
+        List<Runnable> repairs =
+                List.of(isolate(cluster.host(4).port()), isolate(cluster.host(5).port()));
+        seconds(20);
+        put("k/", "kept");
+        assertThat(configuration(0).hasBench()).isTrue();
+        restartEmpty(cluster.host(2));
+        seconds(3);
+
+        repairs.forEach(Runnable::run);
+
+        assertThat(get("k/")).isEqualTo("kept");
     }
 
     @Test
@@ -247,7 +283,7 @@ class BenchFaultsTest extends BenchScript {
         assertThat(status().problems().getFirst()).contains("Start node 3", "A start alone will not end the wait");
 
         benched.start();
-        trustBesideEmptied(benched::equals);
+        trustBesideEmptied(_ -> true);
 
         assertThat(get("k/")).isEqualTo("kept");
     }

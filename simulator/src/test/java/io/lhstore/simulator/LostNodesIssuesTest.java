@@ -121,66 +121,6 @@ class LostNodesIssuesTest extends Script {
         return served;
     }
 
-    @KnownIssue("the value that is read")
-    void twoOldDisksThatNobodyHasHeardSinceLoseNoCommit() {
-        controlNodes = 3;
-        start(3, 1);
-        commitUnrecorded("old");
-        seconds(1);
-        Host away = followers(0).getFirst();
-        List<Host> others = List.of(leader(0), followers(0).getLast());
-        List<Disk> copies = others.stream().map(host -> host.disk().copy()).toList();
-        away.crash();
-        commitUnrecorded("acknowledged");
-        for (Host host : others) {
-            host.crash();
-            host.replaceDisk(copies.get(others.indexOf(host)));
-        }
-        others.forEach(Host::start);
-        away.start();
-
-        assertTheCommitIsRead();
-    }
-
-    @KnownIssue("the value that is read")
-    void trustInAnOldDiskThatNobodyHasHeardSinceLosesNoCommit() {
-        start(3, 1);
-        commitUnrecorded("old");
-        cluster.host(3).crash();
-        commitAndRollBack(cluster.host(1));
-        cluster.host(2).replaceDisk(Disk.empty());
-        cluster.hosts().forEach(Host::start);
-        trustBesideEmptied(_ -> true);
-
-        assertTheCommitIsRead();
-    }
-
-    @KnownIssue("the value that is read")
-    void anOldDiskOfOneReplicaServesNothingOutOfReach() {
-        replicas = 1;
-        start(1, 1);
-        commitUnrecorded("old");
-        commitAndRollBack(cluster.host(1));
-        cluster.host(1).start();
-
-        assertTheCommitIsRead();
-    }
-
-    /** Leaves all nodes stopped. */
-    private void commitAndRollBack(Host host) {
-        Disk copy = host.disk().copy();
-        commitUnrecorded("acknowledged");
-        cluster.hosts().forEach(Host::crash);
-        host.replaceDisk(copy);
-    }
-
-    private void assertTheCommitIsRead() {
-        seconds(10);
-        assertThat(send(getAt(KEY, timestamp())).getValue().toStringUtf8())
-                .as("the value that is read")
-                .isEqualTo("acknowledged");
-    }
-
     @Test
     void aRebuiltBucketGetsASecondCopyIfOnlyOneNodeIsFree() {
         controlNodes = 3;
@@ -305,13 +245,6 @@ class LostNodesIssuesTest extends Script {
         cluster.add(Member.Role.ANY);
         cluster.add(Member.Role.ANY);
         awaitRest();
-    }
-
-    /** The history does not hear of it, so its loss fails only the test's own assertion. */
-    private void commitUnrecorded(String value) {
-        long start = timestamp();
-        send(prewrite(KEY, start, KEY, value));
-        assertThat(send(commit(KEY, start, timestamp())).getCode()).isEqualTo(Response.Code.OK);
     }
 
     private static Request.Builder holdOrder(String name, long timestamp) {

@@ -11,6 +11,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
 import io.lhstore.simulator.load.Recorded;
@@ -29,8 +30,9 @@ class LostRowsTest extends SweepScript {
     private static final String BEYOND = "the keys beyond the lost one";
     private static final String READABLE = "what a replica still has is readable";
 
-    @KnownIssue(READABLE)
-    void holesThatOverlapAreMendedIfTheyLackDifferentKeys() {
+    /** Nothing says that they lack different keys, and not all the same later write. */
+    @Test
+    void keysInHolesOfAllReplicasAreRefusedUntilTheyAreWritten() {
         start(3, 1);
         store("kept", keys("site", 3));
         awaitRest();
@@ -39,7 +41,16 @@ class LostRowsTest extends SweepScript {
         for (int i = 0; i < 3; i++) {
             lose(cluster.hosts().get(i), i, new RowChange.Hole(EVERYTHING, through));
         }
-        assertBecomesReadable(leader(0).disk().rows().keys().getFirst(), 0);
+        seconds(20);
+
+        for (String key : keys("site", 3)) {
+            Response refusal = await(ask(leader(0), getAt(key, timestamp())));
+            assertThat(refusal.getCode()).isNotEqualTo(Response.Code.OK);
+            assertThat(refusal.getDetail()).contains("sound copy");
+        }
+        store("again", keys("site", 3));
+        assertThat(values(keys("site", 3))).containsOnly("again");
+        giveUp(Range.ALL);
     }
 
     @KnownIssue(READABLE)

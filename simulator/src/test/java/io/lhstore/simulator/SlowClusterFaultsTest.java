@@ -5,7 +5,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.StoreException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
@@ -177,8 +177,8 @@ class SlowClusterFaultsTest extends SweepScript {
 
     @KnownIssue("the commit's timeout")
     void aNewClustersFirstCommitEndsWithinTheDefaultTimeout() {
-        found(new Slowness(2000, 0, NODES));
-        Throwable timeout = catchThrowableOfType(CommitUnknownException.class, () -> store("old", keys("site", 10)));
+        found(new Slowness(3000, 0, NODES));
+        Throwable timeout = catchThrowableOfType(StoreException.class, () -> store("old", keys("site", 10)));
         speedUp.run();
 
         assertThat(timeout).as("the commit's timeout").isNull();

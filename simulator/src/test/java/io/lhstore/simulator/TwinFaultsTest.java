@@ -3,12 +3,13 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Start;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -109,18 +110,27 @@ class TwinFaultsTest extends Script {
 
     @Test
     void norWithAnEmptiedPartnerAndABenchedNodeThatRestarted() {
-        assertThat(leadsBesideAnEmptiedPartner(true)).isFalse();
+        assertThat(leadsBesideAnEmptiedPartner(true, _ -> {})).isFalse();
     }
 
-    @KnownIssue("the older leads without a commit")
+    @Test
     void norWithAnEmptiedPartnerAndABenchedNodeThatWasCutOff() {
-        assertThat(leadsBesideAnEmptiedPartner(false))
+        assertThat(leadsBesideAnEmptiedPartner(false, _ -> {}))
                 .as("the older leads without a commit")
                 .isFalse();
     }
 
+    @Test
+    void norOnAWordThatAnOperatorGaveBeforeTheNewerRan() {
+        assertThat(leadsBesideAnEmptiedPartner(false, older -> {
+                    cluster.admin(older, AdminRequest.newBuilder().setTrust(true));
+                    seconds(1);
+                }))
+                .isFalse();
+    }
+
     /** Only the partner has heard the newer, and has committed with it. Then it loses its disk. */
-    private boolean leadsBesideAnEmptiedPartner(boolean benchedRestarts) {
+    private boolean leadsBesideAnEmptiedPartner(boolean benchedRestarts, Consumer<Host> beforehand) {
         start(3, 1);
         put("k/", "old");
         Host older = leader(0);
@@ -128,6 +138,7 @@ class TwinFaultsTest extends Script {
         Host benched = followers(0).getLast();
         Runnable reconnectBenched = isolate(benched.port());
         seconds(17);
+        beforehand.accept(older);
         Host newer = twinOf(older);
         cut(newer, benched);
         newer.crash();

@@ -187,7 +187,7 @@ public final class AdminCommands {
             description = {
                 "Declare a restarted node's disk current, so that its buckets stop waiting for a node that is down.",
                 "",
-                "If the disk is in fact an old copy, acknowledged commits can be lost."
+                "If the disk is in fact an old copy, or a second process has run as that node, acknowledged commits can be lost."
             },
             footer = {"  lhstore node trust 2", "  lhstore node trust --all", "  lhstore node trust --all --lost 3"})
     public static final class Trust extends AdminCommand {

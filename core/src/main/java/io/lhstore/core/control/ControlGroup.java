@@ -10,6 +10,7 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.Archive;
+import io.lhstore.protocol.wire.Footprint;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Table;
@@ -57,6 +58,10 @@ public final class ControlGroup implements Machine {
 
     private static boolean isOnlyMarks(Table entry) {
         return entry.hasMarks() && entry.getVersion() == 0;
+    }
+
+    public List<Footprint> marksOf(int node) {
+        return marks.of(node);
     }
 
     public Optional<Table> changesSince(long version) {

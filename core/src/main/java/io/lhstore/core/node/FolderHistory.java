@@ -151,6 +151,11 @@ final class FolderHistory {
         return isOwn && durableBatches < heard.getBatch();
     }
 
+    /** Whether the mark, which may be another folder's, shows this one to be old. */
+    boolean isOutdatedBy(Footprint mark, long durableBatches) {
+        return mark.getFolder() == id ? lacks(mark, durableBatches) : began < mark.getFilled();
+    }
+
     Folders.Builder save() {
         return Folders.newBuilder()
                 .setId(id)

@@ -1,22 +1,30 @@
 package io.lhstore.core.node;
 
+import io.lhstore.core.control.ControlGroup;
+import io.lhstore.core.replica.ConfirmedTable;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.FolderWord;
 import io.lhstore.protocol.wire.Folders;
 import io.lhstore.protocol.wire.Footprint;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogRecord;
+import io.lhstore.protocol.wire.Marks;
 import io.lhstore.protocol.wire.Refill;
+import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Start;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
@@ -29,11 +37,13 @@ import org.slf4j.LoggerFactory;
  * heard. A node whose {@link FolderHistory} lacks it counts as emptied from then on, and keeps its data.
  * One that lacks only some {@link Refills} counts as emptied in their groups.
  *
+ * <p>The control group is a witness too, by the marks in reports. Each start asks it for those, and is <em>vetted</em> then.
+ *
  * <p>Only synced batches are told of, so no crash makes a folder look old. To pass proves nothing: the copy may be from
  * after the witness last heard its node. The restart rule therefore applies all the same.
  */
 @NullMarked
-final class OldCopies {
+final class OldCopies implements ConfirmedTable.Folder {
     private static final Logger LOG = LoggerFactory.getLogger(OldCopies.class);
 
     /** What was heard is logged with a batch that is synced anyway, at most so often. */
@@ -55,11 +65,16 @@ final class OldCopies {
     private final Witness witness = new Witness();
     private final Refills refills = new Refills();
     private final Proofs proofs = new Proofs();
+    private final TwinWords twinWords = new TwinWords();
 
     /** By node: the start that was last told the numbers of all others. */
     private final Int2ObjectMap<Briefing> briefings = new Int2ObjectOpenHashMap<>();
 
+    /** By node: its last start that was heard. */
+    private final Int2LongMap met = new Int2LongOpenHashMap();
+
     private Supplier<List<Start>> knownStarts = List::of;
+    private LongConsumer earlierStarts = _ -> {};
 
     /** Whether this start or an earlier one has logged the history. No batch of a folder is told of before that. */
     private boolean everLogged;
@@ -108,14 +123,62 @@ final class OldCopies {
         if (start == 0) {
             start = starts.own().getNumber();
             knownStarts = starts::all;
+            earlierStarts = starts::learnOwn;
+            replicas.confirmedTable.vet(this);
             volunteerUntil = context.now() + VOLUNTEER_MILLIS;
             if (startedEmpty) {
                 history.beginAnew(newId(), start, 0);
             }
             history.add(start, replayedBatches);
-            replicas.noteCaught(context.self(), isCaught());
             shown = history.identity();
+            noteOwnWord();
         }
+    }
+
+    /** If a start with a higher number has been vetted, this one ends, or starts again above that. */
+    @Override
+    public boolean vet(Marks marks) {
+        long highest = marks.getMarksList().stream()
+                .mapToLong(Footprint::getStart)
+                .max()
+                .orElse(0);
+        if (highest > start) {
+            earlierStarts.accept(highest);
+            return false;
+        }
+        if (marks.getMarksList().stream().anyMatch(mark -> history.isOutdatedBy(mark, context.log.durableSequence()))) {
+            countAsEmptied(marks.getKeeper());
+        }
+        return true;
+    }
+
+    @Override
+    public void addMark(Report.Builder report) {
+        if (durable) {
+            report.setMark(Witness.footprint(context.self(), start, word().build()));
+        }
+    }
+
+    /** An operator says that no second process has run as this node. */
+    void vouchAlone() {
+        if (context.layout.featureLevel() >= FeatureLevel.TWIN_WORDS) {
+            twinWords.give(knownStarts.get(), context.now());
+        }
+    }
+
+    private void exchangeTwinWords(long connection, Frame frame) {
+        if (frame.getFolder().getAloneFor() == start
+                && replicas.all().stream().anyMatch(replica -> replica.raft().isEmptied())
+                && twinWords.knownAlone().add(frame.getFrom())) {
+            noteOwnWord();
+        }
+        if (twinWords.isOwed(frame, context.now())) {
+            tell(connection, frame, word().setAloneFor(frame.getStart()));
+        }
+    }
+
+    private void noteOwnWord() {
+        replicas.folderWords.note(context.self(), word().build());
     }
 
     /** Call just before a batch is synced. */
@@ -131,7 +194,8 @@ final class OldCopies {
             if (history.isFilling() && isProvenEverywhere()) {
                 history.noteFilled();
                 proofs.clear();
-                replicas.noteCaught(context.self(), isCaught());
+                twinWords.knownAlone().clear();
+                noteOwnWord();
                 logHistory();
             }
             if (history.isUnproven()
@@ -192,8 +256,9 @@ final class OldCopies {
             return false;
         }
         if (frame.hasFolder()) {
-            replicas.noteCaught(frame.getFrom(), frame.getFolder().getCaught());
+            replicas.folderWords.note(frame.getFrom(), frame.getFolder());
             brief(connection, frame);
+            adoptMarks(frame);
         }
         Footprint question = witness.hear(frame);
         if (question != null && !frame.getFolder().getAnswers()) {
@@ -205,6 +270,7 @@ final class OldCopies {
         if (witness.doubts(frame.getFrom())) {
             return false;
         }
+        exchangeTwinWords(connection, frame);
         noteRefill(frame);
         List<Refill> missed = refills.missedBy(frame);
         if (frame.getFolder().getAnswers()) {
@@ -262,7 +328,7 @@ final class OldCopies {
                 context.count(Counter.OLD_COPIES_CAUGHT);
             }
             groups.forEach(replicas::countAsEmptied);
-            replicas.noteCaught(context.self(), true);
+            noteOwnWord();
             proofs.clear();
             LOG.warn("This node's {}", REPLACED_IN_PART);
             logHistory();
@@ -281,6 +347,18 @@ final class OldCopies {
                 && (last == null || last.start != frame.getStart() || last.connection != connection)) {
             briefings.put(frame.getFrom(), new Briefing(frame.getStart(), connection));
             reply(connection, frame, Frame.newBuilder().addAllStarts(knownStarts.get()));
+        }
+    }
+
+    /** A replica of the control group must catch copies even if that has lost its majority: a rebuilt one has no marks. */
+    private void adoptMarks(Frame frame) {
+        if (frame.getStart() != 0 && met.put(frame.getFrom(), frame.getStart()) != frame.getStart()) {
+            Replica replica = replicas.find(Groups.CONTROL);
+            if (replica != null && replica.machine() instanceof ControlGroup control) {
+                control.marksOf(frame.getFrom()).stream()
+                        .filter(mark -> mark.getStart() < frame.getStart())
+                        .forEach(witness::adopt);
+            }
         }
     }
 
@@ -324,8 +402,8 @@ final class OldCopies {
         }
         proofs.clear();
         replicas.countAsEmptied();
-        replicas.noteCaught(context.self(), true);
         history.beginAnew(newId(), start, accuser);
+        noteOwnWord();
         history.add(start, context.log.durableSequence());
         LOG.warn("This node's {}", verdict());
         logHistory();
@@ -350,6 +428,7 @@ final class OldCopies {
         return shown.toBuilder()
                 .setFilled(history.filled())
                 .setCaught(isCaught())
+                .addAllKnownAlone(twinWords.knownAlone())
                 .setFound(replayedBatches)
                 .setBatch(durable ? context.log.durableSequence() : 0);
     }

@@ -159,11 +159,13 @@ final class Reception {
         boolean helps = replicas.all().stream()
                 .anyMatch(replica -> replica.machine() != null
                         && !replica.raft().isEmptied()
-                        && !replica.raft().isProven());
+                        && (!replica.raft().isProven()
+                                || replica.raft().configuration().hasBench()));
         if (membership.isRefilling() && !helps) {
             return false;
         }
         replicas.all().forEach(replicas::trust);
+        oldCopies.vouchAlone();
         return true;
     }
 

@@ -355,6 +355,7 @@ final class Reporter {
             }
         }
         sweeper.report(report);
+        replicas.confirmedTable.addMark(report);
         hearing.addTo(report);
         context.peers.setSelfDeaf(report.getDeaf());
         return report.build();

@@ -194,13 +194,19 @@ final class Starts {
         if (start.getNumber() == own && start.getChallenge() != 0) {
             reply(connection, from, start.toBuilder().clearChallenge().setRunsBeside(start.getChallenge()));
         }
-        if (start.getNumber() > own && !isOvertaken()) {
-            overtakenAt = context.now();
-        }
+        learnOwn(start.getNumber());
         if (start.getRunsBeside() == own) {
             throw new MisconfiguredException(
                     "another process is running as " + Loops.name(context.self(), context.layout)
                             + ", with the same address, and has taken this one's place: give each node an address of its own");
+        }
+    }
+
+    /** A start of this node has had that number. */
+    void learnOwn(long number) {
+        raise(context.self(), number);
+        if (number > own && !isOvertaken()) {
+            overtakenAt = context.now();
         }
     }
 

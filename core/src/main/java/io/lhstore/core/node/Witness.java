@@ -59,16 +59,20 @@ final class Witness {
             return word.getBatch() < last.getBatch() ? last : null;
         }
         if (word.getBatch() > 0) {
-            note(Footprint.newBuilder()
-                    .setNode(node)
-                    .setFolder(word.getId())
-                    .setStart(frame.getStart())
-                    .setBatch(word.getBatch())
-                    .setFound(word.getFound())
-                    .setFilled(word.getFilled())
-                    .build());
+            note(footprint(node, frame.getStart(), word));
         }
         return null;
+    }
+
+    static Footprint footprint(int node, long start, FolderWord word) {
+        return Footprint.newBuilder()
+                .setNode(node)
+                .setFolder(word.getId())
+                .setStart(start)
+                .setBatch(word.getBatch())
+                .setFound(word.getFound())
+                .setFilled(word.getFilled())
+                .build();
     }
 
     /** So low a start is admitted only if a recovery has given that id to another node. */
@@ -112,6 +116,16 @@ final class Witness {
         List<Footprint> taken = List.copyOf(news.values());
         news.clear();
         return taken;
+    }
+
+    /** Takes a mark that another has heard, if it is later than all that this node knows of that folder. */
+    void adopt(Footprint mark) {
+        Footprint last = heard.get(key(mark.getNode(), mark.getFolder()));
+        if (last == null
+                || (last.getBatch() != GIVEN_UP && last.getStart() < mark.getStart())
+                || (last.getBatch() != 0 && last.getStart() == mark.getStart() && last.getBatch() < mark.getBatch())) {
+            note(mark);
+        }
     }
 
     void restore(Footprint footprint) {

@@ -14,7 +14,8 @@ public final class AimedRuns {
             OldBesideEmptied::play,
             SlowLink::play,
             OracleFailovers::play,
-            LateNode::play);
+            LateNode::play,
+            OldMajority::play);
 
     private AimedRuns() {}
 

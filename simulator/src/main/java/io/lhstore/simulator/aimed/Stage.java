@@ -17,8 +17,8 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
-import java.util.Collections;
 import java.util.EnumSet;
+import java.util.stream.IntStream;
 
 /** A cluster with three replicas and default timing, under the usual load and checks. */
 final class Stage {
@@ -29,6 +29,9 @@ final class Stage {
 
     Settings settings = Settings.DEFAULTS.with(Setting.RECENT_WRITE_SLOTS, 256);
     long bucketBytes;
+
+    /** Nodes of their own for the control group and the oracle, which come first. */
+    int controlNodes;
 
     @SuppressWarnings("NullAway.Init") // Set by open, as is the workload.
     Cluster cluster;
@@ -44,7 +47,9 @@ final class Stage {
 
     Cluster open(int nodes, int zones, int mostLoops) {
         Scenario scenario = new Scenario(
-                Collections.nCopies(nodes, Member.Role.ANY),
+                IntStream.range(0, controlNodes + nodes)
+                        .mapToObj(i -> i < controlNodes ? Member.Role.CONTROL : Member.Role.ANY)
+                        .toList(),
                 3,
                 dice.between(1, 8),
                 bucketBytes,

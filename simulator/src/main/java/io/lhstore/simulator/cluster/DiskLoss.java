@@ -4,6 +4,7 @@ import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.FolderWord;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
@@ -40,12 +41,26 @@ public final class DiskLoss {
     /** In half of the runs no node can tell a copy's age, so that the restart rule alone must hold. */
     public void beginCopying() {
         if (dice.nextBoolean()) {
-            FolderWord unknown =
-                    FolderWord.newBuilder().setId(-1).setBegan(Long.MAX_VALUE).build();
-            cluster.wires.tap((_, _, frame) ->
-                    frame.hasFolder() ? frame.toBuilder().setFolder(unknown).build() : frame);
+            cluster.wires.tap((_, _, frame) -> withoutEvidence(frame));
         }
         keepCopying();
+    }
+
+    private static Frame withoutEvidence(Frame frame) {
+        Frame.Builder bare = frame.toBuilder();
+        if (frame.hasFolder()) {
+            bare.setFolder(FolderWord.newBuilder()
+                    .setId(-1)
+                    .setBegan(Long.MAX_VALUE)
+                    .setAloneFor(frame.getFolder().getAloneFor())
+                    .addAllKnownAlone(frame.getFolder().getKnownAloneList()));
+        }
+        for (int i = 0; i < frame.getResponsesCount(); i++) {
+            if (frame.getResponses(i).getTable().hasMarks()) {
+                bare.getResponsesBuilder(i).getTableBuilder().getMarksBuilder().clearMarks();
+            }
+        }
+        return bare.build();
     }
 
     private void keepCopying() {

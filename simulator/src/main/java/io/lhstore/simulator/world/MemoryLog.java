@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Log;
 import io.lhstore.protocol.wire.LogBatch;
+import io.lhstore.protocol.wire.LogRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
@@ -45,6 +46,18 @@ public final class MemoryLog implements Log {
         copy.batches.addAll(batches);
         copy.dropped = dropped;
         return copy;
+    }
+
+    /** Takes the records of that kind out of every batch, as if a release had written it that knew none. */
+    public void strip(LogRecord.ChangeCase kind) {
+        for (int i = batches.size(); i > 0; i--) {
+            Stored stored = batches.removeFirst();
+            LogBatch.Builder bare = stored.batch.toBuilder().clearRecords();
+            stored.batch.getRecordsList().stream()
+                    .filter(record -> record.getChangeCase() != kind)
+                    .forEach(bare::addRecords);
+            batches.add(new Stored(bare.build(), stored.torn, stored.flipped));
+        }
     }
 
     /** It is told of each batch that reaches the disk whole. */
