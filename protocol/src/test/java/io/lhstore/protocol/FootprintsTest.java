@@ -31,6 +31,26 @@ class FootprintsTest {
                 .allMatch(key -> Footprints.touches(footprint, new Range(Keys.position(key), Keys.position(key))));
     }
 
+    @ParameterizedTest
+    @CsvSource({"17, 1", "2, 16", "1000, 1"})
+    void linksShowWhetherARangeHasAllLocksOfALargeTransaction(int rows, int columns) {
+        List<ByteString> keys = keys(rows, columns).toList();
+        long[] links = LockChains.of(keys, Footprints.of(keys));
+        for (int bucket = 0; bucket < 8; bucket++) {
+            Range range = Range.of(bucket, 3);
+            List<Long> all = IntStream.range(0, keys.size())
+                    .filter(index -> range.contains(Keys.position(keys.get(index))))
+                    .mapToObj(index -> links[index])
+                    .toList();
+            for (long missing : all) {
+                assertThat(LockChains.areAll(all, range)).isTrue();
+                assertThat(LockChains.areAll(
+                                all.stream().filter(link -> link != missing).toList(), range))
+                        .isFalse();
+            }
+        }
+    }
+
     @Test
     void oneRowTakesNoBytesEvenWithAStandIn() {
         assertThat(Footprints.of(Stream.concat(keys(1, 1000), Stream.of(ReservedRows.standIn(7)))

@@ -71,13 +71,14 @@ class ParkedNotificationsFaultsTest extends LostSweepsScript {
     @Test
     void parkingGoesOnAfterACrashAndThroughSplits() {
         settings = settings.with(Setting.NOTIFICATION_BYTES, 16_000).with(Setting.BATCH_BYTES, 8192);
-        loseBucketAfterItsRuns();
-        Host leader = leader(0);
+        Runnable awaitRecovery = beginToRecoverAfterItsRuns();
         until("it has parked some", () -> parkedRows > 50);
+        Host leader = cluster.leader(0).orElseThrow();
         assertThat(parkedRows).isLessThan(MANY.size());
         leader.crash();
         leader.start();
         trustBesideEmptied(leader::equals);
+        awaitRecovery.run();
         growTo(3);
 
         assertParked(MANY);
@@ -145,6 +146,11 @@ class ParkedNotificationsFaultsTest extends LostSweepsScript {
     }
 
     private void loseBucketAfterItsRuns() {
+        beginToRecoverAfterItsRuns().run();
+    }
+
+    /** Returns what waits for the recovery's end. */
+    private Runnable beginToRecoverAfterItsRuns() {
         startObserved(5, 1);
         List<Host> doomed = List.of(leader(0), followers(0).getLast());
         List<Integer> lost = doomed.stream().map(this::id).toList();
@@ -158,7 +164,10 @@ class ParkedNotificationsFaultsTest extends LostSweepsScript {
                         && Parked.isName(Notices.observer(row.key()))
                 ? 1
                 : 0);
-        new Rescuer(cluster).recover(lost);
+        Rescuer rescuer = new Rescuer(cluster);
+        var plan = rescuer.recovery.plan(lost).orElseThrow();
+        rescuer.begin(plan);
+        return () -> rescuer.await(plan);
     }
 
     /** Returns the keys of bucket 0, which is refilled from a backup that has their notifications. */
