@@ -66,6 +66,7 @@ Two such arguments elsewhere were also too wide: those on [fast clocks](bugs/dou
 | Behind a proxy that buffers, a slow link looks like a silent node. | In both cases the bytes are taken and no answer comes. Any timeout is too short for some link. How many copies are [sent meanwhile](bugs/resends-swamp-link.md) is a choice, and not forced. |
 | The default isolation allows write skew. | That is what snapshot isolation means. Serializable transactions don't. |
 | An idle client that knows only removed nodes can't find the cluster. | [No address that it has](bugs/idle-client-outlives-its-nodes.md) leads there. |
+| A key that is named like a recipe's is spared, and an index without either number can pass for new. | Old clients write a recipe's keys as ordinary ones, and only a scan of everything finds an index's groups. See [the options](recipe-keys.md). |
 | Swapped folders of 0.1.0 start. | With the same groups and no vote since a checkpoint, a folder does not show its owner. Nothing is deleted then. |
 | A bucket that 0.2.0 refilled in part looks whole. | It is [stored just as a whole one](bugs/upgrade-forgets-unfinished-recovery.md) with fewer keys. |
 

@@ -552,3 +552,9 @@ A further model read the last reader's own changes, and those after them. It fou
 `burst-of-large-reads-collapses.sh` once passed, with no failed get: other work ended between its measurement of the rate and its burst, which was so too small. After such a burst it now runs another, sized by the higher rate. The first is unchanged.
 
 `large-node-erases-late.sh` passed in three runs of six. Its longest wait was 20 to 23 s against a deadline of 20, and it took a reading of 20 for in time, though the metric drops the fraction. It now calls that late, and gives the same data 12 s. Both ask more of the node.
+
+## The recipes' keys
+
+- `SweepFaultsTest.aCombinersQueuesAreSweptOnlyByName` stored its addition under the column `addition`. It now has 24 bytes, as a real one does, since other columns of such a row are no longer spared.
+- `DeletionsTest.noRuleNorItsRepetitionTakesANumberOfRows` expects its rule to take a term, so the rule now asks for the recipes' keys. It must still leave their numbers of rows.
+- The simulator's sweeps write every fourth row under an index's name, and their checkers expect it to be spared unless the sweep asks for it.

@@ -20,7 +20,7 @@ A rewind may put an earlier number back, since the items that it brings back nee
 
 **Cost.** A purge leaves one key, which must be deleted by name before the queue can get another number. A user's own column `rows` in a row that ends in `#queue` or `#index` is spared too.
 
-**What is left.** The number can still be gone: a node of 0.5.0 swept it, a transaction deleted it, or its bucket was opened empty. The first fix's guards stay for that, with their gaps, since nothing else records the number.
+**What was left,** until [a later fix](lost-number-of-rows-is-guessed.md). The number can still be gone: a node of 0.5.0 swept it, a transaction deleted it, or its bucket was opened empty. The first fix's guards stay for that, with their gaps, since nothing else records the number.
 Opening the queue or index once with its true number mends it for good.
 
 **What failed.** We had the opener of an index without a number scan the store for its groups. That passed `test_an_index_whose_number_is_gone_hides_no_named_group`, which is expected to fail.

@@ -59,9 +59,7 @@ public final class SweepCommands {
                 .filter(sweep -> !sweep.failure().isEmpty())
                 .map(sweep -> "sweep " + sweep.id() + " failed: " + sweep.failure())
                 .toList());
-        StatusCommand.printSentences(sweeps.stream()
-                .flatMap(sweep -> SweepOptions.recipesLeft(sweep).stream())
-                .toList());
+        sweeps.forEach(sweep -> SweepOptions.recipesLeft(sweep).ifPresent(System.out::println));
     }
 
     @Command(
