@@ -48,12 +48,13 @@ final class TornKeys {
                 .orElse(null);
         if (rule != null) {
             foundNew |= Doubts.awaitsReview(rule);
-            DoubtMark.Builder mark =
+            DoubtMark.Builder torn =
                     marks.computeIfAbsent(key, _ -> DoubtMark.newBuilder().setKey(key));
-            mark.setDoubt(Math.max(mark.getDoubt(), rule.getId()))
-                    .setTransaction(Math.max(mark.getTransaction(), commit.start()));
+            torn.setDoubt(Math.max(torn.getDoubt(), rule.getId()))
+                    .setTransaction(Math.max(torn.getTransaction(), commit.start()));
         }
-        if (row instanceof RowChange.Version version && marks.get(key) instanceof DoubtMark.Builder mark) {
+        DoubtMark.Builder mark = marks.get(key);
+        if (mark != null && row instanceof RowChange.Version version) {
             mark.setWrittenStart(version.start()).setWrittenCommit(version.commit());
             showsIt = rule != null && rule.getId() == mark.getDoubt() && version.value() != null ? key : null;
         }

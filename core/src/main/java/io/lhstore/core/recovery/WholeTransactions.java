@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /**
@@ -49,8 +50,8 @@ final class WholeTransactions {
                 if (command.getKind() == Command.Kind.LOCK) {
                     locks.put(command.getLock(), command);
                     noteLock(command);
-                } else if (command.getKind() == Command.Kind.COMMIT
-                        && locks.get(command.getLock()) instanceof Command lock) {
+                } else if (command.getKind() == Command.Kind.COMMIT && locks.containsKey(command.getLock())) {
+                    Command lock = Objects.requireNonNull(locks.get(command.getLock()));
                     add(lock.getStart(), Footprints.of(lock));
                 }
             }
