@@ -3,7 +3,6 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.io.Workers.Lane;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
@@ -70,11 +69,46 @@ class RevocationFaultsTest extends Script {
                 .contains("fff");
     }
 
-    @KnownIssue("one more revocation")
+    @Test
     void anyNumberOfCertificatesCanBeRevoked() {
         start(3, 1);
         assertThat(revoke(MOST)).isEqualTo(Response.Code.OK);
         assertThat(revoke(List.of("fff"))).as("one more revocation").isEqualTo(Response.Code.OK);
+    }
+
+    @Test
+    void aLongListTravelsOnlyWhenItChangesAndReachesEverybody() {
+        start(4, 1);
+        List<String> many =
+                IntStream.rangeClosed(1, 20_000).mapToObj("1%031x"::formatted).toList();
+        Host away = followers(Groups.CONTROL).getFirst();
+        away.crash();
+        seconds(20);
+        assertThat(revoke(many)).isEqualTo(Response.Code.OK);
+
+        away.start();
+        seconds(5);
+        assertThat(configure(AdminRequest.Configure.newBuilder().setRetentionMillis(123_000)))
+                .isEqualTo(Response.Code.OK);
+        eventually("the table changes again", () -> cluster.layout.parameters().getRetentionMillis() == 123_000);
+        assertThat(cluster.layout.page(cluster.layout.version() - 1, 0, 1000).getSerializedSize())
+                .isLessThan(2000);
+
+        cluster.hosts().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+        awaitRest();
+        assertThat(revoke(List.of("fff"))).isEqualTo(Response.Code.OK);
+        Cluster standby = standby(List.of());
+        Sites sites = new Sites(cluster, standby, 40 * World.MILLI);
+        sites.start();
+        sites.awaitCaughtUp();
+        assertThat(standby.layout.parameters().getRevokedCount()).isEqualTo(many.size() + 1);
+        for (Host host : cluster.hosts()) {
+            Request.Builder fetch = Request.newBuilder().setFetchTable(Request.FetchTable.getDefaultInstance());
+            assertThat(await(ask(host, fetch)).getTable().getParameters().getRevokedList())
+                    .startsWith(many.toArray(String[]::new))
+                    .endsWith("fff");
+        }
     }
 
     private Cluster standby(List<String> revoked) {
@@ -91,8 +125,10 @@ class RevocationFaultsTest extends Script {
     }
 
     private Response.Code revoke(List<String> serials) {
-        AdminRequest.Configure.Builder change =
-                AdminRequest.Configure.newBuilder().addAllRevoke(serials);
+        return configure(AdminRequest.Configure.newBuilder().addAllRevoke(serials));
+    }
+
+    private Response.Code configure(AdminRequest.Configure.Builder change) {
         return await(ask(
                         leader(Groups.CONTROL),
                         Request.newBuilder().setAdmin(AdminRequest.newBuilder().setConfigure(change))))

@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.Footprint;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
 import java.util.Optional;
@@ -70,17 +71,20 @@ public final class ControlGroup implements Machine {
 
     /** The version, observers, holds and parameters if these entries were applied too. Each delta has all of those. */
     public Table ordersAfter(List<LogEntry> unapplied) {
-        Table last = unapplied.reversed().stream()
-                .filter(LogEntry::hasCommand)
-                .map(entry -> Messages.parse(Table.parser(), entry.getCommand()))
-                .filter(entry -> !isOnlyMarks(entry))
-                .findFirst()
-                .orElseGet(() -> layout.since(layout.version()));
+        Table last = layout.since(layout.version());
+        Parameters parameters = layout.parameters();
+        for (LogEntry entry : unapplied) {
+            Table change = entry.hasCommand() ? Messages.parse(Table.parser(), entry.getCommand()) : null;
+            if (change != null && !isOnlyMarks(change)) {
+                last = change;
+                parameters = Layout.completed(change.getParameters(), parameters);
+            }
+        }
         return Table.newBuilder()
                 .setVersion(last.getVersion())
                 .setObservers(last.getObservers())
                 .addAllHolds(last.getHoldsList())
-                .setParameters(last.getParameters())
+                .setParameters(parameters)
                 .build();
     }
 

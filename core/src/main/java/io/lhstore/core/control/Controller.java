@@ -171,7 +171,7 @@ public final class Controller {
                     .setCode(Response.Code.RETRY)
                     .setDetail("the control group has yet to grow to three nodes");
         } else if (request.hasConfigure()) {
-            String objection = reconfiguration.change(request.getConfigure(), now);
+            String objection = reconfiguration.change(request.getConfigure(), layout.featureLevel(), now);
             domainRepair.survey();
             return Receipts.answer(objection);
         }
@@ -294,7 +294,7 @@ public final class Controller {
                 .setExcusal(safePoint.excuses.excusal())
                 .setFence(safePoint.fence())
                 .setSafePoint(safePoint.safe())
-                .setParameters(reconfiguration.parameters())
+                .setParameters(layout.abridged(reconfiguration.parameters(), layout.version()))
                 .addAllHolds(holds.all())
                 .addAllFeeds(feeds.all())
                 .addAllJobs(jobs.all())

@@ -3,6 +3,8 @@ package io.lhstore.core.control;
 import io.lhstore.core.control.placement.Plan;
 import io.lhstore.core.control.retention.Countdown;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Parameters;
 import java.util.LinkedHashSet;
@@ -11,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The cluster's parameters, as an operator changes them and as a period of maintenance runs out. */
 final class Reconfiguration {
-    /** Every change of the table carries them all. */
-    private static final int MOST_REVOKED = 256;
+    /** They are all on the table's first page, which takes 3.5 MB with so many. */
+    private static final int MOST_REVOKED = 100_000;
 
     private final Plan plan;
     private Parameters parameters;
@@ -29,7 +31,7 @@ final class Reconfiguration {
 
     /** Makes the whole change and returns null, or makes none of it and returns why. */
     @Nullable
-    String change(AdminRequest.Configure change, long now) {
+    String change(AdminRequest.Configure change, int featureLevel, long now) {
         Parameters.Builder changed = parameters.toBuilder();
         try {
             change.getUnsetList()
@@ -43,8 +45,11 @@ final class Reconfiguration {
         }
         Set<String> revoked = new LinkedHashSet<>(parameters.getRevokedList());
         revoked.addAll(change.getRevokeList());
-        if (revoked.size() > Math.max(MOST_REVOKED, parameters.getRevokedCount()) && !change.getInherited()) {
+        int added = change.getInherited() ? 0 : revoked.size() - parameters.getRevokedCount();
+        if (added > 0 && revoked.size() > MOST_REVOKED) {
             return "at most " + MOST_REVOKED + " certificates can be revoked: make a new authority";
+        } else if (added > 0 && revoked.size() > Layout.FEW_REVOKED && featureLevel < FeatureLevel.MANY_REVOKED) {
+            return FeatureLevel.advice(FeatureLevel.MANY_REVOKED);
         }
         changed.clearRevoked().addAllRevoked(revoked);
         if (change.hasReplicas()) {

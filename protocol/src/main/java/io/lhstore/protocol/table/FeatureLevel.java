@@ -31,6 +31,9 @@ public final class FeatureLevel {
     /** From here on, a node whose disk hangs says so in its beats. */
     public static final int TOLD_HANGS = 7;
 
+    /** From here on, a long list of revoked certificates is only in the deltas that change it. */
+    public static final int MANY_REVOKED = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

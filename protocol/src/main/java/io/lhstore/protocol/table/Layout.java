@@ -39,6 +39,9 @@ public final class Layout {
     /** Packing is not worth it for fewer. */
     private static final int FEW = 1024;
 
+    /** Every delta has a list of up to so many revoked certificates. */
+    public static final int FEW_REVOKED = 256;
+
     private Table header = Table.newBuilder().setBuckets(1).build();
     private final NavigableMap<Integer, Member> members = new TreeMap<>();
 
@@ -54,6 +57,9 @@ public final class Layout {
     private RecoveryPlan recovery = RecoveryPlan.getDefaultInstance();
 
     private long recoveryVersion;
+
+    /** A version no older than the last change of the revoked certificates. */
+    private long revokedVersion;
 
     /** By number, and so by version. */
     private final List<Listing> listings = new ArrayList<>();
@@ -77,13 +83,20 @@ public final class Layout {
             listings.clear();
             retired.clear();
             memberVersions = new long[0];
+            revokedVersion = table.getVersion();
             placements = new Placements(table.getParameters().getReplicas());
         }
         table.getRetiredList().stream()
                 .filter(job -> job.getVersion() > version())
                 .forEach(retired::add);
         retired.subList(0, Math.max(0, retired.size() - MOST_RETIRED)).clear();
+        Parameters parameters = completed(table.getParameters(), parameters());
+        // Within a generation the list only grows, so it can't have differed in a version between.
+        if (parameters.getRevokedCount() != parameters().getRevokedCount()) {
+            revokedVersion = table.getVersion();
+        }
         header = table.toBuilder()
+                .setParameters(parameters)
                 .clearSince()
                 .clearMembers()
                 .clearRecovery()
@@ -116,6 +129,26 @@ public final class Layout {
         table.getPlacementsList().forEach(placements::put);
         table.getPackedPlacementsList().forEach(placements::putPacked);
         return true;
+    }
+
+    /** A delta's parameters, with what it has left out of the earlier ones. */
+    public static Parameters completed(Parameters ofDelta, Parameters earlier) {
+        return ofDelta.getSameRevoked()
+                ? ofDelta.toBuilder()
+                        .clearSameRevoked()
+                        .addAllRevoked(earlier.getRevokedList())
+                        .build()
+                : ofDelta;
+    }
+
+    /** These or the next parameters, as a delta from that version has them. A version beyond this one asks for the header alone. */
+    public Parameters abridged(Parameters whole, long since) {
+        boolean isKnown = since >= revokedVersion
+                && since <= version()
+                && whole.getRevokedCount() == parameters().getRevokedCount();
+        return isKnown && whole.getRevokedCount() > FEW_REVOKED && featureLevel() >= FeatureLevel.MANY_REVOKED
+                ? whole.toBuilder().clearRevoked().setSameRevoked(true).build()
+                : whole;
     }
 
     /** What a copy at that version lacks, unpacked, however much that is. */
@@ -160,8 +193,12 @@ public final class Layout {
 
     private Table listingPage(long version, int page) {
         int number = page - TablePages.LISTINGS;
-        Table.Builder table =
-                header.toBuilder().clearJobs().clearFeeds().setSince(version).setPage(page);
+        Table.Builder table = header.toBuilder()
+                .clearJobs()
+                .clearFeeds()
+                .setSince(version)
+                .setPage(page)
+                .setParameters(abridged(parameters(), version()));
         if (number < listings.size()) {
             table.addListings(listings.get(number));
         }
@@ -198,7 +235,10 @@ public final class Layout {
     }
 
     private Table.Builder delta(long version, int page, int plain, int most) {
-        Table.Builder delta = header.toBuilder().setSince(version).setPage(page);
+        Table.Builder delta = header.toBuilder()
+                .setSince(version)
+                .setPage(page)
+                .setParameters(abridged(parameters(), page == 0 ? version : version()));
         for (int id = 0; page == 0 && id < memberVersions.length; id++) {
             if (memberVersions[id] > version) {
                 delta.addMembers(members.get(id));
