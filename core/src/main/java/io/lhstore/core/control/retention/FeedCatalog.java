@@ -163,7 +163,7 @@ public final class FeedCatalog {
             FeedLease.Standing standing = leases.computeIfAbsent(feed.getName(), _ -> new FeedLeases(false))
                     .serve(reading, order.getRead(), overtaken, reviewedAt);
             if (standing == FeedLease.Standing.REFUSED && reading.getStep() == FeedReading.Step.OPEN) {
-                return refusal("another reader has this part of the feed " + feed.getName()
+                return refusal("another reader may have this part of the feed " + feed.getName()
                                 + ". It is free once that closes its batch, or has been silent for "
                                 + FeedStates.LEASE_MILLIS / 1000 + " s")
                         .setCode(Response.Code.RETRY);
