@@ -254,7 +254,7 @@ class LostSweepsFaultsTest extends LostSweepsScript {
                 .release();
 
         seconds(10);
-        assertThat(values(KEYS)).containsOnly("old");
+        assertThat(verdicts(KEYS)).containsOnly(IN_DOUBT);
     }
 
     @Test
@@ -655,8 +655,8 @@ class LostSweepsFaultsTest extends LostSweepsScript {
         backup.starts.release();
 
         assertThat(end(backup.deletion).getProgress().getKeys()).isEqualTo(TAKEN.size());
-        assertSparedKeysLive();
-        assertThat(values(List.of("site-later/"))).containsOnly("new");
+        assertThat(verdicts(SPARED)).containsOnly(IN_DOUBT);
+        assertThat(verdicts(List.of("site-later/"))).containsOnly(IN_DOUBT);
         assertThat(values(TAKEN)).containsOnly(ABSENT);
     }
 
@@ -850,7 +850,7 @@ class LostSweepsFaultsTest extends LostSweepsScript {
         seconds(1);
         finishRefill(reach(refill, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING), keys);
 
-        assertThat(values(keys)).containsOnly("old");
+        assertThat(verdicts(keys)).containsOnly(IN_DOUBT);
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.lhstore.simulator;
 
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.client.RefusedException;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Keys;
@@ -21,6 +23,7 @@ import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.NullMarked;
 
@@ -28,11 +31,28 @@ import org.jspecify.annotations.NullMarked;
 @NullMarked
 abstract class LostSweepsScript extends SweepScript {
     static final List<String> KEYS = keys("site", 40);
+    static final String IN_DOUBT = "in doubt";
 
     /** Of the keys, when the survivor begins to miss writes. */
     int ageSeconds = 2;
 
     boolean ownBackups = true;
+
+    /** As {@link #values}, but a key may be refused. */
+    List<String> verdicts(List<String> keys) {
+        return keys.stream().map(this::verdict).toList();
+    }
+
+    private String verdict(String key) {
+        try {
+            return values(List.of(key)).getFirst();
+        } catch (RefusedException refusal) {
+            if (!refusal.reason().equals(Optional.of(Doubts.REASON))) {
+                throw refusal;
+            }
+            return IN_DOUBT;
+        }
+    }
 
     void stop(ClusterJob job) {
         order(JobOrder.newBuilder().setRound(job.getRound()).setAbandon(true));

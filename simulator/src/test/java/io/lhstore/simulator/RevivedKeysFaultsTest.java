@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -211,9 +210,9 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
 
         for (int wait : List.of(0, 20)) {
             seconds(wait);
-            assertThat(values(KEYS))
+            assertThat(verdicts(KEYS))
                     .isEqualTo(KEYS.stream()
-                            .map(key -> bucketOf(key) == 0 ? ABSENT : "old")
+                            .map(key -> bucketOf(key) == 0 ? ABSENT : IN_DOUBT)
                             .toList());
         }
     }
@@ -245,7 +244,7 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         seconds(1);
         steps.release();
         stop(deletion);
-        List<String> left = values(keys);
+        List<String> left = values(keys).stream().map(value -> value.equals(ABSENT) ? ABSENT : IN_DOUBT).toList();
         assertThat(values(columns)).contains("old", ABSENT);
         doomed.forEach(Script::restartEmpty);
         survivor.start();
@@ -253,26 +252,27 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
 
         for (int wait : List.of(0, 20)) {
             seconds(wait);
-            assertThat(values(keys)).isEqualTo(left);
+            assertThat(verdicts(keys)).isEqualTo(left);
         }
     }
 
     @Test
     void soItDoesThoseThatAreReportedAfterTheOrderToStop() {
-        assertAStoppedDeletionsKeysStayGone(true);
+        loseAStoppedDeletion(true);
+        assertThat(values(KEYS)).containsOnly(ABSENT);
     }
 
-    @KnownIssue("the keys that stayed deleted")
-    void aSurvivorLacksWhatARewindLeftOfADeletion() {
+    @Test
+    void whatARewindLeftOfADeletionIsInDoubt() {
         loseARewindToBefore(OTHERS);
         assertThat(values(REWOUND)).containsOnly("old");
-        assertThat(values(OTHERS)).as("the keys that stayed deleted").containsOnly(ABSENT);
+        assertThat(verdicts(OTHERS)).containsOnly(IN_DOUBT);
     }
 
     @Test
     void aRecoveryDeletesNoKeyThatARewindBroughtBackWithAnEarlierVersion() {
         loseARewindToBefore(KEYS);
-        assertThat(values(REWOUND)).containsOnly("old");
+        assertThat(verdicts(REWOUND)).containsOnly(IN_DOUBT);
     }
 
     /** The survivor misses a deletion of all keys, and a rewind of all to before those were written. */
@@ -294,12 +294,13 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         new Rescuer(cluster).recover();
     }
 
-    @KnownIssue("the deleted keys")
-    void aSurvivorLacksWhatAStoppedDeletionTook() {
-        assertAStoppedDeletionsKeysStayGone(false);
+    @Test
+    void whatAStoppedDeletionDidNotReportIsInDoubt() {
+        loseAStoppedDeletion(false);
+        assertThat(verdicts(KEYS)).containsOnly(IN_DOUBT);
     }
 
-    private void assertAStoppedDeletionsKeysStayGone(boolean reported) {
+    private void loseAStoppedDeletion(boolean reported) {
         loseBucketAfter(() -> {
                     Hold<PeerMessage> reports = hold(
                             PeerMessage.class, message -> message.getReport().getSweepsCount() > 0);
@@ -313,7 +314,6 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
                     reports.stopCatching();
                 })
                 .release();
-        assertThat(values(KEYS)).as("the deleted keys").containsOnly(ABSENT);
     }
 
     private void startAndBackUp() {

@@ -1,5 +1,9 @@
 package io.lhstore.core.control.jobs;
 
+import java.util.TreeMap;
+import io.lhstore.protocol.wire.Doubt;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -53,27 +57,54 @@ public final class LostDeletions {
         return new Deletions(Stream.concat(all(), jobs.all().stream()).toList()).listedIn(plan);
     }
 
+    /** The recorded plan or its next step, for the change that may give it its timestamp or open a refill. */
+    public RecoveryPlan amended(RecoveryPlan plan) {
+        return plan.hasLineage() ? withDoubts(withRunningSweeps(plan)) : plan;
+    }
+
+    private RecoveryPlan withDoubts(RecoveryPlan plan) {
+        boolean isTimed = plan.getTimestamp() != layout.recovery().getTimestamp();
+        List<RestorePlan> opening = opening().toList();
+        if (layout.featureLevel() < FeatureLevel.DOUBTS || (!isTimed && opening.isEmpty())) {
+            return plan;
+        }
+        Map<Long, ClusterJob> byId = new TreeMap<>();
+        Stream.concat(all(), jobs.all().stream()).forEach(job -> byId.put(job.getId(), job));
+        RevivedKeys revived = new RevivedKeys(List.copyOf(byId.values()), layout.observers());
+        Set<Doubt> doubts = new LinkedHashSet<>(isTimed ? revived.ofSurvivors(plan, archives.jobs()) : List.of());
+        opening.forEach(refill -> doubts.addAll(revived.ofRefill(refill)));
+        plan.getDoubtsList().forEach(known -> doubts.remove(known.toBuilder().clearId().build()));
+        RecoveryPlan.Builder amended = plan.toBuilder();
+        doubts.forEach(doubt -> Doubts.add(amended, doubt.toBuilder(), layout));
+        return amended.build();
+    }
+
+    /** The refills that the coming change opens. */
+    private Stream<RestorePlan> opening() {
+        return jobs.running().stream()
+                .filter(job -> job.getRestore().getPhase() == RestorePlan.Phase.OPENING && !isShownOpening(job))
+                .map(ClusterJob.Builder::getRestore)
+                .filter(restore -> !Restorations.isWhole(restore));
+    }
+
     /**
-     * The recorded plan or its next step, for the change that may open a refill. A running sweep may have taken any of
+     * A running sweep may have taken any of
      * the keys that are due to it before their bucket was lost. So it counts as having taken them all, even if it is stopped later.
      */
-    public RecoveryPlan amended(RecoveryPlan plan) {
+    private RecoveryPlan withRunningSweeps(RecoveryPlan plan) {
         Set<SweepPlan> listed = new LinkedHashSet<>();
-        for (ClusterJob.Builder refill : jobs.running()) {
-            if (refill.getRestore().getPhase() == RestorePlan.Phase.OPENING && !isShownOpening(refill)) {
-                List<Long> commits = RefillCommits.all(refill.getRestore());
-                for (SweepPlan sweep : deleting().toList()) {
-                    List<Long> taken = sweep.getRefillsList().stream()
-                            .filter(commits::contains)
-                            .toList();
-                    if (!taken.isEmpty()) {
-                        listed.add(Deletions.reach(sweep.getTask(), Deletions.ONLY_REFILLS, taken));
-                    }
+        for (List<Long> commits : opening().map(RefillCommits::all).toList()) {
+            for (SweepPlan sweep : deleting().toList()) {
+                List<Long> taken = sweep.getRefillsList().stream()
+                        .filter(commits::contains)
+                        .toList();
+                if (!taken.isEmpty()) {
+                    listed.add(Deletions.reach(sweep.getTask(), Deletions.ONLY_REFILLS, taken));
                 }
             }
         }
         List<SweepPlan> recorded = layout.recovery().getDeletionsList();
-        if (!plan.hasLineage() || (listed.isEmpty() && recorded.size() == plan.getDeletionsCount())) {
+        if (listed.isEmpty() && recorded.size() == plan.getDeletionsCount()) {
             return plan;
         }
         recorded.forEach(listed::remove);
