@@ -1,5 +1,6 @@
 package io.lhstore.simulator;
 
+import io.lhstore.client.admin.KeyInDoubt;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -41,6 +42,10 @@ class DoubtfulSweepsFaultsTest extends LostSweepsScript {
         assertThat(verdicts(KEYS)).containsOnly(IN_DOUBT);
         assertThat(verdicts(List.of("other/"))).containsOnly("old");
         assertThatThrownBy(() -> values(ONE)).hasMessageContaining(rule ? "the expiry rule of sweep" : "the `delete` of sweep");
+        assertThat(new Rescuer(cluster).doubts(timestamp()))
+                .extracting(KeyInDoubt::cause)
+                .hasSameSizeAs(KEYS)
+                .containsOnly(KeyInDoubt.Cause.REVIVED);
         isReporting = true;
         store("new", ONE);
         assertThat(verdicts(ONE)).containsOnly("new");

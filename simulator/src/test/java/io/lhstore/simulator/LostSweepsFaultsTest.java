@@ -255,6 +255,8 @@ class LostSweepsFaultsTest extends LostSweepsScript {
 
         seconds(10);
         assertThat(verdicts(KEYS)).containsOnly(IN_DOUBT);
+        keepAll();
+        assertThat(values(KEYS)).containsOnly("old");
     }
 
     @Test
@@ -301,6 +303,23 @@ class LostSweepsFaultsTest extends LostSweepsScript {
                         .anyMatch(job -> job.getState() == State.DONE));
         end(submit(task(Action.DELETE)));
         ends.stopCatching();
+    }
+
+    @Test
+    void theReportNamesALostBackfillThatHasLeftTheTable() {
+        loseBucketAfter(() -> {
+                    send(Request.newBuilder()
+                            .setAdmin(AdminRequest.newBuilder()
+                                    .setDefineObserver(ObserverDefinition.newBuilder().setName("index"))));
+                    end(submit(task(Action.BACKFILL).setName("index")));
+                    pushOutOfTable();
+                })
+                .release();
+
+        assertThat(new Rescuer(cluster).recovery.last().orElseThrow().undoneSweeps())
+                .singleElement()
+                .asString()
+                .contains("backfill index");
     }
 
     private void pushOutOfTable() {
@@ -656,7 +675,9 @@ class LostSweepsFaultsTest extends LostSweepsScript {
 
         assertThat(end(backup.deletion).getProgress().getKeys()).isEqualTo(TAKEN.size());
         assertThat(verdicts(SPARED)).containsOnly(IN_DOUBT);
-        assertThat(verdicts(List.of("site-later/"))).containsOnly(IN_DOUBT);
+        keepAll();
+        assertSparedKeysLive();
+        assertThat(values(List.of("site-later/"))).containsOnly("new");
         assertThat(values(TAKEN)).containsOnly(ABSENT);
     }
 
@@ -851,6 +872,8 @@ class LostSweepsFaultsTest extends LostSweepsScript {
         finishRefill(reach(refill, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING), keys);
 
         assertThat(verdicts(keys)).containsOnly(IN_DOUBT);
+        keepAll();
+        assertThat(values(keys)).containsOnly("old");
     }
 
     @Test

@@ -43,6 +43,11 @@ abstract class LostSweepsScript extends SweepScript {
         return keys.stream().map(this::verdict).toList();
     }
 
+    /** As {@code doubts keep --all}. */
+    void keepAll() {
+        new Rescuer(cluster).keepAll();
+    }
+
     private String verdict(String key) {
         try {
             return values(List.of(key)).getFirst();

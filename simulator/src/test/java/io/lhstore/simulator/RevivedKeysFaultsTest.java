@@ -215,6 +215,9 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
                             .map(key -> bucketOf(key) == 0 ? ABSENT : IN_DOUBT)
                             .toList());
         }
+        keepAll();
+        assertThat(values(KEYS))
+                .isEqualTo(KEYS.stream().map(key -> bucketOf(key) == 0 ? ABSENT : "old").toList());
     }
 
     @ParameterizedTest
@@ -244,15 +247,17 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         seconds(1);
         steps.release();
         stop(deletion);
-        List<String> left = values(keys).stream().map(value -> value.equals(ABSENT) ? ABSENT : IN_DOUBT).toList();
+        List<String> left = values(keys);
         assertThat(values(columns)).contains("old", ABSENT);
         doomed.forEach(Script::restartEmpty);
         survivor.start();
         new Rescuer(cluster).recover();
 
+        assertThat(verdicts(KEYS)).doesNotContain("old");
+        keepAll();
         for (int wait : List.of(0, 20)) {
             seconds(wait);
-            assertThat(verdicts(keys)).isEqualTo(left);
+            assertThat(values(keys)).isEqualTo(left);
         }
     }
 
@@ -273,6 +278,8 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
     void aRecoveryDeletesNoKeyThatARewindBroughtBackWithAnEarlierVersion() {
         loseARewindToBefore(KEYS);
         assertThat(verdicts(REWOUND)).containsOnly(IN_DOUBT);
+        keepAll();
+        assertThat(values(REWOUND)).containsOnly("old");
     }
 
     /** The survivor misses a deletion of all keys, and a rewind of all to before those were written. */

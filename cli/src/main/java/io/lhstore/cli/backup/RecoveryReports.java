@@ -56,15 +56,13 @@ public final class RecoveryReports {
                 .forEach(node -> System.out.printf(
                         "node %d is given up: use an empty folder if its machine comes back%n", node));
         if (done.losses().stream().anyMatch(loss -> Groups.isBucket(loss.group()) && !loss.whole())) {
-            System.out.println("any observer may have lost pending notifications: see `lhstore observers backfill`");
-            System.out.println(
-                    "a sweep is undone in a lost bucket if it ran in the period in doubt, or after the backup that"
-                            + " fills it, except for the deletions that the cluster repeats: run it again if it is still wanted");
+            System.out.println("a lost write takes its notifications along, and what observers made of it stays:"
+                    + " `lhstore observers backfill` has them look at all keys again");
         }
         done.repeatedDeletions().forEach(sweep -> System.out.println("repeated by the cluster: " + sweep));
         done.rewoundDeletions()
                 .forEach(sweep -> System.out.println(
-                        "not repeated where a rewind followed, so keys that it took may be back: " + sweep));
+                        "not repeated where a rewind followed, so keys that it took may be back, and in doubt: " + sweep));
         done.undoneSweeps().forEach(sweep -> System.out.println(undone(sweep)));
         done.stoppedSweeps()
                 .forEach(sweep -> System.out.println("stopped, so run it again if it is wanted: lhstore " + sweep));

@@ -63,8 +63,14 @@ public final class Deletions {
 
     /** The plan, with all that had ended. No clock can tell which of them a survivor lacks. */
     public RecoveryPlan listedIn(RecoveryPlan plan) {
-        List<SweepTask> undone = plan.getUndoneList().stream()
+        // The plan has only those that are still in the table.
+        Stream<SweepTask> backfills = jobs.stream()
+                .filter(job -> does(job, Action.BACKFILL) && job.getState() == State.DONE)
+                .filter(job -> RecoveryPlans.mayLack(plan, job.getSweep()))
+                .map(job -> job.getSweep().getTask());
+        List<SweepTask> undone = Stream.concat(plan.getUndoneList().stream(), backfills)
                 .filter(task -> task.getAction() != Action.DELETE)
+                .distinct()
                 .toList();
         RecoveryPlan.Builder listed =
                 plan.toBuilder().clearDeletions().clearUndone().addAllUndone(undone);

@@ -1,7 +1,6 @@
 package io.lhstore.core.control.jobs;
 
 import io.lhstore.protocol.CombinerQueues;
-import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
@@ -162,7 +161,7 @@ final class RevivedKeys {
     }
 
     static boolean mayLackWrites(LostGroup lost) {
-        return Groups.isBucket(lost.getGroup()) && !lost.getWhole() && !lost.getStalled() && lost.getSurvivor() != 0;
+        return RecoveryPlans.mayLackLocks(lost) && lost.getSurvivor() != 0;
     }
 
     /** For a refill that opens. It would have been refused, had a sweep been stopped before it began. */
