@@ -24,11 +24,12 @@ Only outcomes that are kept for ever would tell. The key is refused, and `lhstor
 ### Runs that are repeated or lost
 
 A backup has a notification. Either its run committed before the bucket was lost, or it did not, and only that bucket knew. Even a record elsewhere would not settle it:
-a run that wrote in the lost bucket must be repeated, and one that wrote elsewhere must not. A notification from after the backup is lost with its write.
+a run that wrote in the lost bucket must be repeated, and one that wrote elsewhere must not. A notification from after the backup is lost with its write. So the operator chooses, and until then it is [parked](parked-notifications.md).
 
 ### Orders that only the lost disks knew
 
 A node is down while an observer is defined, and is then the only one left. Its disk is the same as if no order had been given. A recovery takes the newest table and the newest observers that any node has, and says since when orders may be undone.
+Only to refuse orders while any node is down would prevent that. An order that a surviving node could have heard of is [kept](orders-that-outlive-the-control-group.md).
 
 ### Two sides of a partition
 

@@ -558,3 +558,13 @@ A further model read the last reader's own changes, and those after them. It fou
 - `SweepFaultsTest.aCombinersQueuesAreSweptOnlyByName` stored its addition under the column `addition`. It now has 24 bytes, as a real one does, since other columns of such a row are no longer spared.
 - `DeletionsTest.noRuleNorItsRepetitionTakesANumberOfRows` expects its rule to take a term, so the rule now asks for the recipes' keys. It must still leave their numbers of rows.
 - The simulator's sweeps write every fourth row under an index's name, and their checkers expect it to be spared unless the sweep asks for it.
+
+## Orders, parked notifications and revived keys
+
+| test | change | why |
+|---|---|---|
+| `ForgottenOrdersFaultsTest.loseAfterOrders`, `RewoundAdditionsTest.aFormerLeaderThatHasNotHeard…` | They send their orders without waiting for the answers. | They keep the table from nodes, which the answer [now waits for](orders-that-outlive-the-control-group.md). The assertions are the same. |
+| Three in `LostSweepsFaultsTest` and three in `RevivedKeysFaultsTest`, with a stopped or rewound sweep | They demand a refusal, keep all keys, and then make their old assertions. | Those keys are [in doubt](what-a-lost-bucket-gets-back.md#keys-in-doubt). |
+| The two expected failures of `RevivedKeysFaultsTest` | They demand a refusal in place of an absent key. | Nothing tells whether it was deleted. |
+| `RecoveryFaultsTest.aSurvivorThatMissedSplitsServesAllItsHalves` | Each bucket's notification is parked, not pending. | It [may have had its run](parked-notifications.md). |
+| `RecoverCommandTest.theReportNamesWhatIsLeft…` | It no longer expects the warning of repeated runs. | `ParkedCommandTest` checks the count that took its place. |

@@ -7,11 +7,12 @@ A model made this change. The runs are the simulator's unless they say otherwise
 A lost control group is rebuilt from the newest table that any node has. A node fetches the table with its next report, up to 200 ms after a change, and logs it without waiting.
 An order was acknowledged as soon as the group had committed it. So a test that destroyed the three control nodes at the acknowledgement, and cut the others' power, lost all seven kinds of order that it tried:
 an observer, a hold, a setting, a revocation, a feed, a rule and a drain.
+On six real processes of 0.6.0, a hold was gone when the control nodes were killed as it was acknowledged. It now stays. That was one run of each.
 
 ## The design
 
 Each report says which table is on the node's disk. The leader holds an order's answer until all live nodes have reported the table that has it (`OrderAnswers`, `ViewBarrier.stored`).
-The order is in force meanwhile, as before. Only the answer waits, for two reports at most, and longer just after a node has died.
+The order is in force meanwhile, as before. Only the answer waits, for two reports, and up to 3 s just after a node has died. On those processes, nine holds in a row took 418 to 555 ms each.
 Progress reports of jobs and feeds' acknowledgements don't wait: to forget those only repeats work.
 
 A sweep also begins only then. Otherwise it could delete keys while only the control group and one bucket's leader knew of it, and [no recovery could doubt them](what-a-lost-bucket-gets-back.md#keys-in-doubt).

@@ -23,13 +23,32 @@ A model made these changes. Only the chosen designs were built, and the others l
 | Let `recover` wait for the sweep | Other readers would still see the keys. |
 | Refuse to stop a sweep that has refilled keys to take | The stop may be meant to save the other buckets' keys. |
 
+## Keys in doubt
+
+Those rules left the cases in which nothing says what a sweep took. Two histories, in which it did and did not reach a key, leave the survivor the same. To delete the key loses data in one, and to show it revives it in the other.
+To record each step before it is taken would not tell whether it committed, and to record it afterwards leaves the same gap. So from feature level 7 such a key is [refused](keys-in-doubt.md) until somebody settles it.
+`RevivedKeys` adds one rule for each such sweep, in the change that gives the recovery its timestamp or opens the refill. A rule is the sweep's prefixes and a span of commits, so it costs the same for any number of keys. What is known to be deleted stays hidden.
+
+| the sweep | the keys in doubt |
+|---|---|
+| A deletion or a rule's pass that runs, was stopped, or may be partly rewound | All that were due to it |
+| A rewind | Those written between its target and its beginning. That includes [what it left of a deletion](bugs/rewound-deletion-comes-back.md), so one whole rewind to before a deletion leaves the older keys sound. |
+| One that a rebuilt control group finds running | All that it could have reached by the recovery. Its order is [on the nodes' disks before it begins](orders-that-outlive-the-control-group.md). |
+| Any that is forgotten, after 1,024 later jobs | All from before the oldest that is remembered |
+| One that is stopped while a refill loads | The refilled keys that were due to it |
+| A combiner's fold, which deletes additions | All additions that came back |
+
+A survivor's range is left out if the sweep's lease had ended before the first commit that it may lack. Otherwise a stop of a year ago would leave doubt at every recovery.
+
+| option | why it lost, by reasoning |
+|---|---|
+| Hide a running sweep's keys in a survivor, as in a refill | They would have to be deleted even if it is stopped. A refusal destroys nothing, and the sweep ends it as it goes. |
+| Refuse the whole recovery, as a refill is refused | There is no other backup to name, and the bucket's other keys would wait too. |
+| List the keys one by one in the table | A sweep can have millions. |
+
 ## What is left
 
-- **A survivor brings back what an unfinished sweep took in its period in doubt.** A sweep that goes on takes it again, and one that was stopped is [repeated only as far as the nodes reported](bugs/stopped-deletion-keys-come-back.md). Only the lost replicas knew which keys it took beyond that.
-  Two histories, in which the sweep did and did not reach a key before its stop, leave the survivor the same. To delete the key loses data in one, and to keep it revives it in the other.
-  To record each step before it is taken would not tell whether it committed, and to record it afterwards leaves the same gap.
-  So these deletions are lost like any other write of that period. `RevivedKeysFaultsTest.aSurvivorLacksWhatAStoppedDeletionTook` shows it.
-- So it does with a deletion that no surviving node has heard of, or that it has missed together with 1,024 later jobs.
-- So it does under the prefixes of a rewind that changed some key, and may have undone the sweep. The report says so. [An attempt at that](bugs/rewound-deletion-comes-back.md) deleted live keys.
-- A deletion that is stopped while a refill loads spares its keys there, without the refusal.
-- The refusals are made by whoever directs the refill. A node or command of 0.5.0 makes only its own.
+- A deletion that no surviving node has heard of is lost like any other write.
+- A key that a lost rewind had brought back may be missing, like any other lost write.
+- A sweep's keys are in doubt even if it was stopped before its first step. A rule that no key matches any more stays until `doubts keep --all`.
+- With `--allow-deleted-keys`, the operator has chosen, and a refill refuses no key for a sweep that was stopped before it.

@@ -26,7 +26,12 @@ the same as if they had never been given. Only waiting for every node before eac
 A surviving replica of the control group was ignored, though it can be ahead of every node's table. Now a node takes the committed table from its own replica while that has no leader.
 An order in the unconfirmed end of that log may have been overruled, and could drop an observer, so it is not carried out. The report names its observer, hold, setting or revocation (`LastOrders`), but not a hold's renewal.
 
+An order was also acknowledged before any node outside the control group had it, so even nodes that were up could lack it. Its answer now [waits for their disks](../orders-that-outlive-the-control-group.md).
+The tester's own case is among the limits of the promises, so its script is gone.
+
 ## Test
+
+`AcknowledgedOrdersFaultsTest` lost all seven kinds of order without that wait. Its plants are `order-acknowledged-unspread`, `order-awaits-no-disk`, `order-retry-awaits-newer-table` and `sweep-begins-unspread`.
 
 `RecoveryFaultsTest.aRebuiltTableKeepsTheObserversThatOnlyBucketsHaveLogged` lost the observer without the fix. It replaces a test that demanded that loss.
 In `ForgottenOrdersFaultsTest`, the forgotten hold's snapshot could not be read, and the report had no time.

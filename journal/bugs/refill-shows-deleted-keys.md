@@ -12,4 +12,5 @@
 
 **Cost.** A stop after the refill no longer spares those keys: stop the sweep first. One more pass for each such sweep.
 
-**Not covered.** A replica that comes to lead an opened bucket before its node has that table shows the keys until it has. That is from reading.
+**A leader with an old table** still showed them, since only the table says what is hidden. From feature level 7 the opening logs the table's version, and a leader with an older one serves no reads.
+`DoubtfulSweepsFaultsTest.aLeaderWhoseTableIsOlderThanTheRefillsOpeningShowsNoKey` fails with the plant `refill-opens-without-table`.

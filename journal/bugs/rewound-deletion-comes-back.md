@@ -1,6 +1,6 @@
-# A recovery brings back deleted keys that a rewind had left deleted
+# A recovery brought back deleted keys that a rewind had left deleted
 
-**Found by** a model, by reading. The simulator shows it. It is open.
+**Found by** a model, by reading. The simulator showed it.
 
 **How it shows.** Keys are written after time T, and deleted by a sweep. A rewind to T brings back others, but not these. A survivor that has missed both sweeps has them all again. The report names the deletion.
 
@@ -11,6 +11,8 @@
 To tell those apart takes the survivor's versions at T, and a rebuilt bucket serves none from before its recovery. Keeping them, and repeating the rewind before the bucket opens, would be a new stage of recovery. It was not built.
 Nor would it do for a rewind that was stopped, or that went to a time in the midst of the deletion: only the lost replicas knew which keys those had reached.
 
-**Test.** `RevivedKeysFaultsTest.aSurvivorLacksWhatARewindLeftOfADeletion` is expected to fail. The next one failed with the attempt.
+**Fix.** From feature level 7 those keys are [in doubt](../what-a-lost-bucket-gets-back.md#keys-in-doubt), and refused until the operator settles them. That needs no old versions, and destroys nothing.
 
-**Cost.** None.
+**Test.** `RevivedKeysFaultsTest.whatARewindLeftOfADeletionIsInDoubt`, which was an expected failure. The next one failed with the attempt.
+
+**Cost.** A key that was written again with the same value is refused too.

@@ -75,7 +75,7 @@ class ParkedCommandTest {
             cli.run("observers", "parked", "links", "--run").ok();
             assertThat(runs(store)).containsExactlyInAnyOrderElementsOf(parked);
 
-            Key wanted = Key.of(parked.getFirst().split("\t")[1], "c");
+            Key wanted = Key.of(parked.getFirst().split("\t", -1)[1], "c");
             store.observers().unpark("some", wanted::equals);
             assertThat(runs(store)).containsExactly(line("some", wanted));
             assertThat(store.observers().parked()).isEmpty();

@@ -122,8 +122,9 @@ class RecoveryFaultsTest extends Script {
 
         assertThat(recover().rebuilt).hasSizeGreaterThanOrEqualTo(4).allMatch(loss -> loss.survivor() == id(survivor));
         keys.forEach(key -> assertThat(get(key)).isEqualTo(key));
+        seconds(1);
         assertThat(await(on(someone, () -> Backlogs.ofAll(someone.engine))))
-                .extracting(bucket -> bucket.getObservers(0).getPending())
+                .extracting(bucket -> bucket.getObservers(1).getParked())
                 .containsExactly(1L, 1L, 1L, 1L);
     }
 
