@@ -1,16 +1,16 @@
 package io.lhstore.simulator;
 
-import io.lhstore.client.admin.KeyInDoubt;
-import io.lhstore.protocol.wire.Frame;
-import io.lhstore.protocol.wire.Member;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.client.admin.KeyInDoubt;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.JobProgress;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.Request;
@@ -41,7 +41,8 @@ class DoubtfulSweepsFaultsTest extends LostSweepsScript {
 
         assertThat(verdicts(KEYS)).containsOnly(IN_DOUBT);
         assertThat(verdicts(List.of("other/"))).containsOnly("old");
-        assertThatThrownBy(() -> values(ONE)).hasMessageContaining(rule ? "the expiry rule of sweep" : "the `delete` of sweep");
+        assertThatThrownBy(() -> values(ONE))
+                .hasMessageContaining(rule ? "the expiry rule of sweep" : "the `delete` of sweep");
         assertThat(new Rescuer(cluster).doubts(timestamp()))
                 .extracting(KeyInDoubt::cause)
                 .hasSameSizeAs(KEYS)
@@ -74,7 +75,8 @@ class DoubtfulSweepsFaultsTest extends LostSweepsScript {
         List<Host> doomed = List.of(leader(0), followers(0).getLast());
         List<Integer> lost = doomed.stream().map(this::id).toList();
         Host survivor = followers(0).getFirst();
-        Hold<Request> timestamps = hold(Request.class, request -> request.getTimestamps().getCount() == 1);
+        Hold<Request> timestamps =
+                hold(Request.class, request -> request.getTimestamps().getCount() == 1);
         Hold<Request> steps = holdStarts();
         submit(sweep(rule));
         survivor.crash();
@@ -131,7 +133,9 @@ class DoubtfulSweepsFaultsTest extends LostSweepsScript {
         seconds(1);
         Host opener = leader(0);
         List<Hold<PeerMessage>> tables = followers(0).stream()
-                .map(host -> hold(PeerMessage.class, message -> message.getDirective().hasTable())
+                .map(host -> hold(
+                                PeerMessage.class,
+                                message -> message.getDirective().hasTable())
                         .to(host.port()))
                 .toList();
         order(JobOrder.newBuilder().setRound(refill.getRound()).setFinish(JobProgress.getDefaultInstance()));

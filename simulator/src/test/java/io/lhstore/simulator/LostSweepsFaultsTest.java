@@ -310,7 +310,8 @@ class LostSweepsFaultsTest extends LostSweepsScript {
         loseBucketAfter(() -> {
                     send(Request.newBuilder()
                             .setAdmin(AdminRequest.newBuilder()
-                                    .setDefineObserver(ObserverDefinition.newBuilder().setName("index"))));
+                                    .setDefineObserver(
+                                            ObserverDefinition.newBuilder().setName("index"))));
                     end(submit(task(Action.BACKFILL).setName("index")));
                     pushOutOfTable();
                 })

@@ -1,12 +1,12 @@
 package io.lhstore.simulator;
 
-import io.lhstore.protocol.table.Doubts;
-import io.lhstore.client.RefusedException;
 import com.google.protobuf.ByteString;
+import io.lhstore.client.RefusedException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
 import io.lhstore.protocol.wire.JobOrder;

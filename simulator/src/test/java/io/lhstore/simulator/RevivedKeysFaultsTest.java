@@ -217,7 +217,9 @@ class RevivedKeysFaultsTest extends LostSweepsScript {
         }
         keepAll();
         assertThat(values(KEYS))
-                .isEqualTo(KEYS.stream().map(key -> bucketOf(key) == 0 ? ABSENT : "old").toList());
+                .isEqualTo(KEYS.stream()
+                        .map(key -> bucketOf(key) == 0 ? ABSENT : "old")
+                        .toList());
     }
 
     @ParameterizedTest

@@ -62,7 +62,8 @@ public final class RecoveryReports {
         done.repeatedDeletions().forEach(sweep -> System.out.println("repeated by the cluster: " + sweep));
         done.rewoundDeletions()
                 .forEach(sweep -> System.out.println(
-                        "not repeated where a rewind followed, so keys that it took may be back, and in doubt: " + sweep));
+                        "not repeated where a rewind followed, so keys that it took may be back, and in doubt: "
+                                + sweep));
         done.undoneSweeps().forEach(sweep -> System.out.println(undone(sweep)));
         done.stoppedSweeps()
                 .forEach(sweep -> System.out.println("stopped, so run it again if it is wanted: lhstore " + sweep));

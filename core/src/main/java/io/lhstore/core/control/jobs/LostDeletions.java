@@ -1,10 +1,8 @@
 package io.lhstore.core.control.jobs;
 
-import java.util.TreeMap;
-import io.lhstore.protocol.wire.Doubt;
-import io.lhstore.protocol.table.FeatureLevel;
-import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Deletions;
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.RefillCommits;
@@ -12,6 +10,7 @@ import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
+import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
@@ -25,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
@@ -73,7 +73,8 @@ public final class LostDeletions {
         RevivedKeys revived = new RevivedKeys(List.copyOf(byId.values()), layout.observers());
         Set<Doubt> doubts = new LinkedHashSet<>(isTimed ? revived.ofSurvivors(plan, archives.jobs()) : List.of());
         opening.forEach(refill -> doubts.addAll(revived.ofRefill(refill)));
-        plan.getDoubtsList().forEach(known -> doubts.remove(known.toBuilder().clearId().build()));
+        plan.getDoubtsList()
+                .forEach(known -> doubts.remove(known.toBuilder().clearId().build()));
         RecoveryPlan.Builder amended = plan.toBuilder();
         doubts.forEach(doubt -> Doubts.add(amended, doubt.toBuilder(), layout));
         return amended.build();

@@ -121,7 +121,7 @@ final class RevivedKeys {
         SweepPlan known = job.getSweep();
         long until = RecoveryPlans.all(last)
                 .filter(plan -> plan.getStoppedList().contains(known.getTask())
-                        && !job.getFailure().isEmpty()
+                        && known.getStage() == SweepPlan.Stage.STOPPING
                         && Generations.isReplaced(job.getId(), plan.getFirstIndex()))
                 .mapToLong(RecoveryPlan::getTimestamp)
                 .filter(timestamp -> timestamp != 0)
