@@ -70,7 +70,7 @@ public final class RecoveryReports {
         done.forgottenOrders().forEach(subject -> System.out.println("an order may be undone, so check " + subject));
         done.hold()
                 .ifPresent(hold -> System.out.println("the control group's orders in doubt may be undone: check"
-                        + " `lhstore observers`, `hold list`, `configure` and `status`, and give them again. Old versions"
+                        + " `lhstore observers`, `hold list`, `configure` and `status`, and give them again. The keys that a `delete` or `rewind` of that time took may be back, unlisted. Old versions"
                         + " are kept for a day, or until `lhstore hold release " + hold + "`"));
         done.casualties().forEach(RecoveryReports::print);
     }
