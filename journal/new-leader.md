@@ -53,7 +53,7 @@ block   start 8 | key length 2 | primary length 2 | footprint length 1 | value l
         A primary length of 0 means the key itself. A value length of -1 is a deletion.
 
 entry   0x00 | version 1 | Unix millis 8 | first lock number 8 | records...
-  LOCK      1 | flags 1 | block                   its number is the next; the flag is today's `marked`
+  LOCK      1 | block                             its number is the next
   COMMIT    2 | number 8 | commit 8
   DECIDE    3 | number 8 | commit 8 | excusal 8
   UNLOCK    4 | number 8 | start 8                leaves a rollback marker
@@ -134,7 +134,7 @@ For a commit, summed over three nodes, with the machine of the study. The protot
 | Passes: about 3 buckets' turns, and 13 comparisons | 2 |
 | Unlinking, and copying out | 2 |
 | Counters, and hot rows sampled one in 16 | 2 |
-| Footprints, commit markers and observers' flag | 2 |
+| Footprints, pages of outcomes and observers' flag | 2 |
 | **Limit** | **80** |
 
 That leaves nothing over. Measure the loop threads' CPU for a commit at a fixed rate after each step, and stop at a step that breaks its line.

@@ -37,9 +37,11 @@ def test_a_commit_on_a_snapshot_that_is_too_old_fails_for_certain(store, row):
             tx.commit()
 
 
-def lost_commit(tx, monkeypatch):
+def lost_commit(tx, monkeypatch, arrives=False):
     async def unanswered(self, request, generation, deadline=None, doubt=None):
         if doubt:
+            if arrives:
+                await call(self, request, generation, deadline)
             doubt.raised = True
         if doubt or request.coordinate.HasField("outcome"):
             raise lhstore.UnavailableError("no answer")
@@ -62,6 +64,22 @@ def test_an_outcome_is_known_until_clean_up_passes_its_commit(store, row, monkey
             handle = lost_commit(tx, monkeypatch)
             eventually(lambda: is_too_old(store, start))
             assert store.outcome(handle) is None
+
+
+def test_an_outcome_is_known_long_after_that(store, row, monkeypatch):
+    handles = []
+    for committed in (True, False):
+        with store.begin() as tx:
+            tx.put(row, "", tx.get(row) or b"")
+            handles.append(lost_commit(tx, monkeypatch, arrives=committed))
+    # More than a page of later commits, each of which replaces the primary's version.
+    for _ in range(60):
+        with store.begin() as tx:
+            tx.put(row, "", b"later")
+            replaced = tx.commit()
+    eventually(lambda: is_too_old(store, replaced))
+
+    assert [store.outcome(handle) is not None for handle in handles] == [True, False]
 
 
 @pytest.mark.parametrize("seconds", [0, 2.5])

@@ -18,7 +18,7 @@ def begun(tmp_path_factory):
         LocalCluster(tmp_path_factory.mktemp("target"), "--nodes", "1", "--replicas", "1") as target,
         lhstore.connect(target.addresses, timeout=10) as store,
     ):
-        transactions = [store.begin() for _ in range(3)]
+        transactions = [store.begin() for _ in range(2)]
         for tx in transactions:
             tx.put("kept", "", tx.get("kept") or b"lost")
         target.run("restore", backup, "--cluster", target.addresses)
@@ -42,14 +42,6 @@ def test_its_commit_fails_as_too_old(begun):
         begun.pop().commit()
 
 
-def test_one_copy_does_not_speak_for_another(begun, monkeypatch):
-    """Only the primary can, so this holds for as long as that can't tell."""
-    lose_first_answer(monkeypatch)
-    with pytest.raises(lhstore.UnknownOutcomeError):
-        begun.pop().commit()
-
-
-@pytest.mark.xfail(strict=True, raises=lhstore.UnknownOutcomeError, reason="its primary can't tell below the horizon")
 def test_a_commit_that_was_sent_twice_fails_as_too_old(begun, monkeypatch):
     lose_first_answer(monkeypatch)
     with pytest.raises(lhstore.TooOldError):

@@ -233,6 +233,8 @@ class Cluster:
             with contextlib.suppress(Error, MemoryError):
                 response = await self.outcome(handle, self.generation, deadline)
                 if response.code in (OK, ROLLED_BACK):
+                    if response.code == ROLLED_BACK and type(cause) is TooOldError:
+                        response.code = TOO_OLD
                     response.detail, response.reason = str(cause), cause.reason or ""
                     return response
         unknown = UnknownOutcomeError(f"the transaction may have committed: {cause}", handle.text())

@@ -129,7 +129,7 @@ public final class Store implements AutoCloseable {
      * Settles a commit whose outcome was unknown. If it has not committed by now, it never will.
      *
      * @param handle from {@link CommitUnknownException#handle}
-     * @throws SnapshotTooOldException if it is past the retention time, and its record has been cleaned up
+     * @throws SnapshotTooOldException if it began over 15 minutes before the retention time, and its record has been cleaned up
      */
     public Outcome outcome(String handle) {
         return lanes.next().awaitInTime(engine -> engine.outcome(handle));

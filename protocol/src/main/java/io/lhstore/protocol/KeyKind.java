@@ -31,6 +31,8 @@ public enum KeyKind {
      * pages is at its first position, which no split takes away.
      */
     PAGE('L'),
+    /** A page of a bucket's commits. It names a commit marker, and never a version. */
+    OUTCOMES('O'),
     /** In the row of the internal keys, but with no known tag. It is never valid. */
     UNKNOWN(0);
 
@@ -72,6 +74,7 @@ public enum KeyKind {
             case 'R' -> REMINDER;
             case 'S' -> SHELVED;
             case 'L' -> PAGE;
+            case 'O' -> OUTCOMES;
             default -> UNKNOWN;
         };
     }

@@ -30,6 +30,9 @@ public final class Limits {
     /** Turns are renewed as often. */
     public static final int LOCK_RENEWAL_MILLIS = 300;
 
+    /** A transaction's outcome is known for so long after the safe point has passed its start. Stored pages depend on it. */
+    public static final int OUTCOME_MILLIS = 15 * 60_000;
+
     /** A client asks for room before it sends a value that is so long. */
     public static final int LARGE_VALUE_BYTES = 1 << 20;
 

@@ -43,6 +43,11 @@ public final class Notices {
         return page(firstPosition, "", 0).substring(0, KeyKind.TAG_AT + 1);
     }
 
+    /** The prefix of the pages of commits at that position, whose highest start is this. */
+    public static ByteString outcomes(long firstPosition, long start) {
+        return encode(firstPosition, KeyKind.OUTCOMES, "", bytes(start));
+    }
+
     /** Of an internal key. */
     public static String observer(ByteString key) {
         return key.substring(NAME_AT, restAt(key)).toString(ISO_8859_1);
@@ -63,7 +68,7 @@ public final class Notices {
             case NOTICE, TRIGGER, BACKFILL -> !KeyKind.of(subject(key)).isInternal() && Keys.isValid(subject(key));
             case PAGE -> key.size() == restAt(key) + Long.BYTES;
             case TALLY -> key.size() == NAME_AT + SweepMarks.TALLY_BYTES;
-            case USER, STAND_IN, REMINDER, SHELVED, UNKNOWN -> false;
+            case USER, STAND_IN, REMINDER, SHELVED, OUTCOMES, UNKNOWN -> false;
         };
     }
 

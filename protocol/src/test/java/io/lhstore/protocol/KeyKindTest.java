@@ -11,17 +11,18 @@ class KeyKindTest {
     private static final ByteString KEY = key("a row of some length", "column");
     private static final ByteString NOTICE = Notices.notice("watch", KEY);
 
-    private static final Map<KeyKind, ByteString> SAMPLES = Map.of(
-            KeyKind.USER, KEY,
-            KeyKind.STAND_IN, ReservedRows.standIn(7),
-            KeyKind.NOTICE, NOTICE,
-            KeyKind.TRIGGER, Notices.trigger("watch", KEY, 7),
-            KeyKind.BACKFILL, SweepMarks.trigger("watch", KEY, 7),
-            KeyKind.TALLY, SweepMarks.tally(1, 2, 3, 4, 5),
-            KeyKind.REMINDER, Notices.reminder(NOTICE),
-            KeyKind.SHELVED, new Shelved(NOTICE, 1, 2, 3).key(),
-            KeyKind.PAGE, Notices.page(0, "watch", 7),
-            KeyKind.UNKNOWN, key("\377lhnote\377", "?"));
+    private static final Map<KeyKind, ByteString> SAMPLES = Map.ofEntries(
+            Map.entry(KeyKind.USER, KEY),
+            Map.entry(KeyKind.STAND_IN, ReservedRows.standIn(7)),
+            Map.entry(KeyKind.NOTICE, NOTICE),
+            Map.entry(KeyKind.TRIGGER, Notices.trigger("watch", KEY, 7)),
+            Map.entry(KeyKind.BACKFILL, SweepMarks.trigger("watch", KEY, 7)),
+            Map.entry(KeyKind.TALLY, SweepMarks.tally(1, 2, 3, 4, 5)),
+            Map.entry(KeyKind.REMINDER, Notices.reminder(NOTICE)),
+            Map.entry(KeyKind.SHELVED, new Shelved(NOTICE, 1, 2, 3).key()),
+            Map.entry(KeyKind.PAGE, Notices.page(0, "watch", 7)),
+            Map.entry(KeyKind.OUTCOMES, Notices.outcomes(0, 7)),
+            Map.entry(KeyKind.UNKNOWN, key("\377lhnote\377", "?")));
 
     private static ByteString key(String row, String column) {
         return Keys.encode(row.getBytes(ISO_8859_1), column.getBytes(ISO_8859_1));
@@ -34,7 +35,10 @@ class KeyKindTest {
             assertThat(KeyKind.of(key)).isEqualTo(kind);
             assertThat(Keys.isValid(key))
                     .as("%s", kind)
-                    .isEqualTo(kind != KeyKind.REMINDER && kind != KeyKind.SHELVED && kind != KeyKind.UNKNOWN);
+                    .isEqualTo(kind != KeyKind.REMINDER
+                            && kind != KeyKind.SHELVED
+                            && kind != KeyKind.OUTCOMES
+                            && kind != KeyKind.UNKNOWN);
         });
     }
 

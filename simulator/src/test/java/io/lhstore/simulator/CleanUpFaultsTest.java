@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.PeerMessage;
@@ -176,7 +177,7 @@ class CleanUpFaultsTest extends Script {
         check.getCheckBuilder().setHeld(true);
         send(check);
         check.getCheckBuilder().setHeld(false).setAbort(Request.Check.Abort.ALWAYS);
-        assertThat(send(check).getCode()).isEqualTo(Code.TOO_OLD);
+        assertThat(send(check).getTimestamp()).isEqualTo(commit.getCommit().getCommit());
         pair.forEach(Host::start);
     }
 
@@ -337,12 +338,20 @@ class CleanUpFaultsTest extends Script {
         return answer.getValue().toStringUtf8();
     }
 
+    /** Pages of outcomes stay for a quarter of an hour, whatever is excused. */
+    private static List<RowChange> withoutOutcomes(Host host) {
+        return host.disk().rows().everything(Range.ALL).stream()
+                .filter(row ->
+                        !(row instanceof RowChange.CommitMarker page && KeyKind.of(page.key()) == KeyKind.OUTCOMES))
+                .toList();
+    }
+
     private static int rowsOf(Host host) {
-        return host.disk().rows().everything(Range.ALL).size();
+        return withoutOutcomes(host).size();
     }
 
     private static long markers(Host host) {
-        return host.disk().rows().everything(Range.ALL).stream()
+        return withoutOutcomes(host).stream()
                 .filter(RowChange.CommitMarker.class::isInstance)
                 .count();
     }

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
@@ -40,6 +43,11 @@ class LongTransactionsTest extends Script {
 
         eventually("clean-up passes its commit", () -> leader(0).inspect().getSafePoint() > replaced);
         seconds(10);
+        assertThat(await(on(someone, () -> txn.settle(someone))).committed()).isEqualTo(commits);
+
+        long later = timestamp() + Timestamps.ofMillis(Limits.OUTCOME_MILLIS);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(later)));
+        eventually("clean-up passes its page", () -> leader(0).inspect().getSafePoint() > later);
         assertThatThrownBy(() -> await(on(someone, () -> txn.settle(someone))))
                 .isInstanceOf(SnapshotTooOldException.class);
     }

@@ -51,6 +51,9 @@ class RestoreFaultsTest extends Script {
             .addObservers(ObserverDefinition.newBuilder().setName("index"))
             .build();
 
+    private static final Request.Check ABORT =
+            Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS).build();
+
     private final String a = keyIn(0, 2, "a");
     private final String b = keyIn(1, 2, "b");
 
@@ -248,6 +251,38 @@ class RestoreFaultsTest extends Script {
 
         assertThat(send(prewrite(b, start, a, "late")).getCode()).isEqualTo(Code.OK);
         assertThat(send(getAt(b, timestamp())).hasValue()).isFalse();
+    }
+
+    @Test
+    void aTransactionThatBeganBeforeItIsToldThatItDidNotCommit() {
+        start(3, 2);
+        long start = timestamp();
+        ClusterJob first = loading();
+        send(load(first, a));
+        order(first, JobOrder.newBuilder().setStartOver("a file is damaged"));
+        ClusterJob second = reach(
+                now -> now.getRound() > first.getRound() && now.getRestore().getPhase() == Phase.LOADING);
+        world.run(500 * MILLI);
+        send(load(second, a));
+        finish(second);
+
+        assertThat(send(request(a, start).setCheck(ABORT)).getCode()).isEqualTo(Code.ROLLED_BACK);
+    }
+
+    @Test
+    void butNotIfItsCommitWasClearedWithAnAbandonedOne() {
+        start(3, 2);
+        long start = timestamp();
+        Request.Builder deletion = prewrite(a, start, a, "");
+        deletion.getPrewriteBuilder().clearValue();
+        send(deletion);
+        send(commit(a, start, timestamp()));
+        ClusterJob job = loading();
+        send(load(job, a));
+        order(job, JobOrder.newBuilder().setAbandon(true));
+        reach(now -> now.getState() == State.ABANDONED);
+
+        assertThat(send(request(a, start).setCheck(ABORT)).getCode()).isIn(Code.OK, Code.TOO_OLD);
     }
 
     @Test

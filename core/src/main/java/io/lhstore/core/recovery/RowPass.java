@@ -5,6 +5,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Machine;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.runtime.SharedRows;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Range;
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
 import java.util.List;
@@ -62,7 +63,7 @@ final class RowPass {
     static RowChange.@Nullable CommitMarker commitOf(RowChange row) {
         return switch (row) {
             case RowChange.Version version -> version.marker();
-            case RowChange.CommitMarker marker -> marker;
+            case RowChange.CommitMarker marker -> KeyKind.of(marker.key()) == KeyKind.OUTCOMES ? null : marker;
             default -> null;
         };
     }

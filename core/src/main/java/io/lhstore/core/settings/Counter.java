@@ -27,6 +27,8 @@ public enum Counter {
     RECHECK_CONFLICTS,
     DISK_CONFLICT_CHECKS,
     DISK_OUTCOME_CHECKS,
+    /** Searches for the outcome of a transaction whose versions clean-up may have taken. */
+    OLD_OUTCOME_CHECKS,
     /** Locks and recent writes that listings, scans and those checks have looked at. */
     MEMORY_KEYS_PASSED,
     /** Reads that took so long that their requests were sent back, and that went on for the next copies. */

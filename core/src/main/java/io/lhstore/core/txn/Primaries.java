@@ -33,6 +33,7 @@ import java.util.Map;
 final class Primaries {
     private final Context context;
     private final Cells cells;
+    private final Recall recall;
 
     /** An owner may be heard before its primary lock arrives. */
     private final Object2LongMap<Owner> renewedAt = new Object2LongOpenHashMap<>();
@@ -40,7 +41,8 @@ final class Primaries {
     /** Checks that wait for a decision, by start timestamp. Each sweep looks at them again. */
     private Map<Long, Waiters> undecided = new LinkedHashMap<>();
 
-    Primaries(Tenure tenure, Cells cells) {
+    Primaries(Tenure tenure, Cells cells, Recall recall) {
+        this.recall = recall;
         this.cells = cells;
         context = tenure.context();
     }
@@ -66,7 +68,9 @@ final class Primaries {
 
     /** Serves a primary's commit, or a check. */
     void serve(Call call) {
-        if (!RepeatedStarts.refuses(call, context)) {
+        if (Recall.isQuestion(call.request())) {
+            recall.serve(call);
+        } else if (!RepeatedStarts.refuses(call, context)) {
             serve(call, call.request().getCheck().getWait());
         }
     }
@@ -148,6 +152,11 @@ final class Primaries {
                         call,
                         rows -> hasOlderValue(rows, cell.key, start) ? Trace.OLDER_VALUE : Trace.NO_OLDER_VALUE,
                         found -> judge(call, cell, found, mayWait));
+            case READ_LIST -> {
+                context.count(Counter.OLD_OUTCOME_CHECKS);
+                recall.search(
+                        call, commit -> repeat(call, Batch.PAST, commit), found -> judge(call, cell, found, mayWait));
+            }
             case FORGOTTEN -> {
                 var _ = SafePoint.refuses(call, start, cells.oldest(), context);
             }

@@ -1,6 +1,8 @@
 package io.lhstore.core.txn;
 
+import io.lhstore.core.bucket.KeptOutcomes;
 import io.lhstore.core.txn.view.Records;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Request.Check.Abort;
@@ -20,6 +22,8 @@ enum Verdict {
     UNDECIDED,
     /** Judges again once it knows whether the key has an {@link Trace#OLDER_VALUE}. */
     READ_VALUE,
+    /** Judges again once it has searched the kept outcomes. */
+    READ_LIST,
     /** It may have committed, and its record be gone. */
     FORGOTTEN,
     /** It began before its bucket was recovered, and a commit may have been lost with the disks. */
@@ -36,7 +40,11 @@ enum Verdict {
         /** None, and the key's newest version is a value from before its start. A commit would have replaced that. */
         OLDER_VALUE,
         /** None, and not that either. */
-        NO_OLDER_VALUE
+        NO_OLDER_VALUE,
+        /** None, nor is it among the kept outcomes, which are whole. */
+        UNLISTED,
+        /** None, and some of the kept outcomes are gone. */
+        LIST_GONE
     }
 
     /** @param isSilent whether the owner has not been heard for the expiry time */
@@ -49,7 +57,7 @@ enum Verdict {
                 inDoubt && isFromOwner(request) && !Plants.isOn("recovery-rollback-told-to-owner") ? IN_DOUBT : TELL;
             case SECONDARY_LOCK -> inDoubt ? IN_DOUBT : NOT_PRIMARY;
             case PRIMARY_LOCK -> inDoubt ? IN_DOUBT : ofLock(request, isSilent);
-            case NONE, OLDER_VALUE, NO_OLDER_VALUE ->
+            case NONE, OLDER_VALUE, NO_OLDER_VALUE, UNLISTED, LIST_GONE ->
                 request.getTimestamp() < records.oldest()
                         ? ofOld(request, trace, records)
                         : inDoubt ? IN_DOUBT : ofMissingLock(request, isSilent);
@@ -76,12 +84,25 @@ enum Verdict {
             return FORGOTTEN;
         } else if (isRuledOutByLock(request, records) || isRuledOutByRecords(request, records)) {
             return NEVER_COMMITS;
+        } else if (isFromOwner(request)) {
+            return ofListed(request, trace, records);
         } else if (!request.getCheck().getRecovering() || start >= Math.min(records.safePoint(), records.fence())) {
             return FORGOTTEN;
         } else if (trace == Trace.NONE) {
             return READ_VALUE;
         }
         return trace == Trace.OLDER_VALUE && !Plants.isOn("recovery-ignores-older-primary") ? NEVER_COMMITS : FORGOTTEN;
+    }
+
+    /** Nodes have their locks to go by, and must not wait for other buckets. */
+    private static Verdict ofListed(Request request, Trace trace, Records records) {
+        long start = request.getTimestamp();
+        if (start < records.listedFrom() || !KeptOutcomes.lists(KeyKind.of(request.getKey()))) {
+            return FORGOTTEN;
+        } else if (trace == Trace.NONE) {
+            return READ_LIST;
+        }
+        return trace == Trace.UNLISTED && records.areFinal(start) ? NEVER_COMMITS : FORGOTTEN;
     }
 
     /**
@@ -99,16 +120,13 @@ enum Verdict {
                 && (start >= records.horizon() || !Plants.isOn("refill-strands-locks"));
     }
 
-    /**
-     * Its commit would still be here, and it can get no lock any more. Clean-up goes by commits, and not by starts. Even a
-     * deposed leader knows the fence and the horizon to be in the log.
-     */
+    /** Its commit would still be here. Clean-up goes by commits, and not by starts. */
     private static boolean isRuledOutByRecords(Request request, Records records) {
         long start = request.getTimestamp();
         long commitAbove = request.getCheck().getCommitAbove();
         boolean isKept = Math.max(start, commitAbove) >= records.safePoint()
                 || (commitAbove != 0 && Plants.isOn("outcome-trusts-old-bound"));
-        return isKept && start >= records.wholeFrom() && start < Math.max(records.fence(), records.horizon());
+        return isKept && records.areFinal(start);
     }
 
     /** Or from whoever holds its handle. Nodes ask only in order to end their locks. */

@@ -17,7 +17,7 @@ class VerdictTest {
     private static final long START = 100;
     private static final long ABOVE = 200;
     private static final List<String> FACTS =
-            List.of("safe", "horizon", "fence", "doubt", "cleared", "excused", "silent", "recent");
+            List.of("safe", "horizon", "fence", "doubt", "cleared", "excused", "listed", "silent", "recent");
 
     enum Asker {
         /** The owner's decision. */
@@ -75,6 +75,16 @@ class VerdictTest {
             RESOLVER  | NONE           | safe excused                | FORGOTTEN
             OWNER     | NONE           | safe recent                 | FORGOTTEN
             RECOVERY  | NONE           | safe                        | FORGOTTEN
+            # Owners have the kept outcomes searched.
+            OWNER     | NONE           | safe fence listed           | READ_LIST
+            COMMITTER | NONE           | safe fence listed           | READ_LIST
+            RESOLVER  | NONE           | safe fence listed           | FORGOTTEN
+            OWNER     | NONE           | safe fence listed doubt     | FORGOTTEN
+            OWNER     | UNLISTED       | safe fence listed           | NEVER_COMMITS
+            OWNER     | UNLISTED       | safe fence                  | FORGOTTEN
+            OWNER     | UNLISTED       | safe listed                 | FORGOTTEN
+            OWNER     | UNLISTED       | safe fence listed cleared   | FORGOTTEN
+            OWNER     | LIST_GONE      | safe fence listed           | FORGOTTEN
             # A recovery tries the key's value before it gives up.
             RECOVERY  | NONE           | safe fence                  | READ_VALUE
             RECOVERY  | OLDER_VALUE    | safe fence                  | NEVER_COMMITS
@@ -123,6 +133,7 @@ class VerdictTest {
                 bound(facts, "fence"),
                 bound(facts, "doubt"),
                 bound(facts, "cleared"),
+                facts.contains("listed") ? START : ABOVE,
                 facts.contains("excused") ? START : ABOVE);
         Request.Builder request = Request.newBuilder().setTimestamp(START);
         Check.Builder check = Check.newBuilder().setCommitAbove(bound(facts, "recent"));

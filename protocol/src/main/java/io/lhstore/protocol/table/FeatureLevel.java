@@ -16,9 +16,6 @@ public final class FeatureLevel {
     /** The lowest that another program must support to be worked with. All of it is in use, whatever a stored table says. */
     public static final int OLDEST = 6;
 
-    /** From here on, a primary's commit leaves a marker that outlasts the retention time. */
-    public static final int KEPT_OUTCOMES = 7;
-
     /** From here on, the control group keeps how far each folder has got. */
     public static final int FOLDER_MARKS = 7;
 

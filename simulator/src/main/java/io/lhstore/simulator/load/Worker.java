@@ -11,7 +11,9 @@ import io.lhstore.protocol.table.Doubts;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Programs.Program;
 import io.lhstore.simulator.world.World;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,12 +23,17 @@ import java.util.function.Supplier;
 /** A client's application: it runs programs as transactions, and knows which errors it may be given. */
 public final class Worker {
     private static final int MOST_AT_ONCE = 6;
+    private static final int MOST_REMEMBERED = 4;
 
     public final Client client;
 
     private final World world;
     private final boolean mayBeUnavailable;
     private final List<Recorded> open = new ArrayList<>();
+
+    /** Some that it has tried to commit, oldest first. */
+    private final Deque<Recorded> ended = new ArrayDeque<>();
+
     private int running;
 
     public Worker(Client client, boolean mayBeUnavailable) {
@@ -89,10 +96,24 @@ public final class Worker {
         open.add(txn);
         return program.run(client, txn)
                 .thenCompose(done -> txn.commit())
-                .whenComplete((timestamp, failure) -> open.remove(txn))
+                .whenComplete((timestamp, failure) -> end(txn))
                 .exceptionallyCompose(failure -> Engine.cause(failure) instanceof CommitUnknownException
                         ? settle(txn).thenCompose(settled -> CompletableFuture.failedFuture(failure))
                         : txn.rerun(failure).thenCompose(next -> attempt(program, next)));
+    }
+
+    private void end(Recorded txn) {
+        open.remove(txn);
+        if (txn.hasHandle() && ended.size() < MOST_REMEMBERED) {
+            ended.add(txn);
+        }
+    }
+
+    /** Asks again for an outcome that clean-up has passed, as after a long partition. The history has the first answer. */
+    Optional<CompletableFuture<?>> recall(long safePoint) {
+        return Optional.ofNullable(ended.peek())
+                .filter(txn -> txn.start().join() < safePoint)
+                .map(_ -> ended.remove().settle(client).thenRun(() -> world.count("old outcomes told", 1)));
     }
 
     CompletableFuture<?> readAt(long timestamp, Program program) {

@@ -159,7 +159,9 @@ public final class Workload {
 
     private void launch(Worker worker) {
         if (!stopped && worker.hasRoom()) {
-            worker.launch(() -> job(worker), succeeded -> world.count("client jobs done", succeeded ? 1 : 0));
+            worker.launch(
+                    () -> worker.recall(cluster.layout.safePoint()).orElseGet(() -> job(worker)),
+                    succeeded -> world.count("client jobs done", succeeded ? 1 : 0));
         }
     }
 

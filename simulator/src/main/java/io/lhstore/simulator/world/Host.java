@@ -13,6 +13,7 @@ import io.lhstore.core.node.Refill;
 import io.lhstore.core.node.RestartException;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.LogBatch;
@@ -479,8 +480,9 @@ public final class Host implements Wires.Endpoint {
                 witness.accept(batch);
             });
             disk.rows().setWitness(change -> {
-                if (change instanceof RowChange.CommitMarker) {
-                    world.count("commits kept for excused buckets", 1);
+                if (change instanceof RowChange.CommitMarker marker) {
+                    boolean isPage = KeyKind.of(marker.key()) == KeyKind.OUTCOMES;
+                    world.count(isPage ? "pages of outcomes" : "commits kept for excused buckets", 1);
                 }
                 rowWitness.accept(change);
             });

@@ -231,7 +231,8 @@ public final class Cells {
                 bucket.availability().readableFrom(),
                 bucket.fence(),
                 bucket.doubt(),
-                bucket.availability().readableFrom(),
+                bucket.outcomes().wholeFrom(),
+                bucket.outcomes().listedFrom(context.safePoint()),
                 excused.isInForce() ? excused.excusal().getSince() : Long.MAX_VALUE);
     }
 
