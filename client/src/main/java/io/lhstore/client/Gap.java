@@ -20,7 +20,7 @@ public record Gap(long first, long last, @Nullable Key key) {
     @Override
     public String toString() {
         return key != null
-                ? "the key " + key + ", which has an undecided lock or no sound copy"
+                ? "the key " + key + ", which has an undecided lock or no sound copy, or is in doubt"
                 : String.format(
                         Locale.ROOT,
                         "the hash range %016x-%016x (%.3g%% of the rows)",

@@ -56,7 +56,11 @@ public final class AnswerGuard {
                 || response.hasTable()
                 || response.hasBacklog()
                 || response.hasErrand()
-                || response.getWorkCount() + response.getJobsCount() + response.getGapsCount() > 0;
+                || response.getWorkCount()
+                                + response.getJobsCount()
+                                + response.getGapsCount()
+                                + response.getDoubtfulCount()
+                        > 0;
         return mayNameOthers && !rights.readsAll() ? (Response) cleaned(response) : response;
     }
 

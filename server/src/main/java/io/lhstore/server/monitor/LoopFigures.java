@@ -56,6 +56,7 @@ final class LoopFigures {
         figures.put("disk_full", node.getDiskFull() ? 1 : 0);
         figures.put("disk_stuck", node.getCondition().getDiskStuck() ? 1 : 0);
         figures.put("erasure_late", node.getCondition().getErasureLate() ? 1 : 0);
+        figures.put("keys_in_doubt", node.getCondition().getHasDoubts() ? 1 : 0);
         figures.put("rows_holes", node.getCondition().getHoles());
         figures.put("rows_lost", node.getCondition().getLostKeysCount() > 0 ? 1 : 0);
         figures.put("scrub_percent", node.getScrub().getPercent());
