@@ -134,19 +134,24 @@ final class Attendance {
 
     /** Of the committed entries that the log can give it. A replica on a full disk is left behind on purpose. */
     long owedBytes(Progress follower) {
-        long match = follower.match.any;
-        return match == 0 || match < log.oldest() || match >= raft.commit() || host.isFull(follower.node)
-                ? 0
-                : log.bytes(match, raft.commit());
+        return follower.match.any < raft.commit() && isWithinLog(follower) && !host.isFull(follower.node)
+                ? log.bytes(follower.match.any, raft.commit())
+                : 0;
     }
 
-    void tally(Leader.Tally tally) {
+    /** Whether it is known to need no snapshot. */
+    boolean isWithinLog(Progress follower) {
+        return follower.match.any > 0 && follower.match.any >= log.oldest();
+    }
+
+    void tally(Leader.Tally tally, long snapshotBytes) {
         for (Progress follower : followers) {
-            boolean isKnown = follower.match.any > 0 && follower.match.any >= log.oldest();
-            long reached = isKnown ? log.offset(follower.match.any) : -1;
+            long reached = isWithinLog(follower) ? log.offset(follower.match.any) : -1;
             long taken = follower.tallied < 0 ? 0 : Math.max(0, reached - follower.tallied);
             follower.tallied = reached;
-            tally.add(follower.node, follower.voter ? owedBytes(follower) : 0, taken);
+            boolean isGuessed = reached < 0 && follower.voter && !host.isFull(follower.node);
+            long guessed = isGuessed ? Math.max(snapshotBytes, log.bytes(log.oldest(), raft.commit())) : 0;
+            tally.add(follower.node, follower.voter ? owedBytes(follower) : 0, taken, guessed);
         }
     }
 

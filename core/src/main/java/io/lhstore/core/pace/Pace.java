@@ -113,6 +113,12 @@ public final class Pace {
         return writeAllowance(sync);
     }
 
+    /** The same for that node's log. */
+    public long diskAllowance(int node) {
+        Peer peer = peers.get(node);
+        return peer == null ? 0 : writeAllowance(peer.sync);
+    }
+
     /** The same as far as most nodes need it too. A disk that needs more should leave the work to theirs. */
     public long commonDiskAllowance() {
         return writeAllowance(Math.min(sync, commonSync));
@@ -142,8 +148,7 @@ public final class Pace {
 
     /** For an answer that another node gives only after a write to its log. */
     public long answerAllowance(int node) {
-        Peer peer = peers.get(node);
-        return peer == null ? 0 : allowance(peer.roundTrip) + writeAllowance(peer.sync);
+        return linkAllowance(node) + diskAllowance(node);
     }
 
     /** The same for any node, going by the slowest disk and link that this one knows. */

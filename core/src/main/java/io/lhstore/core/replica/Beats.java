@@ -4,6 +4,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.time.Clock;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Hang;
 import io.lhstore.protocol.wire.Member;
@@ -51,14 +52,14 @@ final class Beats {
         boolean parting;
 
         long deafSince = Long.MAX_VALUE;
-        boolean hangs;
+        long hangsAt = NEVER;
     }
 
     private final Context context;
     private final Tuning tuning;
     private final IntConsumer changed;
     private final IntConsumer lost;
-    private final IntConsumer timed;
+    private final Laggards laggards;
     private final RaftMessage beat;
     private final Int2ObjectMap<Partner> partners = new Int2ObjectLinkedOpenHashMap<>();
     private List<Integer> newlySilent = List.of();
@@ -67,14 +68,13 @@ final class Beats {
     /**
      * @param changed is told of a node whose beats have begun or stopped
      * @param lost is told of a node whose process seems to have ended: its beats come from a new one, or stopped abruptly
-     * @param timed is told of a node to which a round trip has ended
      */
-    Beats(Context context, Tuning tuning, IntConsumer changed, IntConsumer lost, IntConsumer timed) {
+    Beats(Context context, Tuning tuning, IntConsumer changed, IntConsumer lost, Laggards laggards) {
         this.context = context;
         this.tuning = tuning;
         this.changed = changed;
         this.lost = lost;
-        this.timed = timed;
+        this.laggards = laggards;
         beat = RaftMessage.newBuilder()
                 .setKind(RaftMessage.Kind.BEAT)
                 .setBoot(context.random.nextLong())
@@ -92,10 +92,11 @@ final class Beats {
     void receive(int node, RaftMessage heard) {
         long boot = heard.getBoot();
         Partner partner = partner(node);
-        if (partner.hangs != (heard.getHang() != Hang.NO_HANG)) {
-            partner.hangs = !partner.hangs;
+        boolean hangs = heard.getHang() != Hang.NO_HANG;
+        if (hangs != hangs(node)) {
             changed.accept(node);
         }
+        partner.hangsAt = hangs ? context.now() : NEVER;
         if (heard.getHang() == Hang.LOG_HANGS) {
             return;
         }
@@ -103,7 +104,9 @@ final class Beats {
             partner.restartedAt = context.now();
             lost.accept(node);
         }
+        laggards.hear(heard.getFarBehindList());
         if (!partner.beating || partner.boot != boot) {
+            laggards.returned(node);
             changed.accept(node);
         }
         if (context.now() - partner.heardAt > 5 * tuning.heartbeatMillis() / 2) {
@@ -124,7 +127,7 @@ final class Beats {
         if (heard.getEcho() > 0 && heard.getEcho() <= context.now()) {
             trip = context.now() - heard.getEcho();
             context.pace.timed(node, trip);
-            timed.accept(node);
+            laggards.timed(node, boot, heard.getSentAt(), trip);
         }
         long paused = context.clock.pausedSince(context.now() - trip - BACKLOG_MILLIS);
         partner.wallAt = context.clock.monotonic() - trip - paused;
@@ -151,10 +154,10 @@ final class Beats {
         return partner != null && partner.deafSince <= partner.heardAt - context.settings.get(Setting.DOWN_MILLIS);
     }
 
-    /** Whether, by its last word, its disk hangs. */
+    /** Whether it keeps saying that its disk hangs. */
     boolean hangs(int node) {
         Partner partner = partners.get(node);
-        return partner != null && partner.hangs;
+        return partner != null && context.now() - partner.hangsAt < tuning.electionMillis();
     }
 
     /** The partners that have been given up for silent, until the table has had time to tell everybody. */
@@ -176,6 +179,7 @@ final class Beats {
                 .setSentAt(context.now())
                 .setDeaf(context.peers.isSelfDeaf())
                 .setHang(hang)
+                .addAllFarBehind(context.layout.featureLevel() >= FeatureLevel.TOLD_LAGS ? laggards.farBehind() : List.of())
                 .setSyncMillis((int) context.pace.syncMillis());
         // A candidate waits for this node's vote only while the beats go on.
         long sharedMillis = 2 * tuning.restMillis() + context.pace.diskAllowance();

@@ -61,7 +61,7 @@ public final class Congestion {
         stalledSince = context.log.isStalled() ? Math.min(stalledSince, now) : Long.MAX_VALUE;
         blockedSince = isBlocked() ? Math.min(blockedSince, now) : Long.MAX_VALUE;
         long downMillis = context.settings.get(Setting.DOWN_MILLIS);
-        if (context.layout.featureLevel() < FeatureLevel.TOLD_HANGS) {
+        if (context.layout.featureLevel() < FeatureLevel.TOLD_LAGS) {
             return Hang.NO_HANG;
         } else if (context.log.isStalled()) {
             long hungMillis = now - stalledSince + context.settings.get(Setting.DISK_STALL_MILLIS);

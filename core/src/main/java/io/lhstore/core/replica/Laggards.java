@@ -1,9 +1,11 @@
 package io.lhstore.core.replica;
 
 import io.lhstore.core.pace.Pace;
+import io.lhstore.raft.Tuning;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 
@@ -21,18 +23,16 @@ final class Laggards {
     /** A verdict ends at once if its measure falls to one part in this many of the limit. */
     private static final int CLEARLY_UNDER = 2;
 
+    /** So many beats are a moment, and no wait that matters. */
+    private static final int BEATS_PER_MOMENT = 3;
+
     /** Whether a measure is over its limit. That changes only once the measure has said otherwise for a while. */
     private static final class Verdict {
-        private final long patienceMillis;
         private long contradictedSince = Long.MAX_VALUE;
         boolean holds;
 
-        Verdict(long patienceMillis) {
-            this.patienceMillis = patienceMillis;
-        }
-
         /** Returns whether it has changed. */
-        boolean weigh(long measure, long limit, long now) {
+        boolean weigh(long measure, long limit, long patienceMillis, long now) {
             boolean contradicted = holds != measure > limit;
             contradictedSince = contradicted ? Math.min(contradictedSince, now) : Long.MAX_VALUE;
             boolean turns =
@@ -46,16 +46,38 @@ final class Laggards {
     }
 
     private final class Follower {
-        final Verdict lags = new Verdict(PATIENCE * downMillis);
-        final Verdict clogged = new Verdict(downMillis);
+        final Verdict lags = new Verdict();
+        final Verdict clogged = new Verdict();
 
         /** A ring of bytes acknowledged, with a slot for each time that it takes to count as down. */
         final long[] taken = new long[Absentees.SILENCE];
 
         long owed;
 
+        /** Snapshots show no progress until they are in, so they count only towards what a node that returns will be sent. */
+        long guessed;
+
+        /** How long the last beat to it waited on the way. */
+        long outbound;
+
+        /** How far that process's clock is behind this one's, if its beat has not waited on the way. */
+        long leastOffset;
+
+        long boot;
+        long timedAt;
+        long returnedAt;
+        long calledBehindAt = Long.MIN_VALUE;
+
         /** {@link Pace} believes no round trip until it has timed two. */
         long timings;
+
+        boolean isFarBehind(long leastOwed) {
+            return lags.holds || Math.max(owed, leastOwed) > appendBytes + takenLately() / CLEARLY_UNDER;
+        }
+
+        boolean mayBeFarBehind() {
+            return isFarBehind(owed + guessed);
+        }
 
         long takenLately() {
             return Arrays.stream(taken).sum();
@@ -67,16 +89,18 @@ final class Laggards {
     private final IntConsumer changed;
     private final long downMillis;
     private final long appendBytes;
+    private final long momentMillis;
     private final Int2ObjectMap<Follower> followers = new Int2ObjectLinkedOpenHashMap<>();
     private long period;
 
     /** @param changed is told of a node about which a verdict has changed */
-    Laggards(LongSupplier clock, Pace pace, IntConsumer changed, long downMillis, long appendBytes) {
+    Laggards(LongSupplier clock, Pace pace, IntConsumer changed, long downMillis, Tuning tuning) {
         this.clock = clock;
         this.pace = pace;
         this.changed = changed;
         this.downMillis = downMillis;
-        this.appendBytes = appendBytes;
+        appendBytes = tuning.appendBytes();
+        momentMillis = BEATS_PER_MOMENT * tuning.heartbeatMillis();
     }
 
     /** Call every heartbeat period, and then {@link #add} what each group is owed. */
@@ -86,25 +110,57 @@ final class Laggards {
             period++;
             followers.values().forEach(follower -> follower.taken[slot()] = 0);
         }
-        followers.values().forEach(follower -> follower.owed = 0);
+        followers.values().forEach(follower -> {
+            follower.owed = 0;
+            follower.guessed = 0;
+        });
     }
 
-    /** @param takenBytes since the last count */
-    void add(int node, long owedBytes, long takenBytes) {
+    void add(int node, long owedBytes, long takenBytes, long guessedBytes) {
         Follower follower = follower(node);
         follower.owed += owedBytes;
+        follower.guessed += guessedBytes;
         follower.taken[slot()] += takenBytes;
     }
 
-    /** A round trip to that node has ended. Only then is it judged: one that can't hear this node may hear the others. */
-    void timed(int node) {
+    /**
+     * A beat has ended a round trip. Only then is its node judged: one that can't hear this node may hear the others. Nor is
+     * it blamed for answers that wait on their way here, or the node behind a slow link would bench the sound ones.
+     *
+     * @param sentAt by the clock of that node's process
+     */
+    void timed(int node, long boot, long sentAt, long tripMillis) {
         Follower follower = follower(node);
-        follower.timings++;
         long now = clock.getAsLong();
-        boolean lagChanged = follower.lags.weigh(follower.owed, follower.takenLately(), now);
-        if (follower.clogged.weigh(pace.queueMillis(node), downMillis, now) || lagChanged) {
+        boolean isUnhindered = follower.boot != boot || tripMillis < momentMillis;
+        follower.leastOffset = isUnhindered ? now - sentAt : Math.min(follower.leastOffset, now - sentAt);
+        follower.boot = boot;
+        follower.timings++;
+        long inbound = now - sentAt - follower.leastOffset;
+        follower.outbound = pace.queueMillis(node) - inbound;
+        follower.timedAt = now;
+        long owed = inbound > tripMillis / 2 ? 0 : follower.owed;
+        // A slow disk is always a sync or two behind, and no more than that while it keeps up.
+        long patience = PATIENCE * downMillis + pace.diskAllowance(node);
+        boolean lagChanged = follower.lags.weigh(owed, appendBytes + follower.takenLately(), patience, now);
+        if (follower.clogged.weigh(follower.outbound, downMillis, downMillis, now) || lagChanged) {
             changed.accept(node);
         }
+    }
+
+    /** That node's beats have begun again. */
+    void returned(int node) {
+        follower(node).returnedAt = clock.getAsLong();
+    }
+
+    /** Another node has named these as its {@link #farBehind}. */
+    void hear(List<Integer> farBehind) {
+        farBehind.forEach(node -> follower(node).calledBehindAt = clock.getAsLong());
+    }
+
+    /** The nodes that will be sent much when they can take it, which may clog their links for other leaders too. */
+    List<Integer> farBehind() {
+        return followers.keySet().intStream().filter(node -> follower(node).mayBeFarBehind()).boxed().toList();
     }
 
     boolean lags(int node) {
@@ -117,16 +173,21 @@ final class Laggards {
 
     /**
      * Whether a bench of that node should stay. One that has just returned, or that this node has just met, has had no
-     * time to earn a verdict, so it must show that it is not about to.
+     * time to earn a verdict, so it must show that it is not about to. The others' word counts only until this node's own
+     * beats have had time to meet their entries on the link.
      *
      * @param owedBytes to the group that asks, which the last count may have missed
      */
     boolean isCatchingUp(int node, long owedBytes) {
         Follower follower = follower(node);
-        return follower.lags.holds
-                || follower.timings < 2
-                || pace.queueMillis(node) > downMillis
-                || Math.max(follower.owed, owedBytes) > appendBytes + follower.takenLately() / CLEARLY_UNDER;
+        long now = clock.getAsLong();
+        long momentAgo = now - momentMillis;
+        boolean isCalledBehind = (follower.calledBehindAt > momentAgo || follower.mayBeFarBehind())
+                && now - follower.returnedAt < Absentees.SILENCE * downMillis;
+        boolean mayBeClogged = follower.timings < 2
+                || follower.outbound > downMillis
+                || Math.max(follower.timedAt, follower.returnedAt) < momentAgo;
+        return follower.isFarBehind(owedBytes) || isCalledBehind || mayBeClogged;
     }
 
     private int slot() {

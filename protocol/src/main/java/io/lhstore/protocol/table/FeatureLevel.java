@@ -25,8 +25,8 @@ public final class FeatureLevel {
     /** From here on, locks have footprints, and the keys that a recovery leaves in doubt are refused. */
     public static final int DOUBTS = 7;
 
-    /** From here on, a node whose disk hangs says so in its beats. */
-    public static final int TOLD_HANGS = 7;
+    /** From here on, beats say whether their sender's disk hangs, and which nodes are far behind. */
+    public static final int TOLD_LAGS = 7;
 
     /** From here on, a long list of revoked certificates is only in the deltas that change it. */
     public static final int MANY_REVOKED = 7;

@@ -144,7 +144,7 @@ public final class Outages {
             return "waiting under the restart rule: " + replicas.nodes(emptied)
                     + " came back empty while another replica was benched, so only " + replicas.nodes(survivors)
                     + " has the last commits. If a second process has run in its place, on a copy of its disk, stop the"
-                    + " first and start that one. Only if none has, and"
+                    + " first, start that one, and see `lhstore recover`. Only if none has, and"
                     + trust(Stream.concat(survivors.stream(), doubted.stream())
                             .distinct()
                             .sorted()
@@ -249,6 +249,7 @@ public final class Outages {
                 id -> !down.contains(id) && !unproven.contains(id) && !replicas.isEmptied(group, id);
         return group != Groups.CONTROL
                 && replicas.leaderOf(Groups.CONTROL) == 0
+                && !controlMayElect()
                 && !(configuration.getBench().getPhase() == Bench.Phase.BENCHED
                         ? configuration.getBench().getPairList().stream().anyMatch(proven)
                         : Votes.areMajority(configuration, proven));
