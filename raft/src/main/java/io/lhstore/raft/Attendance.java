@@ -87,7 +87,7 @@ final class Attendance {
 
     /** Whether it is a voter that the pair does without. */
     boolean isBenched(Progress replica) {
-        return Benching.isBenched(log.configuration()) && replica.voter && !isOfPair(replica);
+        return replica.voter && Benching.isBenched(log.configuration(), replica.node);
     }
 
     /** Whether a majority that has room, and so without any full node, is proven and has acknowledged the entry. */

@@ -167,6 +167,11 @@ final class Laggards {
         return follower(node).lags.holds;
     }
 
+    /** By the last round trip alone. */
+    boolean mayBeClogged(int node) {
+        return follower(node).outbound > downMillis;
+    }
+
     boolean isClogged(int node) {
         return follower(node).clogged.holds;
     }
@@ -184,10 +189,10 @@ final class Laggards {
         long momentAgo = now - momentMillis;
         boolean isCalledBehind = (follower.calledBehindAt > momentAgo || follower.mayBeFarBehind())
                 && now - follower.returnedAt < Absentees.SILENCE * downMillis;
-        boolean mayBeClogged = follower.timings < 2
-                || follower.outbound > downMillis
+        boolean isLinkInDoubt = follower.timings < 2
+                || mayBeClogged(node)
                 || Math.max(follower.timedAt, follower.returnedAt) < momentAgo;
-        return follower.isFarBehind(owedBytes) || isCalledBehind || mayBeClogged;
+        return follower.isFarBehind(owedBytes) || isCalledBehind || isLinkInDoubt;
     }
 
     private int slot() {
