@@ -130,10 +130,9 @@ public final class Pace {
         return peer == null ? 0 : allowance(peer.roundTrip);
     }
 
-    /** How much longer a round trip to that node takes than one on this node's quickest link. */
-    public long queueMillis(int node) {
-        Peer peer = peers.get(node);
-        return peer == null ? 0 : peer.roundTrip - shortestRoundTrip;
+    /** On this node's quickest link. */
+    public long shortestRoundTrip() {
+        return shortestRoundTrip;
     }
 
     /** For a round trip between any two nodes, going by this one's slowest. */

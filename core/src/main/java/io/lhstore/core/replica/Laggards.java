@@ -57,8 +57,10 @@ final class Laggards {
         /** Snapshots show no progress until they are in, so they count only towards what a node that returns will be sent. */
         long guessed;
 
-        /** How long the last beat to it waited on the way. */
+        /** How long the last two beats to it waited on the way, at the least. Either end may have been paused for one. */
         long outbound;
+
+        long lastOutbound = Long.MAX_VALUE;
 
         /** How far that process's clock is behind this one's, if its beat has not waited on the way. */
         long leastOffset;
@@ -67,9 +69,6 @@ final class Laggards {
         long timedAt;
         long returnedAt;
         long calledBehindAt = Long.MIN_VALUE;
-
-        /** {@link Pace} believes no round trip until it has timed two. */
-        long timings;
 
         boolean isFarBehind(long leastOwed) {
             return lags.holds || Math.max(owed, leastOwed) > appendBytes + takenLately() / CLEARLY_UNDER;
@@ -135,9 +134,10 @@ final class Laggards {
         boolean isUnhindered = follower.boot != boot || tripMillis < momentMillis;
         follower.leastOffset = isUnhindered ? now - sentAt : Math.min(follower.leastOffset, now - sentAt);
         follower.boot = boot;
-        follower.timings++;
         long inbound = now - sentAt - follower.leastOffset;
-        follower.outbound = pace.queueMillis(node) - inbound;
+        long outbound = tripMillis - inbound - pace.shortestRoundTrip();
+        follower.outbound = Math.min(outbound, follower.lastOutbound);
+        follower.lastOutbound = outbound;
         follower.timedAt = now;
         long owed = inbound > tripMillis / 2 ? 0 : follower.owed;
         // A slow disk is always a sync or two behind, and no more than that while it keeps up.
@@ -167,7 +167,7 @@ final class Laggards {
         return follower(node).lags.holds;
     }
 
-    /** By the last round trip alone. */
+    /** By the last round trips alone. */
     boolean mayBeClogged(int node) {
         return follower(node).outbound > downMillis;
     }
@@ -189,7 +189,7 @@ final class Laggards {
         long momentAgo = now - momentMillis;
         boolean isCalledBehind = (follower.calledBehindAt > momentAgo || follower.mayBeFarBehind())
                 && now - follower.returnedAt < Absentees.SILENCE * downMillis;
-        boolean isLinkInDoubt = follower.timings < 2
+        boolean isLinkInDoubt = follower.timedAt == 0
                 || mayBeClogged(node)
                 || Math.max(follower.timedAt, follower.returnedAt) < momentAgo;
         return follower.isFarBehind(owedBytes) || isCalledBehind || isLinkInDoubt;
