@@ -179,7 +179,8 @@ final class Beats {
                 .setSentAt(context.now())
                 .setDeaf(context.peers.isSelfDeaf())
                 .setHang(hang)
-                .addAllFarBehind(context.layout.featureLevel() >= FeatureLevel.TOLD_LAGS ? laggards.farBehind() : List.of())
+                .addAllFarBehind(
+                        context.layout.featureLevel() >= FeatureLevel.TOLD_LAGS ? laggards.farBehind() : List.of())
                 .setSyncMillis((int) context.pace.syncMillis());
         // A candidate waits for this node's vote only while the beats go on.
         long sharedMillis = 2 * tuning.restMillis() + context.pace.diskAllowance();

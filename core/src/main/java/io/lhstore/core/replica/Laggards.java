@@ -160,7 +160,12 @@ final class Laggards {
 
     /** The nodes that will be sent much when they can take it, which may clog their links for other leaders too. */
     List<Integer> farBehind() {
-        return followers.keySet().intStream().filter(node -> follower(node).mayBeFarBehind()).boxed().toList();
+        return followers
+                .keySet()
+                .intStream()
+                .filter(node -> follower(node).mayBeFarBehind())
+                .boxed()
+                .toList();
     }
 
     boolean lags(int node) {
@@ -179,7 +184,7 @@ final class Laggards {
     /**
      * Whether a bench of that node should stay. One that has just returned, or that this node has just met, has had no
      * time to earn a verdict, so it must show that it is not about to. The others' word counts only until this node's own
-     * beats have had time to meet their entries on the link.
+     * beats have had time to meet their entries on the link, and for as long as they do.
      *
      * @param owedBytes to the group that asks, which the last count may have missed
      */
@@ -188,7 +193,7 @@ final class Laggards {
         long now = clock.getAsLong();
         long momentAgo = now - momentMillis;
         boolean isCalledBehind = (follower.calledBehindAt > momentAgo || follower.mayBeFarBehind())
-                && now - follower.returnedAt < Absentees.SILENCE * downMillis;
+                && (now - follower.returnedAt < Absentees.SILENCE * downMillis || follower.outbound > momentMillis);
         boolean isLinkInDoubt = follower.timedAt == 0
                 || mayBeClogged(node)
                 || Math.max(follower.timedAt, follower.returnedAt) < momentAgo;

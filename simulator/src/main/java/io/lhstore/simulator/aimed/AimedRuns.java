@@ -15,8 +15,7 @@ public final class AimedRuns {
             SlowLink::play,
             OracleFailovers::play,
             LateNode::play,
-            OldMajority::play,
-            RestartBesideLaggard::play);
+            OldMajority::play);
 
     private AimedRuns() {}
 

@@ -59,7 +59,9 @@ final class RestartBesideLaggard {
         long began = world.now();
         stage.audit();
         long stall = world.now() - began;
-        Violation.unless(stall <= LONGEST_STALL, () -> "a restart beside " + laggard + " stopped buckets for " + stall / SECOND + " s");
+        Violation.unless(
+                stall <= LONGEST_STALL,
+                () -> "a restart beside " + laggard + " stopped buckets for " + stall / SECOND + " s");
 
         laggard.hang(List.of());
         world.await(4 * Cluster.PATIENCE, () -> new Health(cluster).unrest());
