@@ -196,7 +196,8 @@ public final class Sweeping {
                             1);
                 });
             }
-            return world.now() - submittedAt > stopsAfter || (calm && lastPass != 0)
+            return world.now() - submittedAt > stopsAfter
+                            || (calm && (lastPass != 0 || job.getSweep().getPaused()))
                     ? RestoreCarrier.order(
                             process,
                             JobOrder.newBuilder().setRound(job.getRound()).setAbandon(true))
