@@ -25,8 +25,10 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A row that is used as a queue, while a hold keeps all deletions. */
+/** A row that is used as a queue or a stack, while a hold keeps all deletions. */
 class KeptDeletionsTest {
     private static final ByteString ROW = key("queue", "");
     private static final long AGE = 1L << 40;
@@ -36,6 +38,9 @@ class KeptDeletionsTest {
     private long sequence;
     private long clock = AGE;
     private final AtomicInteger passed = new AtomicInteger();
+
+    /** If so, the items are numbered from the high end of the row, and listed from there. */
+    private boolean backwards;
 
     @BeforeEach
     void open(@TempDir Path path) {
@@ -48,8 +53,10 @@ class KeptDeletionsTest {
         folder.close();
     }
 
-    @Test
-    void aListingDoesNotPassTheOldDeletionsAgain() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListingDoesNotPassTheOldDeletionsAgain(boolean backwards) {
+        this.backwards = backwards;
         Version first = version(item(0), ++clock, "first");
         rows.write(++sequence, List.of(first));
         for (int round = 0; round < 3; round++) {
@@ -62,8 +69,10 @@ class KeptDeletionsTest {
         assertThat(changes(rows, Range.ALL, AGE, Long.MAX_VALUE, 10_000)).hasSize(75_001);
     }
 
-    @Test
-    void itemsThatStayDoNotPushOutTheLongestRun() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itemsThatStayDoNotPushOutTheLongestRun(boolean backwards) {
+        this.backwards = backwards;
         deleteAndAge(0, 60_000);
         List<Version> stuck = stick(10, 1000);
         // The long run is not the last one.
@@ -74,14 +83,36 @@ class KeptDeletionsTest {
         assertThat(passedOnceSettled(stuck)).isLessThan(5000);
     }
 
-    @Test
-    void theEndOfAQueueIsJumpedOverBehindRunsThatAreLongerThanAPage() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theEndOfAQueueIsJumpedOverBehindRunsThatAreLongerThanAPage(boolean backwards) {
+        this.backwards = backwards;
         deleteAndAge(0, 8 * 12_000 + 1);
         List<Version> stuck = stick(8, 12_000);
         passedOnceSettled(stuck);
         deleteAndAge(8 * 12_000 + 1, 50_000);
 
         assertThat(passedOnceSettled(stuck)).isLessThan(15_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void pushesOntoAStackDoNotLoseTheRunsBelowThem(boolean backwards) {
+        this.backwards = backwards;
+        int top = 900_000;
+        List<Version> stack = new ArrayList<>();
+        for (int round = 0; round < 3; round++) {
+            top -= 20_000;
+            deleteAndAge(top, 20_000);
+            passedOnceSettled(stack);
+            for (int i = 0; i < 20; i++) {
+                stack.addFirst(version(item(--top), ++clock, "pushed"));
+                rows.write(++sequence, List.of(stack.getFirst()));
+            }
+
+            assertThat(list()).isEqualTo(stack);
+            assertThat(passed).hasValue(stack.size());
+        }
     }
 
     private List<Version> stick(int count, int apart) {
@@ -102,8 +133,10 @@ class KeptDeletionsTest {
         return passed.get();
     }
 
-    @Test
-    void aListingHasWhatIsWrittenAmongTheDeletions() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aListingHasWhatIsWrittenAmongTheDeletions(boolean backwards) {
+        this.backwards = backwards;
         int count = 30_000;
         Random random = new Random(1);
         for (int round = 0; round < 5; round++) {
@@ -124,8 +157,10 @@ class KeptDeletionsTest {
         }
     }
 
-    @Test
-    void aSnapshotFromBeforeTheDeletionsStillListsTheColumns() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSnapshotFromBeforeTheDeletionsStillListsTheColumns(boolean backwards) {
+        this.backwards = backwards;
         writeAll(0, 5000, i -> version(item(i), AGE + 1, "v"));
         writeAll(0, 5000, i -> version(item(i), 3 * AGE, null));
         rows.flush();
@@ -135,8 +170,10 @@ class KeptDeletionsTest {
         assertThat(list(2 * AGE)).hasSize(5000);
     }
 
-    @Test
-    void recentDeletionsAreJumpedOverByTheSnapshotsThatHaveThem() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void recentDeletionsAreJumpedOverByTheSnapshotsThatHaveThem(boolean backwards) {
+        this.backwards = backwards;
         writeAll(0, 20_000, i -> version(item(i), AGE, "v"));
         long step = Timestamps.ofMillis(100);
         for (int round = 1; round <= 199; round++) {
@@ -159,9 +196,9 @@ class KeptDeletionsTest {
 
     private ByteString first(long before) {
         passed.set(0);
-        Rows.Page page = new Rows.Page(List.of(), ROW);
+        Rows.Page page = new Rows.Page(List.of(), start());
         while (page.versions().isEmpty()) {
-            page = rows.scan(page.resume(), ROW, -1, before, 1, 1 << 20, _ -> passed.incrementAndGet() > 0);
+            page = page(page.resume(), before, 1);
         }
         return page.versions().getFirst().key();
     }
@@ -238,8 +275,8 @@ class KeptDeletionsTest {
         assertThat(exported).hasSize(5001).endsWith(marker).isEqualTo(RowsContract.drain(rows.export(Range.ALL)));
     }
 
-    private static ByteString item(int number) {
-        return key("queue", "%06d".formatted(number));
+    private ByteString item(int number) {
+        return key("queue", "%06d".formatted(backwards ? 999_999 - number : number));
     }
 
     private void deleteAndAge(int first, int count) {
@@ -263,11 +300,22 @@ class KeptDeletionsTest {
     private List<Version> list(long before) {
         List<Version> all = new ArrayList<>();
         passed.set(0);
-        for (ByteString from = ROW; from != null; ) {
-            Rows.Page page = rows.scan(from, ROW, -1, before, 1000, 1 << 20, _ -> passed.incrementAndGet() > 0);
+        for (ByteString from = start(); from != null; ) {
+            Rows.Page page = page(from, before, 1000);
             all.addAll(page.versions());
             from = page.resume();
         }
         return all;
+    }
+
+    private ByteString start() {
+        return backwards ? ByteString.EMPTY : ROW;
+    }
+
+    private Rows.Page page(ByteString resume, long before, int limit) {
+        ByteString from = backwards ? ROW : resume;
+        ByteString end = backwards ? resume : ByteString.EMPTY;
+        return rows.changes(new Rows.Query(
+                0, 0, before, from, ROW, -1, limit, 1 << 20, false, _ -> passed.incrementAndGet() > 0, end, backwards));
     }
 }

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -145,12 +146,48 @@ class RowsModelTest {
         }
     }
 
-    /** Clean-up and erasure run in the middle of it. */
-    private void checkListing(ByteString row, boolean backwards) {
+    /** Listings learn the runs from either end, and jump over them. One that is wrong would hide live keys. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void listingsAgreeWithAMapBesideLongRunsOfDeletions(long seed) {
+        begin(seed, 1, 9000);
+        columns = 1500;
+        ByteString row = key("row0", "");
+        long jumping = 0;
+        for (int step = 0; step < 70; step++) {
+            switch (random.nextInt(30)) {
+                case 0 -> refill();
+                case 1 -> rows.flush();
+                case 2 -> safePoint = Math.max(safePoint, now - random.nextInt(2000));
+                case 3, 4, 5, 6, 7, 8 -> writeRun(520 + random.nextInt(500), null);
+                case 9, 10, 11, 12 -> writeRun(1 + random.nextInt(40), null);
+                default -> writeRun(1 + random.nextInt(3), noise.substring(0, 9));
+            }
+            for (int i = 0; i < 3; i++) {
+                // Odd seeds learn only backwards.
+                int passed = checkListing(row, seed % 2 == 1 || random.nextBoolean());
+                jumping += passed < model.versions.size() - 500 ? 1 : 0;
+            }
+        }
+        assertThat(jumping).isGreaterThan(20);
+    }
+
+    /** Neighbouring columns, often at an end of the row, or from a column that earlier runs have begun or ended at. Every other is the very next key. */
+    private void writeRun(int count, ByteString value) {
+        int first = Math.clamp(random.nextInt(17) * 100 - random.nextInt(3) - count * random.nextInt(2), 0, columns);
+        now += 4;
+        write(IntStream.range(first, first + count)
+                .<RowChange>mapToObj(column -> new Version(key("row0", "%04d".formatted(column / 2) + "\0".repeat(column % 2)), now - 2, now, value))
+                .toList());
+    }
+
+    /** Clean-up and erasure run in the middle of it. Returns how many keys it has passed. */
+    private int checkListing(ByteString row, boolean backwards) {
         long time = anyTime();
-        AtomicInteger keysToGo = new AtomicInteger(random.nextInt(3));
+        int interruptedAt = random.nextInt(3);
+        AtomicInteger passed = new AtomicInteger();
         Predicate<ByteString> interrupted = _ -> {
-            if (keysToGo.getAndDecrement() == 0) {
+            if (passed.getAndIncrement() == interruptedAt) {
                 rows.collect(safePoint);
                 rows.erase(now, 200);
             }
@@ -167,6 +204,7 @@ class RowsModelTest {
             resume = page.resume();
         }
         assertThat(backwards ? found.reversed() : found).isEqualTo(model.liveUnder(row, Range.ALL, time));
+        return passed.get();
     }
 
     private void begin(long seed, int rowsInUse, int longestValue) {

@@ -15,30 +15,46 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stretches of a row that hold nothing but deletions, as the head of a queue does. The retention time keeps those for
+ * Stretches of a row that hold nothing but deletions, as the head of a queue or the top of a stack does. The retention time keeps those for
  * minutes, and a hold for weeks. Listings jump over them. They are kept in memory only, and any may be forgotten.
  *
  * <p>A span is first claimed, then checked, and then confirmed. A write that the check missed has ended the claim.
  */
 final class DeadSpans {
     private static final int MOST_ROWS = 2048;
-    private static final int MOST_PER_ROW = 8;
+    private static final int MOST_PER_ROW = 9;
     /** A span keeps the state from which it last grew, and a few that are this much older each. */
     private static final long BETWEEN_STATES = Timestamps.ofMillis(2000);
 
     private static final int MOST_STATES = 4;
 
+    /** How many deletions listings have passed in a span, and the outermost. It only decides which spans are kept. */
+    record Seen(long keys, ByteString lowest, ByteString highest) {
+        static final Seen NONE = new Seen(0, ByteString.EMPTY, ByteString.EMPTY);
+
+        Seen plus(Seen other) {
+            if (keys == 0 || other.keys == 0) {
+                return keys == 0 ? other : this;
+            }
+            return new Seen(keys + other.keys, Span.lower(lowest, other.lowest), Span.higher(highest, other.highest));
+        }
+
+        /** A push onto a stack leaves all on one side. Of any other split, either part may be empty. */
+        Seen within(ByteString first, ByteString end) {
+            return Keys.ORDER.compare(first, lowest) <= 0 && Keys.ORDER.compare(highest, end) < 0 ? this : NONE;
+        }
+    }
+
     /**
      * It includes {@code from}, but not {@code to}. Only a claim has a claimant.
      *
-     * @param keys how many it was seen to hold. The parts of a split span begin at 0, since either may be empty.
      * @param deleted the commit of its last deletion. Only later snapshots may jump over it.
      * @param earlier a part of it that was dead sooner, so that a snapshot which is a moment too old need not pass all
      */
     record Span(
             ByteString from,
             ByteString to,
-            long keys,
+            Seen seen,
             long deleted,
             @Nullable Span earlier,
             @Nullable Thread claimant) {
@@ -55,9 +71,9 @@ final class DeadSpans {
             return new Span(
                     lower(from, old.from),
                     higher(to, old.to),
-                    keys + old.keys,
+                    seen.plus(old.seen),
                     Math.max(deleted, old.deleted),
-                    earlier != null && earlier.keys > old.keys ? earlier : old.thinned(MOST_STATES),
+                    earlier != null && earlier.seen.keys > old.seen.keys ? earlier : old.thinned(MOST_STATES),
                     null);
         }
 
@@ -67,7 +83,7 @@ final class DeadSpans {
                 next = next.earlier;
             }
             return new Span(
-                    from, to, keys, deleted, next == null || states == 1 ? null : next.thinned(states - 1), null);
+                    from, to, seen, deleted, next == null || states == 1 ? null : next.thinned(states - 1), null);
         }
 
         /** It may be left with no key. */
@@ -75,7 +91,7 @@ final class DeadSpans {
             return new Span(
                     higher(from, first),
                     lower(to, end),
-                    0,
+                    seen.within(first, end),
                     deleted,
                     earlier == null ? null : earlier.within(first, end),
                     null);
@@ -139,7 +155,7 @@ final class DeadSpans {
 
         /** How many begin or end between the keys. */
         long between(ByteString from, ByteString to) {
-            Span stretch = new Span(from, to, 0, 0, null, null);
+            Span stretch = new Span(from, to, Seen.NONE, 0, null, null);
             return spans.stream().filter(stretch::touches).count();
         }
     }
@@ -187,8 +203,8 @@ final class DeadSpans {
 
     /** Null if the span would not be kept, and so is not worth a check. */
     @Nullable
-    Span claim(ByteString from, ByteString to, int keys) {
-        Span claim = new Span(from, to, keys, 0, null, Thread.currentThread());
+    Span claim(ByteString from, ByteString to, Seen seen) {
+        Span claim = new Span(from, to, seen, 0, null, Thread.currentThread());
         if (!wouldKeep(claim)) {
             return null;
         }
@@ -205,7 +221,7 @@ final class DeadSpans {
 
     /** Takes the commit of the last deletion in the claim, or nothing if that is not dead after all. */
     void settle(Span claim, OptionalLong deleted) {
-        Span checked = new Span(claim.from, claim.to, claim.keys, deleted.orElse(0), null, null);
+        Span checked = new Span(claim.from, claim.to, claim.seen, deleted.orElse(0), null, null);
         byPosition.computeIfPresent(Keys.position(claim.from), (_, spans) -> {
             List<Span> others = new ArrayList<>(spans);
             return bounded(others.remove(claim) && deleted.isPresent() ? withConfirmed(others, checked) : others);
@@ -219,7 +235,7 @@ final class DeadSpans {
         List<Span> all = new ArrayList<>(spans);
         all.removeAll(touching);
         all.add(touching.stream()
-                .reduce(new Span(claim.from, claim.to, claim.keys, claim.deleted, null, null), Span::joined));
+                .reduce(new Span(claim.from, claim.to, claim.seen, claim.deleted, null, null), Span::joined));
         return all;
     }
 
@@ -229,8 +245,8 @@ final class DeadSpans {
     }
 
     /**
-     * Those with the most keys stay. So does the last, which in a queue grows without bound, but is found a page at a
-     * time. Claims take no place: a thread has one at most.
+     * Those with the most keys stay. So do the first and the last: in a queue one of them grows without bound, but is
+     * found a page at a time. Claims take no place: a thread has one at most.
      */
     private static @Nullable List<Span> bounded(List<Span> spans) {
         List<Span> confirmed = spans.stream()
@@ -239,9 +255,9 @@ final class DeadSpans {
                 .toList();
         List<Span> kept = new ArrayList<>(spans);
         if (confirmed.size() > MOST_PER_ROW) {
-            confirmed.subList(0, confirmed.size() - 1).stream()
-                    .sorted(Comparator.comparingLong(Span::keys).reversed())
-                    .skip(MOST_PER_ROW - 1)
+            confirmed.subList(1, confirmed.size() - 1).stream()
+                    .sorted(Comparator.comparingLong((Span span) -> span.seen.keys).reversed())
+                    .skip(MOST_PER_ROW - 2)
                     .forEach(kept::remove);
         }
         return kept.isEmpty() ? null : kept;

@@ -87,14 +87,14 @@ public final class Scans {
 
     private Page list(ByteString start, byte[] end, Query query) throws RocksDBException {
         DeadSpans.Jumps jumps = reader.deadSpans.jumps(Keys.position(start), query.before());
-        DeadRun run = new DeadRun(start, jumps);
+        DeadRun run = new DeadRun(query.backwards() ? UnsafeByteOperations.unsafeWrap(end) : start, query.backwards(), jumps);
         List<byte[]> staged = stagedKeys(query.prefix(), query.before());
         Page page;
         try (StoredKeys stored = new StoredKeys(database, end, null, jumps)) {
-            page = page(stored, start, end, staged, query, query.backwards() ? null : run);
+            page = page(stored, start, end, staged, query, run);
         }
         DeadRun.Found found = run.longest(page.resume());
-        DeadSpans.Span claim = found == null ? null : reader.deadSpans.claim(found.from(), found.to(), found.keys());
+        DeadSpans.Span claim = found == null ? null : reader.deadSpans.claim(found.from(), found.to(), found.seen());
         if (claim != null) {
             OptionalLong deleted = OptionalLong.empty();
             try {
@@ -180,7 +180,6 @@ public final class Scans {
         Comparator<ByteString> order = Keys.ORDER;
         if (query.backwards()) {
             stored.seekLast(start);
-
             order = order.reversed();
         } else {
             stored.seek(start);
