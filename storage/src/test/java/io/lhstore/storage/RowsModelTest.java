@@ -177,7 +177,8 @@ class RowsModelTest {
         int first = Math.clamp(random.nextInt(17) * 100 - random.nextInt(3) - count * random.nextInt(2), 0, columns);
         now += 4;
         write(IntStream.range(first, first + count)
-                .<RowChange>mapToObj(column -> new Version(key("row0", "%04d".formatted(column / 2) + "\0".repeat(column % 2)), now - 2, now, value))
+                .<RowChange>mapToObj(column -> new Version(
+                        key("row0", "%04d".formatted(column / 2) + "\0".repeat(column % 2)), now - 2, now, value))
                 .toList());
     }
 

@@ -256,7 +256,8 @@ final class DeadSpans {
         List<Span> kept = new ArrayList<>(spans);
         if (confirmed.size() > MOST_PER_ROW) {
             confirmed.subList(1, confirmed.size() - 1).stream()
-                    .sorted(Comparator.comparingLong((Span span) -> span.seen.keys).reversed())
+                    .sorted(Comparator.comparingLong((Span span) -> span.seen.keys)
+                            .reversed())
                     .skip(MOST_PER_ROW - 2)
                     .forEach(kept::remove);
         }

@@ -87,7 +87,8 @@ public final class Scans {
 
     private Page list(ByteString start, byte[] end, Query query) throws RocksDBException {
         DeadSpans.Jumps jumps = reader.deadSpans.jumps(Keys.position(start), query.before());
-        DeadRun run = new DeadRun(query.backwards() ? UnsafeByteOperations.unsafeWrap(end) : start, query.backwards(), jumps);
+        DeadRun run =
+                new DeadRun(query.backwards() ? UnsafeByteOperations.unsafeWrap(end) : start, query.backwards(), jumps);
         List<byte[]> staged = stagedKeys(query.prefix(), query.before());
         Page page;
         try (StoredKeys stored = new StoredKeys(database, end, null, jumps)) {
