@@ -41,6 +41,9 @@ That reverses [an earlier choice](recovery.md#transactions-whose-primary-was-the
 The survivor has some transactions of the time in doubt whole. It lists their starts before it is rebuilt, and the rule spares them. A version or a logged commit proves that all locks were there. Otherwise the locks are counted, for which
 a footprint has 4 bits a row.
 
+We first gave up on counting for transactions of over 16 rows, whose footprint is only a bitmap. An older test then had a sound transaction of 60 rows refused: secondaries are committed up to a second late, so a survivor with nothing but locks is usual.
+Each lock of such a transaction now has a link to its neighbours by position (`LockChains`), which shows a gap at any level. That takes 9 bytes in the log and none in the rows.
+
 That list must be short, and the time's start must not depend on clocks.
 
 | start of the time in doubt | why not, or why |
@@ -49,6 +52,17 @@ That list must be short, and the time's start must not depend on clocks.
 | The survivor's newest commit | Wrong: a commit timestamp is asked for while the locks are taken, so a late lock can have an older one. |
 | The survivor's fence | Right, but it trails by the retention time, or by hours under a hold. |
 | **A floor, 1 s below the bucket's newest commit, which leaders enforce** | Built. A prewrite's answer already has a timestamp that the commit must exceed, also for clients of 0.6.0. It is now at least the floor. Only a lock that took over a second costs a second timestamp. |
+
+## On real processes
+
+Six nodes, 16 buckets, and 12 Python threads that move money among 400 accounts and log each transfer. One run each, on a busy machine.
+
+| loss | result |
+|---|---|
+| One node, and another 15 s later | Three buckets with nothing in doubt. All 894 acknowledged transfers were there, and the sum was right. |
+| Two at once, while the survivor of one bucket had been down for 4 s | 48 torn and 9 undecided keys were refused, also to the clients of 0.6.0. After `apply --all` and `keep --all`, 7 of 250 log rows were missing and the sum was 39,997 of 40,000: accepting a torn key repairs nothing. |
+
+`recover` took 9 s in both. The cost of footprints to a commit's CPU was not measured.
 
 ## What is left
 

@@ -233,6 +233,7 @@ class CleanUpFaultsTest extends Script {
         outlive(start);
 
         assertThat(recover().casualties).isEmpty();
+        new Rescuer(cluster).keepAll();
         assertThat(peek(inLost)).isEqualTo("both");
     }
 
@@ -248,7 +249,7 @@ class CleanUpFaultsTest extends Script {
         send(secondary);
         outlive(start);
 
-        recover();
+        recover().keepAll();
         assertThat(List.of(peek(inLost), peek(stuck))).containsOnly("both");
     }
 

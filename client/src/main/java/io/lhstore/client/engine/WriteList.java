@@ -2,6 +2,7 @@ package io.lhstore.client.engine;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Footprints;
+import io.lhstore.protocol.LockChains;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -45,6 +46,10 @@ public final class WriteList {
 
     ByteString footprint() {
         return Footprints.of(keys);
+    }
+
+    long[] links(ByteString footprint) {
+        return LockChains.of(keys, footprint);
     }
 
     void makePrimary(int index) {

@@ -7,6 +7,7 @@ import io.lhstore.core.replica.Replica;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LockChains;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.wire.Command;
@@ -15,11 +16,10 @@ import io.lhstore.protocol.wire.DoubtRange;
 import io.lhstore.protocol.wire.LogEntry;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 
 /**
  * Finds the transactions from a lost range's time in doubt of which its survivor has all writes. A transaction commits
@@ -32,7 +32,7 @@ final class WholeTransactions {
     private final DoubtRange lost;
     private final Range range;
     private final LongSortedSet whole = new LongAVLTreeSet();
-    private final Map<Long, Set<ByteString>> locked = new HashMap<>();
+    private final Map<Long, Map<ByteString, Command>> locked = new HashMap<>();
 
     WholeTransactions(DoubtRange lost) {
         this.lost = lost;
@@ -56,15 +56,20 @@ final class WholeTransactions {
                 }
             }
         }
+        locked.values().forEach(byKey -> count(byKey.values()));
     }
 
     private void noteLock(Command lock) {
         if (range.contains(Keys.position(lock.getKey())) && Footprints.counts(lock.getKey())) {
-            Set<ByteString> keys = locked.computeIfAbsent(lock.getStart(), _ -> new HashSet<>());
-            keys.add(lock.getKey());
-            if (keys.size() >= Footprints.keysIn(Footprints.of(lock), range)) {
-                add(lock.getStart(), Footprints.of(lock));
-            }
+            locked.computeIfAbsent(lock.getStart(), _ -> new HashMap<>()).put(lock.getKey(), lock);
+        }
+    }
+
+    private void count(Collection<Command> locks) {
+        Command any = locks.iterator().next();
+        if (locks.size() >= Footprints.keysIn(Footprints.of(any), range)
+                || LockChains.areAll(locks.stream().map(Command::getLink).toList(), range)) {
+            add(any.getStart(), Footprints.of(any));
         }
     }
 
