@@ -30,6 +30,7 @@ public final class Excuses {
     private BitSet awaited = new BitSet();
 
     private long windowBegan;
+    private boolean hasJustExcused;
     private Excusal excusal;
 
     Excuses(Layout layout, Settings settings) {
@@ -82,6 +83,7 @@ public final class Excuses {
                 .setVersion(layout.version() + 1)
                 .addAllBuckets(silent)
                 .build();
+        hasJustExcused = true;
         return true;
     }
 
@@ -95,6 +97,19 @@ public final class Excuses {
                 .filter(bucket -> !heard.get(bucket.getNumber()))
                 .toList();
         excusal = excusal.toBuilder().clearBuckets().addAllBuckets(silent).build();
+    }
+
+    /**
+     * Call as a round opens, to which every bucket must answer. Those that were lost with the excused ones, but had answered
+     * the last round, would otherwise take two more windows.
+     */
+    void awaitTheRest(long now) {
+        if (hasJustExcused) {
+            hasJustExcused = false;
+            awaited.set(0, layout.buckets());
+            heard.clear();
+            windowBegan = now;
+        }
     }
 
     /** A round that excused nobody has left no lock below the safe point. */

@@ -95,6 +95,7 @@ public final class SafePoint {
             clean.clear();
             cleanCount = 0;
             excuses.recallHeard();
+            excuses.awaitTheRest(now);
             excuses.buckets().forEach(this::mark);
         }
     }
