@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +46,9 @@ final class OldBesideEmptied {
         emptied.crash();
         outdated.crash();
         List<Disk> current = disksOf(outdated);
+        List<Boolean> gained = IntStream.range(0, old.size())
+                .mapToObj(i -> current.get(i).log().last() > old.get(i).log().last())
+                .toList();
         world.note("run", "old disks beside emptied ones");
         // Once the copy has taken its place, the true disk is an old one too.
         Stream.of(old, current)
@@ -55,7 +59,12 @@ final class OldBesideEmptied {
         restart(outdated, old);
         world.run(dice.scaled(3 * SECOND, 10 * SECOND));
 
-        restart(outdated, current);
+        // A loop that had logged nothing since its copy has been running on a true disk all along.
+        restart(
+                outdated,
+                IntStream.range(0, old.size())
+                        .mapToObj(i -> (gained.get(i) ? current : old).get(i))
+                        .toList());
         keepTrusting(cluster);
         stage.close();
     }

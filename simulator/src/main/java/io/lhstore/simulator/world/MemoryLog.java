@@ -175,7 +175,7 @@ public final class MemoryLog implements Log {
         return freeBytes;
     }
 
-    long last() {
+    public long last() {
         return dropped + batches.size();
     }
 }
