@@ -2,8 +2,10 @@ package io.lhstore.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Host;
@@ -35,6 +37,8 @@ class MissedDeletionsTest extends Script {
 
         until("it has caught up again", () -> caughtUpMillis(away) > before + 10_000);
         assertThat(away.disk().rows().everything(Range.ALL))
+                // A page of outcomes has neither keys nor values.
+                .filteredOn(row -> !(row instanceof CommitMarker page && KeyKind.of(page.key()) == KeyKind.OUTCOMES))
                 .as("the key is collected already, or ends in its deletion")
                 .satisfiesAnyOf(
                         rows -> assertThat(rows).isEmpty(),
