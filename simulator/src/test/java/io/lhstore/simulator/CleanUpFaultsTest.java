@@ -147,12 +147,18 @@ class CleanUpFaultsTest extends Script {
             Host host = cluster.host(id);
             if (replica(host, 0).isEmpty()) {
                 restartEmpty(host);
-                eventually(
-                        "it is refilled",
-                        () -> replica(host, sound)
-                                .filter(replica -> replica.getProven())
-                                .isPresent());
+                eventually("it is refilled", () -> isProven(host, sound));
                 assertThat(markers(host)).isPositive();
+                // The next disk may be another bucket's second.
+                eventually(
+                        "so are its other buckets that can be",
+                        () -> IntStream.range(0, BUCKETS)
+                                .filter(bucket ->
+                                        cluster.layout.replicas(bucket).contains(id))
+                                .filter(bucket -> pair.stream()
+                                        .noneMatch(down ->
+                                                cluster.layout.replicas(bucket).contains(id(down))))
+                                .allMatch(bucket -> isProven(host, bucket)));
             }
         }
 
@@ -277,6 +283,10 @@ class CleanUpFaultsTest extends Script {
 
         assertThat(recover().casualties).isEmpty();
         assertThat(peek(inSound)).isEqualTo(committed ? "both" : "");
+    }
+
+    private static boolean isProven(Host host, int bucket) {
+        return replica(host, bucket).filter(replica -> replica.getProven()).isPresent();
     }
 
     private Rescuer recover() {
