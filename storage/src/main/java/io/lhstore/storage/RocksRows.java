@@ -110,7 +110,7 @@ final class RocksRows implements Rows, AutoCloseable {
         this.disk = disk;
         this.database = database;
         Clears clears = new Clears(State.CLEARS.read(database));
-        sample = new SizeSample(State.SAMPLE.read(database), State.DELETED.read(database));
+        sample = new SizeSample(State.SAMPLE.read(database), State.DELETED.read(database), database.tuning.memoryBytes);
         floor = NativeLibrary.historyFloor(database.rocks, database.versions);
         ledger = new HoleLedger(
                 State.HOLES.read(database), State.HOLES_SINCE.read(database), State.PROGRESS.read(database));

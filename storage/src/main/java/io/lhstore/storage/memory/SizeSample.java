@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Estimates the live bytes of ranges from a sample of the keys. A key of at least one <em>unit</em> of bytes is always
  * in it, and a smaller one is with a chance in proportion to its size, and then stands for a whole unit. The key's hash
  * decides, so an overwrite needs no read and a repeated write changes nothing. The unit grows with the data, which
- * keeps about a thousand entries or more for the average range: a standard error of 3% at most.
+ * keeps about a thousand entries or more for the average range: a standard error of 3% at most, unless
+ * memory is too short for so many.
  */
 public final class SizeSample {
 
@@ -26,6 +27,9 @@ public final class SizeSample {
     private static final int ENTRIES_PER_RANGE = 1 << 11;
     private static final int MAX_ENTRIES = 1 << 21;
     private static final int UNIT_BITS = 6;
+
+    /** With its copies while it is saved, an entry takes up to 56 bytes of a heap that is at least as large as that memory. */
+    private static final int MEMORY_PER_ENTRY = 512;
 
     /** A large value's key and address take about this share of its bytes in the tables, at most. */
     private static final int POINTER_SHARE = 16;
@@ -46,6 +50,7 @@ public final class SizeSample {
     /** From the high half of a position over half of the key's hash, to the size over the logarithm of its unit. */
     private final Entries entries = new Entries();
 
+    private final int mostEntries;
     private int capacity = MIN_ENTRIES;
     private int logUnit;
     private long total;
@@ -62,14 +67,12 @@ public final class SizeSample {
     private long[] pieceStarts = {0};
     private long[] pieceBytes = {0};
 
-    public SizeSample(ByteBuffer saved, ByteBuffer savedDeleted) {
-        this(saved);
+    /** @param memoryBytes of the rows */
+    public SizeSample(ByteBuffer saved, ByteBuffer savedDeleted, long memoryBytes) {
+        mostEntries = Math.clamp(memoryBytes / MEMORY_PER_ENTRY, MIN_ENTRIES, MAX_ENTRIES);
         deletedTable = savedDeleted.hasRemaining() ? savedDeleted.getLong() : 0;
-    }
-
-    public SizeSample(ByteBuffer saved) {
         if (saved.hasRemaining()) {
-            capacity = saved.getInt();
+            capacity = Math.min(saved.getInt(), mostEntries);
             logUnit = saved.getInt();
             removedLarge = saved.getLong();
             entries.ensureCapacity(saved.remaining() / (Long.BYTES + Integer.BYTES));
@@ -254,7 +257,7 @@ public final class SizeSample {
 
     private void cutAt(List<Range> ranges) {
         asked = List.copyOf(ranges);
-        capacity = Math.clamp((long) ranges.size() * ENTRIES_PER_RANGE, MIN_ENTRIES, MAX_ENTRIES);
+        capacity = Math.clamp((long) ranges.size() * ENTRIES_PER_RANGE, MIN_ENTRIES, mostEntries);
         pieceStarts = LongStream.concat(
                         LongStream.of(0),
                         ranges.stream().flatMapToLong(range -> LongStream.of(range.first(), range.last() + 1)))

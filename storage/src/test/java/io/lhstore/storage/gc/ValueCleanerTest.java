@@ -51,9 +51,16 @@ class ValueCleanerTest {
             VersionReader reader =
                     new VersionReader(database, staging, clears, values, cache, new KeyFilter(database), ledger);
             RowWriter writer = new RowWriter(
-                    database, staging, values, reader, clears, new SizeSample(NOTHING_SAVED), new DeadRanges(), ledger);
+                    database,
+                    staging,
+                    values,
+                    reader,
+                    clears,
+                    new SizeSample(NOTHING_SAVED, NOTHING_SAVED, 0),
+                    new DeadRanges(),
+                    ledger);
             // With a sample of its own, the cleaner acts as one that read the live size just before the write.
-            SizeSample stale = new SizeSample(NOTHING_SAVED);
+            SizeSample stale = new SizeSample(NOTHING_SAVED, NOTHING_SAVED, 0);
             ValueCleaner cleaner =
                     new ValueCleaner(database, values, reader, writer, stale, new Census(values, stale), disk);
             assertThat(reader.newest(version.key())).isNull();

@@ -1,0 +1,14 @@
+# The sample of sizes was in no memory budget
+
+**Found by** a model, from public reports of other stores.
+
+**How it showed.** A node of 512 MiB with 8,192 buckets spent a third of an import of 3 million small keys collecting garbage, against a seventh with 64 buckets.
+
+**Cause.** `SizeSample` keeps 2,048 entries for each bucket, up to two million, whatever the memory. They take 48 MiB of a heap of 208, and as much again while they are saved.
+
+**Fix.** It has at most one entry for each 512 bytes of the rows' memory, and at least 131,072 as before. From about 2.5 GiB for a loop, nothing changes. A saved sample that is larger is thinned by the first writes.
+The same import now spent 16 of 115 s collecting, in one run on a crowded machine.
+
+**Test.** `SizeSampleTest`.
+
+**Cost.** A node of 512 MiB with 8,192 buckets has 8 to 16 entries for each, so one bucket's size is known to about a third. The node's total is still within 1%, and splits go by totals.
