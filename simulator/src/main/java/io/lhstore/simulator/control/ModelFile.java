@@ -21,6 +21,9 @@ final class ModelFile {
     /** The size of the data, before replication. */
     long bytes;
 
+    /** One more row, in bucket 0. */
+    long hugeRowBytes;
+
     long snapshots;
     long handovers;
     private final List<ModelNode> nodes;
@@ -52,7 +55,8 @@ final class ModelFile {
     /** Buckets of one level differ by up to a tenth either way. */
     long bytes(ModelGroup group) {
         double luck = 0.9 + 0.2 * (((group.number * 0x9E3779B9) >>> 22) / 1024.0);
-        return Groups.isBucket(group.number) ? (long) Math.scalb((double) bytes * luck, -group.level) : 0;
+        long row = group.number == 0 ? hugeRowBytes : 0;
+        return Groups.isBucket(group.number) ? row + (long) Math.scalb((double) bytes * luck, -group.level) : 0;
     }
 
     void create(ModelGroup group, int leader) {

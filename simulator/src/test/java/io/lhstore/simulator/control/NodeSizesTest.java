@@ -13,6 +13,8 @@ import io.lhstore.protocol.wire.Vitals;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with little memory, and nodes with more loops than the others. */
 class NodeSizesTest {
@@ -63,6 +65,28 @@ class NodeSizesTest {
         small(5, 16).forEach(cluster::add);
         assertThat(cluster.runUntil(() -> cluster.layout.buckets() >= 100, 3_600_000))
                 .isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {12, 30})
+    void aHugeRowDrivesNoRequestsOffItsNodesAndMovesEnd(int hugeBuckets) {
+        ModelCluster cluster = cluster(IntStream.rangeClosed(1, 3)
+                .mapToObj(id -> ModelCluster.member(id, 1, 1))
+                .toList());
+        cluster.file.bytes = 8 * BUCKET;
+        cluster.file.hugeRowBytes = hugeBuckets * BUCKET;
+        assertThat(cluster.settle(3_600_000)).isNotNegative();
+        IntStream.rangeClosed(4, 6).forEach(id -> cluster.add(ModelCluster.member(id, 1, 1)));
+        cluster.run(600_000);
+        assertThat(cluster.settle(3_600_000)).isNotNegative();
+
+        assertThat(cluster.nodes)
+                .allSatisfy(
+                        node -> assertThat(2 * 6 * node.led.size()).isGreaterThanOrEqualTo(cluster.layout.buckets()));
+        long snapshots = cluster.file.snapshots;
+        cluster.failOver();
+        cluster.run(600_000);
+        assertThat(cluster.file.snapshots).isEqualTo(snapshots);
     }
 
     @Test

@@ -38,6 +38,7 @@ public final class Balancer {
     }
 
     public void order(List<NodeLoad> live) {
+        placer.discountHugeBuckets();
         double mean = live.stream().mapToDouble(placer::load).average().orElse(0);
         low = mean * (1 - tolerance.getAsDouble());
         high = mean * (1 + tolerance.getAsDouble());

@@ -40,7 +40,11 @@ public final class Placer {
     }
 
     double weight(Placement placement) {
-        return weigh(plan.bytes(placement.getGroup()), Plan.share(placement));
+        return weigh(plan.countedBytes(placement.getGroup()), Plan.share(placement));
+    }
+
+    void discountHugeBuckets() {
+        plan.discountHugeBuckets(weigh(0, 1));
     }
 
     private double weigh(long bytes, double share) {

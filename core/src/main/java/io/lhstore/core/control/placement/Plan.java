@@ -23,10 +23,19 @@ import org.jspecify.annotations.Nullable;
  * here, which keeps each host's load current without a scan.
  */
 public final class Plan {
+    /** A bucket counts for at most this part of all others, unless it has as large a part of the hashes. */
+    private static final double MOST_COUNTED = 1.0 / 5;
+
+    /** Times what its part of the hashes would hold. */
+    private static final double MOST_DENSITY = 3;
+
     private final Layout layout;
     private final Roster roster;
     private final Map<Integer, Placement> draft = new TreeMap<>();
     private final Map<Integer, Move> moves = new TreeMap<>();
+    /** The buckets that may hold a large part of all data, each with the bytes that are left out of its hosts' loads. */
+    private final Map<Integer, Long> uncounted = new TreeMap<>();
+
     private final LongArrayList bytes = new LongArrayList();
     /** By bucket: how many hosts it has, or is moving to. 0 if it does not exist. */
     private final IntArrayList hostCounts = new IntArrayList();
@@ -204,6 +213,34 @@ public final class Plan {
         return bucket < bytes.size() ? bytes.getLong(bucket) : 0;
     }
 
+    long countedBytes(int bucket) {
+        return bytes(bucket) - uncounted.getOrDefault(bucket, 0L);
+    }
+
+    /**
+     * No move or split divides one huge row. Counted in full, it would drive all other buckets, and so all requests, off its hosts.
+     *
+     * @param emptyWeight of all buckets together
+     */
+    void discountHugeBuckets(double emptyWeight) {
+        uncounted.entrySet().removeIf(entry -> entry.getValue() == 0 && !mayBeHuge(entry.getKey()));
+        double others = totalBytes
+                + emptyWeight
+                - uncounted.keySet().stream().mapToLong(this::bytes).sum();
+        uncounted.replaceAll((bucket, before) -> {
+            Placement placement = get(bucket);
+            long most = (long) (others * Math.max(MOST_COUNTED, MOST_DENSITY * share(placement)));
+            long now = mayBeHuge(bucket) ? Math.max(0, bytes(bucket) - most) : 0;
+            hosts(placement).forEach(host -> host.bytes += before - now);
+            return now;
+        });
+    }
+
+    private boolean mayBeHuge(int bucket) {
+        return bytes(bucket) > totalBytes * MOST_COUNTED / (1 + MOST_COUNTED)
+                && bytes(bucket) > 2 * totalBytes * share(get(bucket));
+    }
+
     public long totalBytes() {
         return totalBytes;
     }
@@ -219,16 +256,16 @@ public final class Plan {
             measuredCount++;
         }
         long growth = size - bytes(bucket);
-        if (growth == 0) {
-            return;
-        }
         while (bytes.size() <= bucket) {
             bytes.add(0);
         }
         bytes.set(bucket, size);
         totalBytes += growth;
-        if (bucket < indexed) {
+        if (growth != 0 && bucket < indexed) {
             hosts(placement).forEach(host -> host.bytes += growth);
+        }
+        if (mayBeHuge(bucket)) {
+            uncounted.putIfAbsent(bucket, 0L);
         }
     }
 
@@ -284,7 +321,7 @@ public final class Plan {
         double share = sign * share(placement);
         for (NodeLoad host : hosts) {
             host.share += share;
-            host.bytes += sign * bytes(placement.getGroup());
+            host.bytes += sign * countedBytes(placement.getGroup());
         }
         hosts.getFirst().leaders += sign;
         hosts.getFirst().leaderShare += share;
