@@ -158,6 +158,17 @@ class DoubtFaultsTest extends Script {
     }
 
     @Test
+    void soIsOneOfWhichTheSurvivorHasOnlyLocks() {
+        begin();
+        Stream<String> rows = IntStream.range(0, 10).mapToObj(row -> lost("longer-than-the-primary" + row + "-"));
+        write("whole", Stream.concat(rowsOfSafe("a", 20), rows).toArray(String[]::new));
+        doomed.forEach(Host::destroy);
+        recover();
+
+        assertThat(doubts()).isEmpty();
+    }
+
+    @Test
     void aVersionThatNamesNoOtherRowsIsRefusedOnlyIfItIsFromTheTimeInDoubt() {
         begin();
         commitAsAnOldClient(safe("early"));
@@ -174,14 +185,20 @@ class DoubtFaultsTest extends Script {
         retentionMillis = 600_000;
         begin();
         String slow = lost("slow");
+        // Only a leader that serves reads lets a client use the timestamp that it took early.
+        for (int i = 0; i < 20; i++) {
+            peek(lost("other"), safe("other"));
+            world.run(SECOND / 20);
+        }
         Hold<Request> late = hold(Request.class, prewriteOf(slow));
         var commit = on(someone, () -> someone.engine.begin().commit(writes("torn", slow, safe("p"))));
         until("the prewrite is held", late::hasCaught);
-        for (int i = 0; i < 8; i++) {
-            world.run(SECOND / 4);
+        for (int i = 0; i < 40; i++) {
+            world.run(SECOND / 20);
             write("other", lost("other"));
+            peek(lost("other"));
         }
-        seconds(1);
+        world.run(SECOND / 5);
         survivor.crash();
         late.release();
         await(commit);

@@ -8,7 +8,6 @@ import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.Timestamps;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -102,12 +101,13 @@ public final class RecoveryReports {
         }
         if (loss.whole()) {
             return "nothing";
-        } else if (loss.since() != 0) {
-            return "commits from timestamp %d on (about %s)"
-                    .formatted(loss.since(), Instant.ofEpochMilli(Timestamps.millis(loss.since())));
         }
         String what = loss.group() == Groups.CONTROL ? "order" : "write";
-        return loss.sinceMillis() == 0 ? "any " + what : what + "s since " + Instant.ofEpochMilli(loss.sinceMillis());
+        String time =
+                loss.sinceMillis() == 0 ? "any " + what : what + "s since " + Instant.ofEpochMilli(loss.sinceMillis());
+        return loss.since() == 0
+                ? time
+                : "commits from timestamp %d on (by the clocks, %s)".formatted(loss.since(), time);
     }
 
     static String nodes(List<Integer> ids) {
