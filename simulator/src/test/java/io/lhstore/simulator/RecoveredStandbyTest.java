@@ -110,6 +110,10 @@ class RecoveredStandbyTest extends Script {
     void aPromotionInTheMiddleOfThatGoesBackToTheSnapshotThatAllHave() {
         keptMillis = 3_600_000;
         copyOnlyTheLowerHalfAgain(0);
+        // The next leader has not heard the bucket name its older snapshot as its last.
+        Host control = standby.leader(Groups.CONTROL).orElseThrow();
+        control.crash();
+        control.start();
         promoteWithoutTheSource();
 
         assertThat(List.of(value(LOW), value(HIGH), value(DELETED))).containsOnly("old");
