@@ -17,12 +17,17 @@ import java.util.List;
  * restarts. Every bucket must serve soon, and so without the first.
  */
 final class RestartBesideLaggard {
-    private static final int PAGES = 240;
+    private static final int SECONDS_BEHIND = 60;
     private static final long LONGEST_STALL = 15 * SECOND;
 
     private RestartBesideLaggard() {}
 
     static void play(Stage stage) {
+        play(stage, 4);
+    }
+
+    /** @param pagesPerSecond how many of the values that are written the slow link can carry */
+    static void play(Stage stage, double pagesPerSecond) {
         World world = stage.world;
         Dice dice = stage.dice;
         long bytesPerSecond = dice.scaled(50_000, 100_000);
@@ -47,7 +52,7 @@ final class RestartBesideLaggard {
                 laggard.kill();
                 world.run(5 * SECOND);
             }
-            writePages(stage, PAGES, (int) bytesPerSecond / 4);
+            writePages(stage, (int) (SECONDS_BEHIND * pagesPerSecond), (int) (bytesPerSecond / pagesPerSecond));
             laggard.start();
             world.run(returns ? dice.scaled(SECOND / 10, 20 * SECOND) : dice.scaled(15 * SECOND, 25 * SECOND));
         }
