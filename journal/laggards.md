@@ -43,6 +43,7 @@ The first form passed the tester's script (7 s) and 21 scripted cases. Then rand
 |---|---|
 | The laggard, as a leader, saw long round trips and benched a sound node. | The wait on the way back is measured from the beat's own clock, and left out. |
 | A leader of idle groups ended its bench at once, and another leader's entries then clogged the link. | Beats name the nodes that are far behind. |
+| The node that had named it died, its word lapsed, and the leader began to leave the bench alone. | A word stands until it is withdrawn, or for 3 s. |
 | A new leader knew no match indexes, and so counted no debt. | It guesses, by the tail or the bucket's size. |
 | The table's preferred leader was the laggard, which got its bucket back and ended its own bench. | No hand-over to a benched voter. |
 | The pair took 26 s to elect: a campaign waited for up to six times the node's longest round trip. | It goes by the group's likely candidates. |

@@ -104,7 +104,7 @@ final class Beats {
             partner.restartedAt = context.now();
             lost.accept(node);
         }
-        laggards.hear(heard.getFarBehindList());
+        laggards.hear(node, heard.getFarBehindList());
         if (!partner.beating || partner.boot != boot) {
             laggards.returned(node);
             changed.accept(node);

@@ -68,7 +68,8 @@ final class Laggards {
         long boot;
         long timedAt;
         long returnedAt;
-        long calledBehindAt = Long.MIN_VALUE;
+        List<Integer> named = List.of();
+        long namedAt;
 
         boolean isFarBehind(long leastOwed) {
             return lags.holds || Math.max(owed, leastOwed) > appendBytes + takenLately() / CLEARLY_UNDER;
@@ -153,9 +154,11 @@ final class Laggards {
         follower(node).returnedAt = clock.getAsLong();
     }
 
-    /** Another node has named these as its {@link #farBehind}. */
-    void hear(List<Integer> farBehind) {
-        farBehind.forEach(node -> follower(node).calledBehindAt = clock.getAsLong());
+    /** That node has named these as its {@link #farBehind}. If it dies, its word stands until its groups have new leaders. */
+    void hear(int from, List<Integer> farBehind) {
+        Follower witness = follower(from);
+        witness.named = farBehind;
+        witness.namedAt = clock.getAsLong();
     }
 
     /** The nodes that will be sent much when they can take it, which may clog their links for other leaders too. */
@@ -192,7 +195,9 @@ final class Laggards {
         Follower follower = follower(node);
         long now = clock.getAsLong();
         long momentAgo = now - momentMillis;
-        boolean isCalledBehind = (follower.calledBehindAt > momentAgo || follower.mayBeFarBehind())
+        boolean isNamed = followers.values().stream()
+                .anyMatch(witness -> now - witness.namedAt < downMillis && witness.named.contains(node));
+        boolean isCalledBehind = (isNamed || follower.mayBeFarBehind())
                 && (now - follower.returnedAt < Absentees.SILENCE * downMillis || follower.outbound > momentMillis);
         boolean isLinkInDoubt = follower.timedAt == 0
                 || mayBeClogged(node)
