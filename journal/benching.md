@@ -24,7 +24,7 @@ A bench has a price: until it ends, losing B or C stops the group even if A is b
 | A is only silent | After 15 s | It may return proven. **0.4.0 rode through a partition that moved straight from A to B. After 15 s we no longer do.** The study advised 30 s, but repair begins at 33 s, and a machine that loses power is only silent. |
 | Only the leader misses A | Never | A could still succeed that leader. The table must call A down. |
 | One of five is away | Never | Four of five ride through restarts already, and would lose their spare. |
-| When to leave | At A's first beat, before it has caught up | In a simulated restart that took 0.2 s, as long as A's proof. But not while one of the pair is unproven, since A may go again. |
+| When to leave | At A's first beat, unless it is [far behind](laggards.md) | In a simulated restart that took 0.2 s, as long as A's proof. But not while one of the pair is unproven, since A may go again. |
 | `--trust-disk` | As without | At first never. But it [speaks for one node only](bugs/trusted-node-benches-nobody.md). |
 
 Our first form waited for the table for a dead process too. In a simulated rolling restart that took 5.3 s, where the script allows 5. Now another node's frame that names A as silent will do.

@@ -2,9 +2,9 @@
 
 **Open.** **Found by** the simulator's runs for [laggards](../laggards.md). It was not tried on real processes. Nothing was lost.
 
-**How it showed.** One node's incoming link took 2 s for each value. Buckets that it led took no commit for 30 s, with or without a restart elsewhere.
+**How it showed.** One node's incoming link took 2 s for each value. In 3 of 200 runs, some buckets took no commit for 30 s, with or without a restart elsewhere.
 
-**Cause.** Its followers' answers queue behind the values, so it steps down. Its own frames leave at once, so it is elected again, every 3 s. If it leads the control group, it takes the gaps for the others' faults, calls them flapping, and is handed their groups.
+**Cause,** from traces of an earlier form, in which it was far more frequent. Its followers' answers queue behind the values, so it steps down. Its own frames leave at once, so it is elected again, every 3 s. If it leads the control group, it takes the gaps for the others' faults, calls them flapping, and is handed their groups.
 
 **Fix.** None. Making it give up the control group once most nodes' beats come late did not help: the last beat of each burst looks punctual.
 

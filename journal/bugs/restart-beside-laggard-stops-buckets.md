@@ -8,6 +8,6 @@
 
 **Fix.** [A node that lags or hangs is benched](../laggards.md) until it has nearly caught up.
 
-**Test.** `LaggardTest` and `RestartBesideLaggardTest`. The plants `laggard-*` each undo a part.
+**Test.** `LaggardTest` and `RestartBesideLaggardTest`. The plants `laggard-*` undo some parts.
 
 **Cost.** While a laggard is benched, its buckets need both other replicas.

@@ -15,7 +15,8 @@ public final class AimedRuns {
             SlowLink::play,
             OracleFailovers::play,
             LateNode::play,
-            OldMajority::play);
+            OldMajority::play,
+            RestartBesideLaggard::play);
 
     private AimedRuns() {}
 
