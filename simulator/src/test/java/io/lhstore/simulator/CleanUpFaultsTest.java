@@ -321,12 +321,12 @@ class CleanUpFaultsTest extends Script {
     private void outlive(long start) {
         overwrite(inSound);
         eventually(
-                "its version is removed",
+                "its version or rollback marker is removed",
                 () -> cluster.layout.safePoint() > start
                         && cluster.running().stream()
                                 .flatMap(host -> host.disk().rows().everything(Range.ALL).stream())
                                 .noneMatch(
-                                        row -> row instanceof RowChange.Version version && version.start() == start));
+                                        row -> (row instanceof RowChange.Version version && version.start() == start) || (row instanceof RowChange.RollbackMarker marker && marker.start() == start)));
     }
 
     private void overwrite(String key) {
