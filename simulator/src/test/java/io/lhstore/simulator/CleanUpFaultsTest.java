@@ -325,8 +325,9 @@ class CleanUpFaultsTest extends Script {
                 () -> cluster.layout.safePoint() > start
                         && cluster.running().stream()
                                 .flatMap(host -> host.disk().rows().everything(Range.ALL).stream())
-                                .noneMatch(
-                                        row -> (row instanceof RowChange.Version version && version.start() == start) || (row instanceof RowChange.RollbackMarker marker && marker.start() == start)));
+                                .noneMatch(row -> (row instanceof RowChange.Version version && version.start() == start)
+                                        || (row instanceof RowChange.RollbackMarker marker
+                                                && marker.start() == start)));
     }
 
     private void overwrite(String key) {
