@@ -7,7 +7,8 @@ import java.util.List;
 
 /**
  * The first frame of a node's call, which says whom it wants. Another node must not take that connection for its way to
- * the caller, nor act on what it carries. But an address in {@code --join} may stand for any node, so joining passes.
+ * the caller, nor act on what it carries. But an address in {@code --join} may stand for any node, so joining passes,
+ * and so does the report of a node that can't find the control group.
  */
 final class Greeting {
     private Greeting() {}
@@ -32,7 +33,7 @@ final class Greeting {
     }
 
     private static boolean isForAnybody(PeerMessage message) {
-        return message.hasJoin() || message.hasWelcome();
+        return message.hasJoin() || message.hasWelcome() || message.getReport().getPassOn();
     }
 
     /** Without what was meant for a certain node. */

@@ -7,6 +7,7 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
+import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.Response;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -60,6 +61,21 @@ class WrongNodeTest {
             assertThat(seed.received.take()).isEqualTo(JOIN);
             assertThat(joiner.lost.take()).isEqualTo(alias(seed));
             assertThat(joiner.metric("connections_misled_total")).isZero();
+        }
+    }
+
+    @Test
+    void itAlsoServesANodeThatLooksForANewerTable() throws Exception {
+        Frame report = Frame.newBuilder()
+                .addPeer(PeerMessage.newBuilder().setReport(Report.newBuilder().setPassOn(true)))
+                .build();
+        try (Endpoint stray = new Endpoint(null);
+                Endpoint seed = new Endpoint(null)) {
+            stray.send(alias(seed), report);
+
+            assertThat(stray.lost.take()).isEqualTo(alias(seed));
+            assertThat(stray.metric("connections_misled_total")).isZero();
+            assertThat(seed.received.take()).isEqualTo(report);
         }
     }
 
