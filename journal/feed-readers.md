@@ -27,7 +27,7 @@ None of the options that lost was built.
 | A lease in the leader's memory, and that rule | Chosen. |
 
 **The rule.** Acknowledgements are numbered, and a batch remembers the last number of its rows. If another reader has acknowledged since, either may have written last. Only keys that changed after the earlier
-snapshot can be wrong, so this acknowledgement can only move the position back, to its own snapshot. It gets a number too, so a third reader that is under way is caught in turn.
+snapshot can be wrong, so this acknowledgement leaves the position at the earliest snapshot of those readers, which may be a move back. It gets a number too, so a third reader that is under way is caught in turn.
 A batch that lost its lease and is closed unfinished sends the same, but never moves anything forward.
 
 My first version compared positions, without numbers. That misses a late reader whose snapshot is above the position: it changes nothing, and the reader under way passes.

@@ -22,6 +22,7 @@ import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -198,6 +199,20 @@ class FeedFaultsTest extends Script {
         acknowledgeAs(1, 3, later);
         assertThat(acknowledgeAs(3, 0, fast).getDetail()).contains("may have older values");
         assertThat(positions()).containsExactly(later);
+    }
+
+    @Test
+    void itFollowsAProgramThatAcknowledgesEachBatchOnlyAfterReadingMore() {
+        start(3, 1);
+        create(timestamp(), 100 * HOUR, false);
+        // Each batch is another reader's, and is opened two acknowledgements before its own.
+        List<Long> snapshots = Stream.generate(this::timestamp).limit(8).toList();
+        for (int i = 0; i < snapshots.size(); i++) {
+            acknowledgeAs(i + 1, Math.max(0, i - 2), snapshots.get(i));
+            assertThat(positions())
+                    .as("as far as all that were open together have come")
+                    .containsExactly(snapshots.get(Math.max(0, i - 2)));
+        }
     }
 
     private Standing lease(long reader, Step step) {

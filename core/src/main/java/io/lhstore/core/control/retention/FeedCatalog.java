@@ -35,6 +35,7 @@ public final class FeedCatalog {
 
     private final Map<String, FeedState> feeds = new TreeMap<>();
     private final Map<String, FeedLeases> leases = new TreeMap<>();
+    private final Map<String, RecentAcknowledgements> acknowledgements = new TreeMap<>();
     private final Layout layout;
     private final Holds holds;
     private final LongSupplier horizon;
@@ -70,6 +71,7 @@ public final class FeedCatalog {
         reviewedAt = passedMillis;
         leases.entrySet()
                 .removeIf(of -> !feeds.containsKey(of.getKey()) && of.getValue().isIdle(passedMillis));
+        acknowledgements.keySet().retainAll(feeds.keySet());
         long jump = wallMillis - passedMillis - origin;
         if (wallMillis != 0 && Math.abs(jump) > JUMP_MILLIS) {
             feeds.replaceAll((_, feed) -> origin == 0 ? feed : moved(feed, jump));
@@ -231,8 +233,10 @@ public final class FeedCatalog {
         FeedPart done = order.getAcknowledge();
         FeedReading reading = readingOf(order);
         long number = knowsReaders() ? FeedStates.lastAcknowledgement(feed.getPartsList()) + 1 : 0;
-        List<FeedPart> parts = FeedParts.advanced(feed.getPartsList(), done, reading, number);
         boolean overlaps = partsOf(feed, done).stream().anyMatch(part -> FeedParts.overlaps(part, reading));
+        var recent = acknowledgements.computeIfAbsent(feed.getName(), _ -> new RecentAcknowledgements());
+        long agreed = overlaps && !reading.getUnfinished() ? recent.earliestOfOthers(number, reading, done) : 0;
+        List<FeedPart> parts = FeedParts.advanced(feed.getPartsList(), done, reading, number, agreed);
         long behind = FeedParts.oldest(partsOf(feed, done));
         if (order.getGeneration() != feed.getGeneration()) {
             return tooOld("the cursor is too old: it is from another cluster, or from before a recovery");
@@ -252,6 +256,7 @@ public final class FeedCatalog {
             return refusal(
                     "the feed " + feed.getName() + " has " + FeedParts.MOST + " parts already: read it in fewer");
         }
+        recent.add(number, reading, done);
         FeedState.Builder next = feed.toBuilder().clearParts().addAllParts(parts);
         next.setOverlaps(feed.getOverlaps() + (overlaps ? 1 : 0));
         if (order.getHasRevocations()) {

@@ -34,14 +34,15 @@ final class FeedParts {
      * The parts after an acknowledgement. Neighbours that come to be alike are joined.
      *
      * @param number of this acknowledgement, or 0 if the feature level has none
+     * @param agreed no other reader that has overlapped with this one had an earlier snapshot. It may be 0
      */
-    static List<FeedPart> advanced(List<FeedPart> parts, FeedPart done, FeedReading reading, long number) {
+    static List<FeedPart> advanced(List<FeedPart> parts, FeedPart done, FeedReading reading, long number, long agreed) {
         List<FeedPart> next = new ArrayList<>();
         if (done.getFirst() != Range.ALL.first()) {
             next.addAll(within(parts, Range.ALL.first(), done.getFirst() - 1));
         }
         for (FeedPart part : within(parts, done.getFirst(), done.getLast())) {
-            append(next, acknowledged(part, done.getTimestamp(), reading, number));
+            append(next, acknowledged(part, done.getTimestamp(), reading, number, agreed));
         }
         if (done.getLast() != Range.ALL.last()) {
             within(parts, done.getLast() + 1, Range.ALL.last()).forEach(part -> append(next, part));
@@ -53,10 +54,10 @@ final class FeedParts {
      * Of two readers that had a part at once, either may have written last. Their copy is right only for keys that have
      * not changed since the earlier snapshot, so the second acknowledgement leaves the position there at the latest.
      */
-    private static FeedPart acknowledged(FeedPart part, long snapshot, FeedReading reading, long number) {
+    private static FeedPart acknowledged(FeedPart part, long snapshot, FeedReading reading, long number, long agreed) {
         long timestamp = part.getTimestamp();
         if (overlaps(part, reading)) {
-            timestamp = Math.min(timestamp, snapshot);
+            timestamp = Math.min(Math.max(timestamp, agreed), snapshot);
         } else if (!reading.getUnfinished()) {
             if (timestamp >= snapshot) {
                 return part;
