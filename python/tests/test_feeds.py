@@ -9,6 +9,7 @@ import pytest
 
 import lhstore
 from lhstore._feed import Position
+from lhstore._feed_lease import _BROKEN
 
 
 def take(feed, row, acknowledge=True):
@@ -189,3 +190,28 @@ def test_what_a_paused_reader_may_have_overwritten_comes_again(cluster, store, r
             reader.send_signal(signal.SIGCONT)
         assert reader.communicate("\n")[0] == "lost\n"
     assert take(store.feed(row), row) == [(in_hand, None)]
+
+
+def test_a_close_that_is_cancelled_still_has_the_feed_go_back(cluster, store, row):
+    cluster.run("feed", "create", row, "--cluster", cluster.addresses)
+    store.transact(lambda tx: tx.put(row, "", b"old"))
+
+    async def wake_past_a_timeout():
+        async with lhstore.aio.connect(cluster.addresses) as paused:
+            feed = paused.feed(row)
+            batch = await feed.read()
+            await anext(batch.changes(row_prefix=row))
+            batch._round._lease._standing = _BROKEN
+            store.transact(lambda tx: tx.put(row, "", b"new"))
+            with store.snapshot() as successors:
+                passed = successors.cursor()
+            await feed.skip_to(passed)
+            with pytest.raises(TimeoutError):
+                async with asyncio.timeout(0):
+                    await batch.close()
+            async with asyncio.timeout(20):
+                while await feed.position() == passed:
+                    await asyncio.sleep(0.05)
+
+    asyncio.run(wake_past_a_timeout())
+    assert take(store.feed(row), row) == [(row, b"new")]

@@ -1,5 +1,6 @@
 """The logic of a feed's reader, under both the asyncio calls and the blocking ones."""
 
+import asyncio
 import contextlib
 import secrets
 from functools import partial
@@ -161,7 +162,12 @@ class Round:
     async def close(self) -> None:
         self.attempt.close()
         lease, self._lease = self._lease, None
-        if lease and not await lease.release() and lease.unfinished:
+        if lease:
+            # A pause that has cost the lease may also have run out its caller's timeout.
+            await asyncio.shield(self._release(lease))
+
+    async def _release(self, lease: Lease) -> None:
+        if not await lease.release() and lease.unfinished:
             # Those changes may have been applied after another reader's newer ones.
             await self._position.acknowledge(self._cursor(set()), unfinished=True)
 
