@@ -215,6 +215,23 @@ class FeedFaultsTest extends Script {
         }
     }
 
+    @Test
+    void aSkipOrAnOlderClientLeavesAWayBackForAReaderThatIsUnderWay() {
+        start(3, 1);
+        create(timestamp(), 100 * HOUR, false);
+        lease(1, Step.OPEN);
+        long leased = timestamp();
+        acknowledge(Range.ALL, 0, timestamp());
+        acknowledgeAs(1, 0, leased);
+        assertThat(positions()).containsExactly(leased);
+
+        lease(1, Step.CLOSE);
+        long saved = timestamp();
+        acknowledge(Range.ALL, 0, timestamp());
+        acknowledgeAs(2, 2, saved);
+        assertThat(positions()).containsExactly(saved);
+    }
+
     private Standing lease(long reader, Step step) {
         return order(FeedOrder.newBuilder()
                         .setRead(FeedPart.newBuilder().setLast(-1))

@@ -267,12 +267,19 @@ public final class FeedCatalog {
         }
         long oldest = FeedParts.oldest(parts);
         if (oldest > FeedParts.oldest(feed.getPartsList())) {
-            long wayBack = reading.getReader() == 0 ? 0 : WAY_BACK;
+            long wayBack = reading.getReader() != 0 || hasReaders(feed) ? WAY_BACK : 0;
             next.setKeptFrom(Math.max(feed.getKeptFrom(), oldest - wayBack))
                     .setKeptMillis(Math.max(feed.getKeptMillis(), Timestamps.millis(oldest)));
         }
         feeds.put(feed.getName(), next.build());
         return Response.newBuilder();
+    }
+
+    /** A standby's or a backup's feed has none that could come late. */
+    private boolean hasReaders(FeedState feed) {
+        FeedLeases leased = leases.get(feed.getName());
+        return (leased != null && leased.isHeld(reviewedAt))
+                || feed.getPartsList().stream().anyMatch(part -> part.getReader() != 0);
     }
 
     private static Response.Builder replaced(FeedState feed) {

@@ -24,9 +24,13 @@ final class FeedLeases {
         unknownUntil = inherited ? FeedStates.LEASE_MILLIS : 0;
     }
 
-    boolean isIdle(long now) {
+    boolean isHeld(long now) {
         byReader.values().removeIf(lease -> lease.endMillis <= now);
-        return byReader.isEmpty() && now >= unknownUntil;
+        return !byReader.isEmpty();
+    }
+
+    boolean isIdle(long now) {
+        return !isHeld(now) && now >= unknownUntil;
     }
 
     /** @param overtaken another reader has acknowledged some of these rows since the batch was opened */
