@@ -39,3 +39,13 @@ So a part also keeps the last number that was not its latest reader's.
 **The lease** lasts for 10 s. A new leader of the control group grants none for that long, but renews any, so a follower waits only for its next renewal. A certificate that may not move a feed takes no lease, or it could block the real reader.
 
 **What no code here can mend:** a reader that wakes, writes, and dies before it closes its batch. Nothing tells that from one that died in its pause. Only the copy can refuse such a write, by the cursor's timestamp.
+
+## Checked by another model
+
+Three Python readers and two `--follow --ack` ran on three real nodes, with TLS, two loops and a link agent. Readers were paused for 22 s while each node in turn was killed. After 14 overlaps, both copies equalled the store.
+Old and new clients acknowledged at each step of a rolling upgrade, a saved cursor of 0.6.0 was refused, and a piped follower's cursors were taken.
+
+It found [a feed that never moved](bugs/feed-never-moves-for-late-acknowledgements.md), [a skip that ended the way back](bugs/skip-ends-a-feeds-way-back.md) and [a cancelled close](bugs/cancelled-close-forgets-overwrites.md).
+A batch that is never closed keeps its rows until its store closes, even once nothing refers to it. The next `read` says so at its timeout. That stays, since a batch's stream can outlive it.
+
+The changed older tests are as strict as the new rules allow. Not tried: limited certificates, a recovery beside readers, and Java programs other than the command.

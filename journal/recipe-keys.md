@@ -48,3 +48,11 @@ A number that differs from its copy is checked against the terms, which finds ou
 With 220 MB in the store, creating an index took 277 to 342 ms, against 26 to 40 before. Opening one took 0.8 to 1.2 ms, against 0.7 to 0.9.
 
 Left: an index with few groups, all named, in a large store, which has lost both keys, or lost its number before any new client opened it. Only hours of scanning tell that from first use.
+
+## Checked by another model
+
+On real nodes, both new clients opened an index of 0.6.0 at a standby, where they can't store the copy. Python listed 3 MiB values from an index of 256 rows as fast as before. The slowest of 4,000 additions, each through a new `Counter`, took 0.21 s, against 0.26 s with 0.6.0's client.
+
+`rewind --row-prefix t7:` left `t7:words#index` with a term for a page that it had removed, and said so. A second run with `--with-recipes` mended that. The command of 0.6.0 says nothing, so the upgrade step now names this case.
+
+[One bug stays open](bugs/refill-revives-terms-of-older-sweeps.md). The changed older tests are as strict as before. Not tried: a backup during a backfill, and stores too large to scan.

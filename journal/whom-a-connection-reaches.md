@@ -25,3 +25,10 @@ The Java client looks the name up again, as it now does for any name that is sil
 
 **What is left.** A node of 0.6.0 still keeps a wrong connection that it has opened itself. If it prefers that one, as the lower address does, the cluster serves but was still not healthy after 70 s, until that node was upgraded. One that is called wrongly closes its right connection from that caller, until the name has followed.
 The simulator has no sockets or names, so these tests use real ones.
+
+## Checked by another model
+
+Four real nodes with TLS and two loops each advertised the ports of a forwarder. `--join` and the clients had only one more port, which led to three of them in turn, and workers used a link agent. Founding, three kills and restarts, and a fourth node's joining all worked.
+So did a rolling upgrade from 0.6.0 with aliases in `--join`. It found that [reports to an alias were dropped](bugs/reports-to-an-alias-are-dropped.md).
+
+The changed older tests are as strict as before. Not tried: IPv6, and names that move.
