@@ -2,6 +2,7 @@ package io.lhstore.core.control;
 
 import io.lhstore.core.control.members.Roster;
 import io.lhstore.core.runtime.Call;
+import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -23,6 +24,11 @@ final class OrderAnswers {
     /** What each order's first try waited for. The table may change faster than it spreads, so its next try keeps that. */
     private final SequencedMap<AdminRequest, Long> unanswered = new LinkedHashMap<>();
 
+    private long observersVersion = -1;
+
+    /** A version of the table that has the observers as they are now. */
+    private long observersKnownIn;
+
     OrderAnswers(Roster roster) {
         this.roster = roster;
     }
@@ -36,9 +42,18 @@ final class OrderAnswers {
         };
     }
 
-    /** The table of that version has the order. */
+    /** Call this after each change of the table. */
+    void follow(Layout table) {
+        if (table.observers().getVersion() != observersVersion) {
+            observersVersion = table.observers().getVersion();
+            observersKnownIn = table.version();
+        }
+    }
+
+    /** The table of that version has the order. Each worker repeats a definition, which the nodes have long had. */
     void add(Call call, long version, Runnable answer) {
-        long first = unanswered.computeIfAbsent(call.request().getAdmin(), _ -> version);
+        AdminRequest order = call.request().getAdmin();
+        long first = order.hasDefineObserver() ? observersKnownIn : unanswered.computeIfAbsent(order, _ -> version);
         if (unanswered.size() > MOST_REMEMBERED) {
             unanswered.pollFirstEntry();
         }
@@ -58,9 +73,13 @@ final class OrderAnswers {
                 .filter(order -> order.version <= roster.barrier.stored())
                 .toList();
         held.removeIf(order -> order.version <= roster.barrier.stored());
-        for (Held order : due) {
-            unanswered.remove(order.call.request().getAdmin());
-            order.answer.run();
+        due.forEach(order -> order.answer.run());
+    }
+
+    /** Only now, since its time may run out while the leader confirms that it leads. */
+    void noteAnswer(Call call) {
+        if (!call.isAnswered()) {
+            unanswered.remove(call.request().getAdmin());
         }
     }
 }

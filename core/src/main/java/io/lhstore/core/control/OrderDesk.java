@@ -179,6 +179,7 @@ final class OrderDesk {
 
     /** The last draft is applied, or changed nothing. */
     void settle() {
+        answers.follow(layout);
         for (Waiting waiting : drafted) {
             if (waiting.answer.getCode() == Response.Code.OK
                     && OrderAnswers.isAwaited(waiting.call.request().getAdmin())) {
@@ -203,7 +204,10 @@ final class OrderDesk {
         } else if (order.hasHold()) {
             answer.addAllHolds(layout.holds());
         }
-        tenure.confirm(() -> waiting.call.reply(answer));
+        tenure.confirm(() -> {
+            answers.noteAnswer(waiting.call);
+            waiting.call.reply(answer);
+        });
     }
 
     private static boolean isAbout(JobOrder order, ClusterJob job) {

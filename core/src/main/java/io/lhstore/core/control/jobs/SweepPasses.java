@@ -218,6 +218,9 @@ public final class SweepPasses implements JobKind {
         }
         Watch watch = watches.computeIfAbsent(job.getRound(), _ -> new Watch(job));
         long fresh = watch.timestamp;
+        if (awaitsNodes(job, watch) && fresh != 0) {
+            return null;
+        }
         watch.timestamp = 0;
         switch (plan.getStage()) {
             case STARTING, RESTING -> {
@@ -237,7 +240,7 @@ public final class SweepPasses implements JobKind {
             watches.remove(job.getRound());
         } else if (plan.getStage() == Stage.STOPPING) {
             askForTimestamp(watch, 0, STOPPING_POLL_MILLIS, ask);
-        } else if (!RecoveryPlans.isRunning(layout.recovery()) && !awaitsNodes(job, watch)) {
+        } else if (!RecoveryPlans.isRunning(layout.recovery())) {
             askForTimestamp(
                     watch,
                     layout.featureLevel() >= Ages.FEATURE_LEVEL ? plan.getTask().getAfterMillis() : 0,

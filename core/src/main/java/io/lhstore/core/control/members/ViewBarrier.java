@@ -15,6 +15,7 @@ public final class ViewBarrier {
     private static final int NODES_PER_LATE_ONE = 10;
 
     private final VersionAges ages = new VersionAges();
+    private final VersionAges agesOnMostDisks = new VersionAges();
     private final long lateMillis;
     private long version;
     private long stored;
@@ -33,7 +34,14 @@ public final class ViewBarrier {
         version = oldest(views, views.length / NODES_PER_LATE_ONE, due);
         long[] disks =
                 live.stream().mapToLong(host -> host.storedVersion).sorted().toArray();
-        stored = disks.length == 0 ? 0 : oldest(disks, (disks.length - 1) / 2, due);
+        stored = disks.length == 0 ? 0 : oldestStored(disks, now);
+    }
+
+    /** A node is late by comparison with most others. Its allowance would let one clogged link hold up every order. */
+    private long oldestStored(long[] sorted, long now) {
+        int excused = (sorted.length - 1) / 2;
+        agesOnMostDisks.note(sorted[excused], now);
+        return oldest(sorted, excused, agesOnMostDisks.asOf(now - 2 * lateMillis));
     }
 
     private static long oldest(long[] sorted, int excused, long due) {
