@@ -161,11 +161,14 @@ class AcknowledgedOrdersFaultsTest extends SweepScript {
     }
 
     /** Each try of the order is sent back before the nodes have reported, and by then the table has changed again. */
-    @Test
-    void itIsAcknowledgedThoughReportsAreRareAndTheTableKeepsChanging() {
+    @ParameterizedTest
+    @EnumSource(names = {"OBSERVER", "HOLD"})
+    void itIsAcknowledgedThoughReportsAreRareAndTheTableKeepsChanging(Kind kind) {
         settings = settings.with(Setting.REPORT_MILLIS, 2000).with(Setting.DOWN_MILLIS, 30_000);
         start(3, 1);
-        CompletableFuture<?> answer = give(DEFINE, 15_000);
+        AdminRequest.Builder order = AdminRequest.newBuilder();
+        var _ = fillIn(order, kind);
+        CompletableFuture<?> answer = give(order.build(), 15_000);
         for (int i = 1; !answer.isDone(); i++) {
             AdminRequest.Builder other = AdminRequest.newBuilder();
             other.getConfigureBuilder().setRetentionMillis(DAY_MILLIS + i);

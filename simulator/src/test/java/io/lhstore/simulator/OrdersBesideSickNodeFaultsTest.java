@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
@@ -40,10 +41,12 @@ class OrdersBesideSickNodeFaultsTest extends SweepScript {
     void aWorkerThatRepeatsADefinitionWaitsForNoNode() {
         Host sick = startWithSpare();
         define("index", 4000);
-        sick.crash();
+        Hold<PeerMessage> news = hold(
+                        PeerMessage.class, message -> message.getDirective().hasTable())
+                .to(sick.port());
 
         define("index", 250);
-        sick.start();
+        news.stopCatching();
     }
 
     private Host startWithSpare() {

@@ -4,10 +4,13 @@ import io.lhstore.core.control.members.Roster;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Holds an order's acknowledgement back until the nodes have its table on their disks. A lost control group is rebuilt
@@ -16,20 +19,26 @@ import java.util.SequencedMap;
 final class OrderAnswers {
     private static final int MOST_REMEMBERED = 1024;
 
-    private record Held(Call call, long version, Runnable answer) {}
+    /** An answer that is due once the nodes have that version. */
+    private record Due(long version, Response answer) {}
+
+    private record Held(Call call, Due due) {}
 
     private final Roster roster;
+    private final Consumer<Runnable> confirm;
     private final List<Held> held = new ArrayList<>();
 
     /** What each order's first try waited for. The table may change faster than it spreads, so its next try keeps that. */
-    private final SequencedMap<AdminRequest, Long> unanswered = new LinkedHashMap<>();
+    private final SequencedMap<AdminRequest, Due> unanswered = new LinkedHashMap<>();
 
     private long observersVersion = -1;
 
     /** A version of the table that has the observers as they are now. */
     private long observersKnownIn;
 
-    OrderAnswers(Roster roster) {
+    /** @param confirm runs an action once this node is sure that it still leads */
+    OrderAnswers(Roster roster, Consumer<Runnable> confirm) {
+        this.confirm = confirm;
         this.roster = roster;
     }
 
@@ -51,13 +60,17 @@ final class OrderAnswers {
     }
 
     /** The table of that version has the order. Each worker repeats a definition, which the nodes have long had. */
-    void add(Call call, long version, Runnable answer) {
+    void add(Call call, long version, Response answer) {
         AdminRequest order = call.request().getAdmin();
-        long first = order.hasDefineObserver() ? observersKnownIn : unanswered.computeIfAbsent(order, _ -> version);
+        Due due = order.hasDefineObserver()
+                ? new Due(observersKnownIn, answer)
+                : unanswered.computeIfAbsent(order, _ -> new Due(version, answer));
+        long first = due.version;
         if (unanswered.size() > MOST_REMEMBERED) {
             unanswered.pollFirstEntry();
         }
-        held.add(new Held(call, first, answer));
+        // An order without a stamp is carried out at each try.
+        held.add(new Held(call, order.hasStamp() ? due : new Due(first, answer)));
         call.heldUpBy(() -> roster.barrier.stored() >= first
                 ? null
                 : "the order is recorded, but not yet on the disks of " + roster.nameLacking(first));
@@ -69,17 +82,17 @@ final class OrderAnswers {
 
     void release() {
         held.removeIf(order -> order.call.isAnswered());
-        List<Held> due = held.stream()
-                .filter(order -> order.version <= roster.barrier.stored())
-                .toList();
-        held.removeIf(order -> order.version <= roster.barrier.stored());
-        due.forEach(order -> order.answer.run());
+        Predicate<Held> isStored = order -> order.due.version <= roster.barrier.stored();
+        List<Held> ready = held.stream().filter(isStored).toList();
+        held.removeIf(isStored);
+        ready.forEach(order -> confirm.accept(() -> answer(order)));
     }
 
-    /** Only now, since its time may run out while the leader confirms that it leads. */
-    void noteAnswer(Call call) {
-        if (!call.isAnswered()) {
-            unanswered.remove(call.request().getAdmin());
+    /** The try's time may have run out during the confirmation, and then the next one needs what this one knew. */
+    private void answer(Held order) {
+        if (!order.call.isAnswered()) {
+            unanswered.remove(order.call.request().getAdmin());
+            order.call.reply(order.due.answer.toBuilder());
         }
     }
 }

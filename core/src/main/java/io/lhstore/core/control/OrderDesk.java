@@ -48,7 +48,7 @@ final class OrderDesk {
         this.controller = controller;
         this.tenure = tenure;
         receipts = new Receipts(layout, archives);
-        answers = new OrderAnswers(controller.roster);
+        answers = new OrderAnswers(controller.roster, tenure::confirm);
     }
 
     Moment moment() {
@@ -61,7 +61,9 @@ final class OrderDesk {
     void serve(Call call) {
         AdminRequest order = call.request().getAdmin();
         if (onlyAsks(order)) {
-            reply(new Waiting(call, Response.newBuilder()));
+            Waiting question = new Waiting(call, Response.newBuilder());
+            addHoldsOrJobs(question);
+            reply(question);
         } else if (order.getFeed().hasAcknowledge()) {
             acknowledgements.add(call);
         } else if (order.hasFeed() && !FeedStates.defines(order.getFeed())) {
@@ -181,9 +183,11 @@ final class OrderDesk {
     void settle() {
         answers.follow(layout);
         for (Waiting waiting : drafted) {
+            // As they are now: another order may undo this one before it has spread.
+            addHoldsOrJobs(waiting);
             if (waiting.answer.getCode() == Response.Code.OK
                     && OrderAnswers.isAwaited(waiting.call.request().getAdmin())) {
-                answers.add(waiting.call, layout.version(), () -> reply(waiting));
+                answers.add(waiting.call, layout.version(), waiting.answer.build());
             } else {
                 reply(waiting);
             }
@@ -191,7 +195,7 @@ final class OrderDesk {
         drafted.clear();
     }
 
-    private void reply(Waiting waiting) {
+    private void addHoldsOrJobs(Waiting waiting) {
         AdminRequest order = waiting.call.request().getAdmin();
         Response.Builder answer = waiting.answer;
         if (order.hasJob()) {
@@ -204,10 +208,10 @@ final class OrderDesk {
         } else if (order.hasHold()) {
             answer.addAllHolds(layout.holds());
         }
-        tenure.confirm(() -> {
-            answers.noteAnswer(waiting.call);
-            waiting.call.reply(answer);
-        });
+    }
+
+    private void reply(Waiting waiting) {
+        tenure.confirm(() -> waiting.call.reply(waiting.answer));
     }
 
     private static boolean isAbout(JobOrder order, ClusterJob job) {
