@@ -536,6 +536,8 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_value_reads_untried_total", values.untriedReads());
         metrics.put("rows_value_erased_bytes_total", values.bytesErased());
         metrics.put("erasure_running", eraser.isAtWork() ? 1L : 0L);
+        metrics.put("erasure_compacting", eraser.isCompacting() ? 1L : 0L);
+        metrics.put("erasure_pace_bytes", eraser.bytesPerCall());
         metrics.put("erasure_age_seconds", eraser.ageMillis() / 1000);
         return metrics;
     }

@@ -167,7 +167,7 @@ class ScrubTest {
         rows.yieldToTransactions(transactionsRun);
         for (int call = 0; call < calls; call++) {
             assertThat(rows.holes().list()).isEmpty();
-            rows.erase(now + hours * HOUR, DAY);
+            rows.erase(now + hours * HOUR + call * HOUR / 4, DAY);
         }
         assertThat(rows.holes().list()).hasSize(1);
     }

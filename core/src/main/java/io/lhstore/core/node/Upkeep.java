@@ -31,6 +31,7 @@ final class Upkeep {
     private long writtenThroughMillis;
     private long promisedBytes;
     private int rounds;
+    private boolean isCollectDue;
     private boolean collecting;
     private boolean measuring;
     private boolean askingForSpace;
@@ -63,16 +64,21 @@ final class Upkeep {
             promisedBytes = owed;
             reserve.observePromised(owed);
         }
-        if (!period.isDue()) {
-            return;
+        if (period.isDue()) {
+            beginRound();
         }
+        // One that has outlasted its period is followed at once, or erasure in a hurry would idle half of the time.
+        if (isCollectDue && !collecting && keeper.collectable() > 0) {
+            collect();
+        }
+    }
+
+    private void beginRound() {
+        isCollectDue = true;
         keeper.tick();
         context.raiseSafePoint(context.safePoint(), context.deletionsFrom());
         long appliedThrough = catchUp.lastCaughtUp(context.clock.wall());
         context.rows.maybeAfterWritten(() -> writtenThroughMillis = appliedThrough);
-        if (!collecting && keeper.collectable() > 0) {
-            collect();
-        }
         if (!askingForSpace) {
             measureSpace();
         }
@@ -84,6 +90,7 @@ final class Upkeep {
     /** A restart must not forget a safe point that versions were removed under, so the log goes first. */
     private void collect() {
         collecting = true;
+        isCollectDue = false;
         long safePoint = Math.min(keeper.collectable(), context.cleanUpLimit());
         long now = context.clock.wall();
         boolean isBusy = transactionsRun.getAsBoolean();

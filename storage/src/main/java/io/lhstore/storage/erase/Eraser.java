@@ -32,15 +32,12 @@ import org.rocksdb.RocksDBException;
 /**
  * Goes round the positions in steps, once in three quarters of the time that erasure may take. A step {@linkplain
  * Scrub scrubs} its range, prunes and compacts the tables, blanks the dead values, and renews the checkpoint's table and
- * RocksDB's manifest. The last quarter is for the step itself. See journal/erasure.md.
+ * RocksDB's manifest. Steps are {@linkplain StepPace paced} to leave the last eighth of the time unused. See journal/erasure.md.
  */
 public final class Eraser {
     /** Old checkpoints go only in a step, so even the smallest node takes several in a round. */
     private static final int LEAST_STEPS = 4;
 
-    private static final long YIELDING_BYTES_PER_CALL = 2 << 20;
-    private static final long BYTES_PER_CALL = 8 << 20;
-    private static final long LATE_BYTES_PER_CALL = 64 << 20;
     private static final int FILES_AT_ONCE = 4;
 
     /** The least time that erasure promises to keep. */
@@ -62,6 +59,10 @@ public final class Eraser {
 
     /** While the floor keeps up with the last stamp of the step before, compactions find all that is dead. */
     private long stampAtLastStep = Long.MAX_VALUE;
+
+    private long lastCallMillis;
+    private long lastGapMillis;
+    private volatile long bytesPerCall;
 
     /** For each sector, what its last step {@linkplain Pruning#leftToFloor left to the floor}. */
     private final long[] leftToFloor = new long[Sectors.COUNT];
@@ -141,6 +142,17 @@ public final class Eraser {
         return step != null;
     }
 
+    /** What the pace allowed in the last call, or 0 between steps. */
+    public long bytesPerCall() {
+        return bytesPerCall;
+    }
+
+    public boolean isCompacting() {
+        Step current = step;
+        CompletableFuture<Boolean> compacted = current == null ? null : current.compacted;
+        return compacted != null && !compacted.isDone();
+    }
+
     /** Does a bounded amount of work if the disk has room, and none otherwise. */
     public void erase(long floor, long now, long withinMillis, boolean hasRoom) throws RocksDBException {
         if (sectors.notAfter(now)) {
@@ -159,13 +171,20 @@ public final class Eraser {
         if (hasRoom && step == null) {
             Sectors.Span span = sectors.next(sectorsPerStep());
             Sectors.Span unfinished = sectors.nextUnfinished(this::sectorsPerStep);
+            long millisForEach = Math.min(
+                    roundMillis / Sectors.COUNT, sectors.millisForEach(now, caughtUp, withinMillis - withinMillis / 8));
             if (age >= roundMillis || now - sectors.newestMillis() >= roundMillis / Sectors.COUNT * span.size()) {
-                step = new Step(span, now, caughtUp, floor, true);
+                step = new Step(span, now, millisForEach, caughtUp, floor, true);
             } else if (unfinished != null && filesOf(unfinished).stream().noneMatch(values::isSuspect)) {
-                step = new Step(unfinished, now, caughtUp, floor, false);
+                step = new Step(unfinished, now, millisForEach, caughtUp, floor, false);
             }
         }
-        if (hasRoom && step != null && step.advance(floor, budget(age, withinMillis))) {
+        // One long gap may be a pause, or a step of the clock.
+        long betweenCalls = Math.min(lastGapMillis, now - lastCallMillis);
+        bytesPerCall = hasRoom && step != null ? step.pace.take(now, betweenCalls, yields) : 0;
+        lastGapMillis = now - lastCallMillis;
+        lastCallMillis = now;
+        if (hasRoom && step != null && step.advance(floor, bytesPerCall)) {
             if (step.isInTurn) {
                 sectors.erased(step.span, step.beganMillis, step.caughtUpMillis);
             }
@@ -177,7 +196,7 @@ public final class Eraser {
             writer.save(State.ERASED, sectors.save());
             writer.flush();
         }
-        if (now - caughtUp > withinMillis / 100) {
+        if (now - caughtUp > Math.max(withinMillis, LEAST_DEADLINE_MILLIS) / 100) {
             // Late deletions get stamps that the floor may not pass, so the next step prunes.
             stampAtLastStep = Long.MAX_VALUE;
         }
@@ -187,14 +206,6 @@ public final class Eraser {
         oldestMillis = sectors.oldestMillis();
         erasedThroughMillis = sectors.erasedThroughMillis();
         ageMillis = now - erasedThroughMillis;
-    }
-
-    /** On schedule, a step begins when its range is three quarters of the time old. */
-    private long budget(long age, long withinMillis) {
-        if (age > withinMillis - withinMillis / 8) {
-            return LATE_BYTES_PER_CALL;
-        }
-        return yields && age <= withinMillis - withinMillis / 5 ? YIELDING_BYTES_PER_CALL : BYTES_PER_CALL;
     }
 
     /** Each step first merges level 0 into the next, so it takes about as much again from the other levels. */
@@ -216,6 +227,7 @@ public final class Eraser {
         final long beganMillis;
         final long caughtUpMillis;
         final long floor;
+        final StepPace pace;
 
         /** If not, it makes up for what an earlier one has skipped, and the round keeps its order. */
         final boolean isInTurn;
@@ -236,9 +248,9 @@ public final class Eraser {
 
         private @Nullable LiveValues live;
         private @Nullable Blanking blanking;
-        private @Nullable CompletableFuture<Boolean> compacted;
+        private volatile @Nullable CompletableFuture<Boolean> compacted;
 
-        Step(Sectors.Span span, long beganMillis, long caughtUpMillis, long floor, boolean isInTurn)
+        Step(Sectors.Span span, long beganMillis, long millisForEach, long caughtUpMillis, long floor, boolean isInTurn)
                 throws RocksDBException {
             this.span = span;
             this.beganMillis = beganMillis;
@@ -258,6 +270,10 @@ public final class Eraser {
             pruning =
                     floor <= stampAtLastStep ? new Pruning(database, reader, writer, burials, rangeWithFiles()) : null;
             stampAtLastStep = writer.stamp();
+            // The scrub, the pruning and the surveys of blanking each pass the tables.
+            int passes = 1 + (pruning == null ? 0 : 1) + (parts.isEmpty() ? 0 : 1);
+            long bytes = passes * database.tableBytesIn(span.range()) + ValueFile.bytesOf(files);
+            pace = new StepPace(beganMillis, millisForEach * span.size(), bytes);
         }
 
         private Range rangeWithFiles() {
@@ -271,7 +287,9 @@ public final class Eraser {
         boolean advance(long currentFloor, long budget) throws RocksDBException {
             if (!scrub.isDone()) {
                 scrub.advance(budget);
-                return false;
+                if (!scrub.isDone()) {
+                    return false;
+                }
             }
             if (pruning != null && !pruning.isDone()) {
                 pruning.advance(budget);

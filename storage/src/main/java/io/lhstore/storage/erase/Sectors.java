@@ -84,6 +84,18 @@ final class Sectors {
         return Arrays.stream(caughtUp).max().orElseThrow();
     }
 
+    /**
+     * How long each may take from now on, if all are to be done in their order before they are so old. It is negative
+     * if one is too old already.
+     */
+    long millisForEach(long now, long caughtUpMillis, long mostAge) {
+        long[] left = IntStream.range(0, COUNT)
+                .mapToLong(i -> mostAge - Math.max(now - millis[i], caughtUpMillis - caughtUp[i]))
+                .sorted()
+                .toArray();
+        return IntStream.range(0, COUNT).mapToLong(i -> left[i] / (i + 1)).min().orElseThrow();
+    }
+
     /** A round ends with the last sector, whose floor is 0 until its first step. */
     ScrubProgress progress() {
         return ScrubProgress.newBuilder()
