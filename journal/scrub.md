@@ -22,7 +22,7 @@ ends damage that a read would only have found. The exception is the log of a nod
 
 ## Pace
 
-A call reads 8 MiB, five times a second. It reads 2 MiB while transactions run, until the step is a twentieth of the deadline behind, and 64 MiB in the last eighth.
+A call, five times a second, reads what [the step's pace](erasure.md#the-pace) needs: at least 8 MiB, or 2 while transactions run, and at most 64.
 A table is verified in one go, and later calls pay for it. What yielding gains was not measured.
 
 ## Limits

@@ -12,4 +12,5 @@
 
 **Cost.** One more step for each such range.
 
-**Not covered.** The dead value stays while no replica can read the live one. `FailingDeviceTest.aValueIsErasedBesideOneThatCannotBeRead` is expected to fail.
+**A limit.** The dead value stays while no replica can read the live one. A disk takes only whole sectors, and to write one without having read it destroys its live part.
+A fault that will pass looks like one that will not, and in the first case that is the only copy of a confirmed value. `FailingDeviceTest` checks that erasure is late meanwhile, and that the dead value then goes and the live one is whole.

@@ -78,6 +78,7 @@ Alert rules come with the release, in `prometheus/alerts.yml` (`packaging/promet
 | `permit_wait_seconds`, `permits_total` | How long new transactions wait for one of the node's [permits](../../docs/internals/client-internals.md#overload), batch work aside, and how many it has given. | a wait for a minute: see `top --clients`, or add nodes |
 | `frames_dropped_total` | Frames that a full queue or a dead peer lost. | it keeps growing |
 | `disk_work_seconds{lane}` | Histogram of calls to the disk. Each call in the lane `log` is one fsync. | p99 of `log` over 20 ms |
+| `erasure_pace_bytes`, `erasure_compacting` | What a step of erasure may read in one call, of five a second, and whether it waits for its compaction. At 64 MiB it is in a hurry. | |
 | `erasure_late`, `erasure_age_seconds`, `erasure_running` | Whether [erasure](../../docs/internals/disk-format.md#erasure) has missed its deadline (also for old rows that are kept as the last sound copy), how long ago the range that has waited longest was erased, and whether one is now. | the first is 1 |
 | `scrub_overdue`, `scrub_percent`, `scrub_finished_seconds` | Whether the [scrub](disk-format.md#the-scrub) has left something unread for too long, how far its round is, and the Unix time at which the last one finished, or 0. | the first is 1 |
 | `rows_holes`, `rows_lost` | Stretches of keys that are [damaged](../../docs/operations.md#when-rows-are-damaged) on this node, and whether one has no sound copy anywhere. | the first is over 0 for a minute |

@@ -51,7 +51,6 @@ class FailingDeviceTest {
     private static final int LARGE = 3000;
     private static final int PAGE = 4096;
     private static final long DAY = 86_400_000;
-    private static final String STAYS = "whether the dead value stays";
     private static final String GOES_ON = "what stops the node";
 
     @TempDir
@@ -276,11 +275,19 @@ class FailingDeviceTest {
             assertThat(node.rows.isErasureLate(node.millis, DAY)).isFalse();
             assertThat(node.hasTheDeadValue()).isFalse();
         }),
-        AND_ERASURE_GOES_ON(node -> {
+        THE_LIVE_VALUE_IS_WHOLE_THEN_AND_THE_DEAD_ONE_WAS_REPORTED_WHILE_IT_STAYED(node -> {
             Path sector = node.failBetweenADeadAndALiveValue();
             node.passErasuresDeadline();
             Files.delete(sector);
-            assertThat(node.hasTheDeadValue()).as(STAYS).isFalse();
+            assertThat(node.hasTheDeadValue()).isTrue();
+            assertThat(node.rows.isErasureLate(node.millis, DAY)).isTrue();
+            // Lost pages are tried again in every tenth call.
+            for (int call = 0; call < 10; call++) {
+                node.eraseWhatIsDue();
+            }
+            assertThat(node.hasTheDeadValue()).isFalse();
+            assertThat(node.rows.read(key("row", "b"), Long.MAX_VALUE))
+                    .isEqualTo(version(key("row", "b"), 10, "v".repeat(LARGE)));
         }),
         AN_APPEND_KEEPS_THE_VALUES_IN_A_PAGE_THAT_IT_CANNOT_READ(node -> {
             node.write(LARGE);
@@ -347,17 +354,10 @@ class FailingDeviceTest {
         assertThat(failure).isNull();
     }
 
-    @KnownIssue(STAYS)
-    void aValueIsErasedBesideOneThatCannotBeRead(@TempDir Path scratch) {
-        Throwable failure = catchThrowable(() -> holds(Case.AND_ERASURE_GOES_ON, scratch));
-        assertThat(String.valueOf(failure)).as(STAYS).doesNotContain(STAYS);
-        assertThat(failure).isNull();
-    }
-
     @ParameterizedTest
     @EnumSource(
             mode = EnumSource.Mode.EXCLUDE,
-            names = {"AND_ITS_NODE_GOES_ON", "AND_ERASURE_GOES_ON"})
+            names = "AND_ITS_NODE_GOES_ON")
     void holds(Case test, @TempDir Path scratch) throws Exception {
         ProcessBuilder java = new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
