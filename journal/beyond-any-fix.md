@@ -63,6 +63,7 @@ Two such arguments elsewhere were also too wide: those on [fast clocks](bugs/dou
 |---|---|
 | A promotion loses the source's last commits. | They never left the source. To keep them, every commit would wait for the standby, and stop with it. That is a replica, not a standby. |
 | An order takes effect after its command has timed out or was killed. | Its sender can't tell a lost order from a lost answer, and [an entry in a log can't be taken back](bugs/order-shows-after-its-timeout.md). A late deletion [spares later writes](bugs/killed-delete-takes-later-writes.md). |
+| A deleted value outlasts erasure without a leader, in `damaged/`, or beside unreadable sectors. | Whatever erases it destroys the [last copy](bugs/last-copy-outlives-erasure.md) of a confirmed value in a history that looks the same. So does [a write to such a sector](bugs/erasure-skips-unreadable-page.md). |
 | A cancelled commit may have happened. | The same. `outcome` tells within the retention time, and a longer one takes more disk. |
 | Behind a proxy that buffers, a slow link looks like a silent node. | In both cases the bytes are taken and no answer comes. Any timeout is too short for some link. How many copies are [sent meanwhile](bugs/resends-swamp-link.md) is a choice, and not forced. |
 | The default isolation allows write skew. | That is what snapshot isolation means. Serializable transactions don't. |

@@ -568,3 +568,10 @@ A further model read the last reader's own changes, and those after them. It fou
 | The two expected failures of `RevivedKeysFaultsTest` | They demand a refusal in place of an absent key. | Nothing tells whether it was deleted. |
 | `RecoveryFaultsTest.aSurvivorThatMissedSplitsServesAllItsHalves` | Each bucket's notification is parked, not pending. | It [may have had its run](parked-notifications.md). |
 | `RecoverCommandTest.theReportNamesWhatIsLeft…` | It no longer expects the warning of repeated runs. | `ParkedCommandTest` checks the count that took its place. |
+
+## Erasure's pace and limits
+
+- `ScrubTest.itYieldsToTransactionsOnlyWhileItIsOnSchedule` made all calls at one instant, which no pace by time can read. They are now 15 minutes apart. The counts are the same.
+- `DiskIssuesTest` demanded that a lone replica erase a value whose deletion it can't know of. `ErasureWithoutLeaderTest` demands the erasure of those that it knows, and that it vouch for no other.
+- `FailingDeviceTest`'s expected failure beside a bad sector now demands the report, the later erasure and the live value.
+- Six tests of `KeptDeletionsTest` run in both directions, with the same limits.

@@ -46,8 +46,29 @@ assumes the same mix, and a round in 18 hours.
 | Written, 2.5 GB of it tables | 6.0 GB | 3.2 MB/s, beside the crawl's 15 |
 | Time, when in a hurry | 210 s | 2 hours |
 
-So a day is the default. An hour can't be held at 200 GB, and a week would save a tenth of a core. At 2 TB a round would take 20 hours, so such a node needs more than a day.
+So a day is the default. An hour can't be held at 200 GB, and a week would save a tenth of a core. At 2 TB a round would take 20 hours at that rate, which is why [the pace](#the-pace) changed.
 Latency during a step has not been measured on a quiet machine.
+
+## The pace
+
+0.6.0 read 2 or 8 MiB in a call, and 64 only in the last eighth of the deadline. A trace of 1 GB on four crowded cores showed where a step of 272 MB goes in a hurry: 1 s of scrub, 1.2 s of pruning, and 3 to 9 s of compaction.
+A call of 211 ms was followed by 189 ms of nothing, since calls began only on the period. By the code, the pruning came from the test's short deadline, which made one period's lag look like an absence.
+
+Now a step gets the time that is left if every range, in its order, is to be done by seven eighths of the deadline, and at most its share of a round. `StepPace` spreads the step's bytes over half of that, and leaves the rest to the compaction.
+It takes the shorter of the last two gaps between calls, since one pause made it read a whole step at once. It keeps nothing from one step to the next.
+
+| the longest wait | before | now |
+|---|--:|--:|
+| `ErasurePaceTest`: 2 TB in small, on a clock that stands while RocksDB compacts | 24.5 hours | at most 21 |
+| A real node with 1 GB of small values and 43 s, which stand for 2 TB and a day. One run, on crowded cores. | not run | 40 s |
+| The same with 12 s, or 7 TB | 44 s | see below |
+
+No real node of 2 TB was run, and the changes' gains were not measured apart. At 7 TB the limit is the one thread that compacts. Two ways round it were weighed, and not built:
+
+- RocksDB's subcompactions. Their threads are made for each job, and would inherit the idle class, where `SpareCores` would neither see them starve nor lift them. A stalled compaction can stop writes.
+- Several ranges at once. They share the tables at their edges and in the upper levels, and would take the threads that ordinary compactions need.
+
+A first test had 16 steps of two calls each, and so measured a step's fixed calls more than its pace: 22 hours, against 41.5 with the constants. It now has more memory, and so fewer steps.
 
 ## What went wrong
 

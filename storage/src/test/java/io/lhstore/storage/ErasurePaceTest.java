@@ -62,8 +62,8 @@ class ErasurePaceTest {
             rows.erase(now, DAY);
             longest = Math.max(longest, rows.metrics().get("erasure_age_seconds"));
             while (rows.metrics().get("erasure_compacting") > 0) {
- Thread.sleep(5);
- }
+                Thread.sleep(5);
+            }
         }
         assertThat(longest * 1000).isBetween(DAY / 2, DAY * 7 / 8);
     }

@@ -355,9 +355,7 @@ class FailingDeviceTest {
     }
 
     @ParameterizedTest
-    @EnumSource(
-            mode = EnumSource.Mode.EXCLUDE,
-            names = "AND_ITS_NODE_GOES_ON")
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "AND_ITS_NODE_GOES_ON")
     void holds(Case test, @TempDir Path scratch) throws Exception {
         ProcessBuilder java = new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
