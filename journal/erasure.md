@@ -61,9 +61,9 @@ It takes the shorter of the last two gaps between calls, since one pause made it
 |---|--:|--:|
 | `ErasurePaceTest`: 2 TB in small, on a clock that stands while RocksDB compacts | 24.5 hours | at most 21 |
 | A real node with 1 GB of small values and 43 s, which stand for 2 TB and a day. One run, on crowded cores. | not run | 40 s |
-| The same with 12 s, or 7 TB | 44 s | see below |
+| The same with 12 s, or 7 TB | 44 s | not run |
 
-No real node of 2 TB was run, and the changes' gains were not measured apart. At 7 TB the limit is the one thread that compacts. Two ways round it were weighed, and not built:
+No real node of 2 TB was run, and the changes' gains were not measured apart. By that trace, the limit at 7 TB is the one thread that compacts. Two ways round it were weighed, and not built:
 
 - RocksDB's subcompactions. Their threads are made for each job, and would inherit the idle class, where `SpareCores` would neither see them starve nor lift them. A stalled compaction can stop writes.
 - Several ranges at once. They share the tables at their edges and in the upper levels, and would take the threads that ordinary compactions need.
