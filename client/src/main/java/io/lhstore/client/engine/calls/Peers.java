@@ -119,6 +119,14 @@ public final class Peers {
         byAddress.values().forEach(peer -> peer.outbox.removeIf(unwanted));
     }
 
+    /** Takes back the requests for that peer that want no answer and have not left yet. */
+    List<Request> withdrawUnanswered(Peer peer) {
+        List<Request> unanswered =
+                peer.outbox.stream().filter(request -> request.getId() == 0).toList();
+        peer.outbox.removeIf(request -> request.getId() == 0);
+        return unanswered;
+    }
+
     private void hurry(Peer peer) {
         if (!peer.urgent) {
             peer.urgent = true;

@@ -231,6 +231,10 @@ public final class RemoteCalls extends Calls {
                 retry(call, true);
             });
         }
+        if (peers.isDeferred(peer)) {
+            // Or each would cost a handshake when it has lingered long enough.
+            peers.withdrawUnanswered(peer).forEach(request -> sendUnanswered(request.toBuilder(), true));
+        }
     }
 
     void leaveSuspect(Call call, Peer peer, boolean atOnce) {
