@@ -575,3 +575,12 @@ A further model read the last reader's own changes, and those after them. It fou
 - `DiskIssuesTest` demanded that a lone replica erase a value whose deletion it can't know of. `ErasureWithoutLeaderTest` demands the erasure of those that it knows, and that it vouch for no other.
 - `FailingDeviceTest`'s expected failure beside a bad sector now demands the report, the later erasure and the live value.
 - Six tests of `KeptDeletionsTest` run in both directions, with the same limits.
+
+## Two set-ups that new behaviour had outdated
+
+| test | change | why |
+|---|---|---|
+| `MeetingFaultsTest.anElectionWaitsForTheVoteOfASlowAndEmptyDisk` | It gives the survivor's `trust` again once the emptied voter has answered. | A [word on twins](marks.md#a-word-on-twins) reaches only starts that had been heard, on purpose. The first order came in the instant of the start. |
+| `CatchUpFaultsTest.theEntriesAfterASnapshotAreKeptWhateverTheLimits` | It begins to catch entries only at the snapshot's last part. | It caught the first entry to the returned node, and took that for the one after the snapshot. The set-up now ends 200 ms later, so the dead node stopped being the heir before the last put, whose entries then came with a heartbeat after its start. |
+
+Their assertions are the same. Each passed under six seeds, and failed under all six with its own fix taken back.

@@ -105,10 +105,14 @@ class CatchUpFaultsTest extends Script {
         Host away = followers(0).getFirst();
         away.crash();
         overwrite(10);
+        Hold<PeerMessage> lastPart =
+                hold(PeerMessage.class, message -> message.getSnapshotPart().getLast());
+        away.start();
+        until("the snapshot is nearly whole", lastPart::hasCaught);
         Hold<RaftMessage> lost = hold(
                         RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() > 0)
                 .to(away.port());
-        away.start();
+        lastPart.release();
         until("the first entry after the snapshot is lost", lost::hasCaught);
         lost.stopCatching();
         long snapshots = counter("snapshots_installed");

@@ -10,6 +10,7 @@ import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Agent;
@@ -137,6 +138,13 @@ class MeetingFaultsTest extends Script {
         voters.forEach(Host::start);
         voters.subList(0, 2)
                 .forEach(host -> cluster.admin(host, AdminRequest.newBuilder().setTrust(true)));
+        // The word on twins reaches only a partner that has been heard.
+        Hold<RaftMessage> preVote = hold(RaftMessage.class, RaftMessage::getEmptied)
+                .to(voters.getFirst().port());
+        until("the emptied voter answers", preVote::hasCaught);
+        preVote.release();
+        world.run(10 * MILLI);
+        cluster.admin(voters.getFirst(), AdminRequest.newBuilder().setTrust(true));
 
         eventually(
                 "a leader is elected",
