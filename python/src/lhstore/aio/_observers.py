@@ -18,6 +18,8 @@ from lhstore._times import Times
 from lhstore.aio._transactions import Resource, Transaction
 
 _PREFIX_BYTES = 256
+#: Ends the name under which a recovery parks an observer's notifications. No other call here takes or shows such a name.
+_PARKED = " (parked)"
 #: So that even a timeout of zero finds that a cluster is idle.
 _SHORTEST_SURVEY_SECONDS = 1.0
 
@@ -156,7 +158,8 @@ class Observers:
     async def definitions(self) -> dict[str, str | None]:
         """Each observer's column prefix, or None if only triggers notify it."""
         first_bucket = (await self._cluster.ask(Request(key=bytes(8), ask_backlog={}))).backlog
-        return {part.definition.name: prefix_of(part.definition) for part in first_bucket.observers}
+        defined = (part.definition for part in first_bucket.observers)
+        return {observer.name: prefix_of(observer) for observer in defined if not observer.name.endswith(_PARKED)}
 
     async def _crew(self, name: str, deadline: float | None = None) -> Message:
         return (await self._cluster.ask(Request(enlist={"observer": name}), deadline)).crew

@@ -8,8 +8,11 @@ import io.lhstore.client.engine.observe.Backlogs;
 import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
+import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Table;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -66,6 +69,7 @@ final class ParkedNotifications {
 
     /** Each run ends a parked notification and triggers the observer in one transaction, so it may be cut short anywhere. */
     void unpark(String name, Predicate<Key> wanted) {
+        requireAdmin();
         if (!count().containsKey(name)) {
             return;
         }
@@ -78,6 +82,13 @@ final class ParkedNotifications {
             awaitNone(name);
         }
         observers.drop(Parked.nameFor(name));
+    }
+
+    /** Any client may run a worker, and would be refused only at the end. This asks for the jobs, and changes nothing. */
+    private void requireAdmin() {
+        AdminRequest question =
+                AdminRequest.newBuilder().setJob(JobOrder.getDefaultInstance()).build();
+        driver.awaitInTime(engine -> new Orders(engine, driver.timeoutMillis()).give(question, new SecureRandom()));
     }
 
     private void awaitNone(String name) {
