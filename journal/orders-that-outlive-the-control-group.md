@@ -21,7 +21,7 @@ A sweep also begins only then. Otherwise it could delete keys while only the con
 |---|---|
 | Use the deletions' old test, of the tables in memory | A power loss that destroys some disks restarts the other nodes too. With syncs of 700 ms, that loses the order. |
 | Wait for every member | One dead node would stop all orders, even the one to remove it. By reasoning. |
-| Wait for every live node, without end | So would a node that reports but gets no table. Fewer than half may now be late by 2 s, or more on slow disks and links. A full or stuck disk counts by its memory. |
+| Wait for every live node, without end | So would a node that reports but gets no table. Fewer than half may now be 2 s behind the rest. A full or stuck disk counts by its memory. |
 | Demand nodes with most of the replicas, as a deletion does | A backup with `--skip-unavailable` needs a hold just when most are down. By reasoning. |
 | Push the table, and have nodes answer at once | It would save about 0.3 s for each order, for a second way to spread tables that goes past the relays. Not built. |
 | Let the command poll the nodes, as `revoke` does | Each client would need it, and 0.6.0's would gain nothing. |
@@ -36,3 +36,14 @@ A sweep also begins only then. Otherwise it could delete keys while only the con
 
 An order is lost with the disks of all nodes that were up when it was given, as a commit is with its majority. In a cluster of three, that is one node down at the order, and then the other two lost.
 [Nothing can name such an order](beyond-any-fix.md#orders-that-only-the-lost-disks-knew).
+
+## Checked by another model
+
+It fixed [a clogged link that held up all orders](bugs/one-clogged-link-holds-up-orders.md) and [answers that went by a later table](bugs/held-answer-follows-later-table.md). [A slow cluster's sweep](bugs/slow-sweep-meets-first-handovers.md) stays slower.
+
+On five real processes, before those fixes, no definition or drop failed in a rolling upgrade from 0.6.0, with either release's Java client. A paused node and a killed control leader each cost one call just over 2 s, and a node that was paused again and again 6.6 s.
+The simulator had slow disks and links, with relays too. Neither a full disk nor over nine nodes was tried.
+
+The argument for the limit holds: a survivor that was down has the same disk either way, and the report did say since when orders are in doubt. The limit's words had left out that a full or stuck disk counts by its memory.
+
+An order still takes two reports. An early report would save one, but nodes count reports to tell time, and it would double them whenever the table is busy. That was not built.

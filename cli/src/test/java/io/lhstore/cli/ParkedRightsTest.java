@@ -21,7 +21,11 @@ class ParkedRightsTest {
     @Test
     void aClientIsRefusedBeforeAnyIsSettled() throws IOException {
         try (LocalCluster cluster = LocalCluster.at(folder.resolve("d"))
-                .up(LocalCluster.Options.forTests().nodes(3).replicas(1).buckets(4).tls())) {
+                .up(LocalCluster.Options.forTests()
+                        .nodes(3)
+                        .replicas(1)
+                        .buckets(4)
+                        .tls())) {
             Cli cli = new Cli(folder, cluster.addresses());
             String admin = cluster.tlsFolder("admin").orElseThrow().toString();
             try (Store store = cluster.builder().connect()) {

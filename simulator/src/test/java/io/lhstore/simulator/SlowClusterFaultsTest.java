@@ -173,9 +173,11 @@ class SlowClusterFaultsTest extends SweepScript {
         store("old", keys);
         eventually(
                 "each bucket has the leader that the table names",
-                () -> IntStream.range(0, BUCKETS).allMatch(bucket -> cluster.leader(bucket)
-                        .filter(host -> id(host) == cluster.layout.placement(bucket).getReplicas(0))
-                        .isPresent()));
+                () -> IntStream.range(0, BUCKETS)
+                        .allMatch(bucket -> cluster.leader(bucket)
+                                .filter(host -> id(host)
+                                        == cluster.layout.placement(bucket).getReplicas(0))
+                                .isPresent()));
         end(submit(task(SweepTask.Action.DELETE)));
         assertThat(values(keys)).containsOnly(ABSENT);
         speedUp.run();
