@@ -172,7 +172,7 @@ class RecoverCommandTest {
         cli.run("doubts", "keep").fails(2, "--all");
         assertThat(cli.run("doubts").out()).hasLineCount(listed.size() - 1);
         cli.run("doubts", "keep", "--all").ok();
-        assertThat(cli.run("scan", "--row-prefix", "half").ok().lines().map(line -> line.split("\t")[0]))
+        assertThat(cli.run("scan", "--row-prefix", "half").ok().lines().map(line -> line.split("\t", -1)[0]))
                 .hasSizeBetween(101, 399)
                 .containsExactlyInAnyOrderElementsOf(listed);
         assertThat(cli.run("doubts").ok()).isEmpty();
@@ -205,7 +205,7 @@ class RecoverCommandTest {
         assertThat(report).contains("keys in doubt");
         Path list = folder.resolve(report.replaceFirst("(?s).* (doubts-\\w+\\.jsonl) .*", "$1"));
         return Files.readAllLines(list).stream()
-                .map(line -> line.split("\"")[3])
+                .map(line -> line.split("\"", -1)[3])
                 .toList();
     }
 

@@ -11,10 +11,10 @@ import io.lhstore.protocol.wire.NodeInfo;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.ToIntFunction;
@@ -35,8 +35,8 @@ public final class Outages {
     private final Voters replicas;
     private final Set<Integer> late;
     private final Collection<Integer> lost;
-    private final SortedSet<Integer> restarted = new TreeSet<>();
-    private final SortedSet<Integer> needed = new TreeSet<>();
+    private final NavigableSet<Integer> restarted = new TreeSet<>();
+    private final NavigableSet<Integer> needed = new TreeSet<>();
     private boolean majorityLost;
     private boolean refillWaits;
 
@@ -50,12 +50,12 @@ public final class Outages {
     }
 
     /** The loops whose disks the groups so far wait to have trusted. */
-    public SortedSet<Integer> restarted() {
+    public NavigableSet<Integer> restarted() {
         return restarted;
     }
 
     /** The loops that are down, and that a bench needs though a majority is up. */
-    public SortedSet<Integer> needed() {
+    public NavigableSet<Integer> needed() {
         return needed;
     }
 
@@ -75,8 +75,7 @@ public final class Outages {
         List<Integer> voters = configuration.getVotersList();
         Predicate<Integer> counts = id -> !down.contains(id) && !unproven.contains(id) && !replicas.takesNoEntries(id);
         if (configuration.getBench().getPairList().stream().anyMatch(replicas::takesNoEntries)
-                || (voters.stream().anyMatch(replicas::takesNoEntries)
-                        && !Votes.areMajority(configuration, counts::test))) {
+                || (voters.stream().anyMatch(replicas::takesNoEntries) && !Votes.areMajority(configuration, counts))) {
             return Optional.of(whyNoLeader(group, configuration, down, unproven));
         }
         // One that has all that is committed, and is still unproven, has a marker that is not.
