@@ -16,4 +16,4 @@ and would commit with the overtaken process, which still thinks itself proven. T
 
 **Tests.** `aBenchedBucketServesWithADiskFromBeforeItMovedThere`, and the planted bugs `bench-emptied-pair`, `bench-empty-disk-in-pair` and `bench-half-a-pair`.
 
-**Cost.** None in speed. If the other one of the pair has restarted too, the bucket still waits, and must.
+**Cost.** None in speed. If the other one of the pair has restarted too, the bucket still waits, and must. Since 0.7.0 it also waits for [a word on twins](twin-serves-with-old-copy.md), but not for the dead node.

@@ -11,6 +11,9 @@ It was caught, and yet it and the first process elected a leader that lacked the
 
 **Test.** `TwinFaultsTest.norWithAnOldCopyOfItsPartnerInAPair` failed without the fix.
 
-**What stays.** If both reach no node that has heard the second process, they see just what a pair sees after [one restart](../old-copies.md#what-no-rule-can-do).
+**Again,** found by a model tester: if only the partner had heard the second process, nobody could tell the copy of it. The first process caught the copy, and led without the commit.
+So a caught copy now needs [the same word](../marks.md#a-word-on-twins) as an empty disk. `norWithAPartnerThatItCatchesAsAnOldCopy` failed without that, and the planted bug is `caught-partner-hides-twin`.
 
-**Cost.** One frame for each peer's start and connection, with about 15 bytes for each node.
+**What stays.** If the copy is from after the first process last heard it, and both reach no node that has heard the second, they see just what a pair sees after [one restart](../old-copies.md#what-no-rule-can-do).
+
+**Cost.** One frame for each peer's start and connection, with about 15 bytes for each node. One `node trust` if an old copy returns beside a bench, which 0.6.0 did not need.

@@ -247,6 +247,25 @@ class BenchFaultsTest extends BenchScript {
     }
 
     @Test
+    void aCaughtCopyNeedsThatWordButNotTheBenchedNode() {
+        start(3, 1);
+        Host forgetful = cluster.host(2);
+        Host benched = bench(cluster.host(3));
+        Disk old = forgetful.disk().copy();
+        put("k/", "kept");
+        forgetful.crash();
+        forgetful.replaceDisk(old);
+        forgetful.start();
+        seconds(5);
+        assertThat(status().problems().getFirst()).contains("second process", "run `lhstore node trust 1`.");
+
+        trustBesideEmptied(host -> !host.equals(forgetful));
+
+        assertThat(get("k/")).isEqualTo("kept");
+        benched.start();
+    }
+
+    @Test
     void thatWordAloneIsNotEnough() {
         Host benched = emptyOneOfThePair();
         cluster.admin(cluster.host(1), AdminRequest.newBuilder().setTrust(true));

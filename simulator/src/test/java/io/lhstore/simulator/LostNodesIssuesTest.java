@@ -112,7 +112,8 @@ class LostNodesIssuesTest extends Script {
         newest.crash();
         newest.replaceDisk(fromBeforeTheMove ? before : after);
         newest.start();
-        seconds(60);
+        trustBesideEmptied(host -> !host.equals(newest));
+        seconds(55);
         CompletableFuture<String> read = read(someone, KEY);
         boolean served = world.runUntil(read::isDone, 20 * SECOND);
         dead.start();

@@ -10,6 +10,7 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -75,7 +76,7 @@ class TwinFaultsTest extends Script {
         }
     }
 
-    /** Only the control nodes have heard the newer, and the older does not reach them. */
+    /** Only the control nodes have heard the newer, and the older does not reach them. An operator's word on it is wrong. */
     @Test
     void norWithAnOldCopyOfItsPartnerInAPair() {
         controlNodes = 3;
@@ -100,6 +101,7 @@ class TwinFaultsTest extends Script {
         partner.start();
         seconds(2);
         link(partner, older, newer);
+        cluster.admin(older, AdminRequest.newBuilder().setTrust(true));
 
         for (int i = 0; i < 30; i++) {
             world.run(SECOND / 10);
@@ -129,13 +131,28 @@ class TwinFaultsTest extends Script {
                 .isFalse();
     }
 
-    /** Only the partner has heard the newer, and has committed with it. Then it loses its disk. */
+    @Test
+    void norWithAPartnerThatItCatchesAsAnOldCopy() {
+        assertThat(leadsBesideAPartner(Disk::copy, false, _ -> {})).isFalse();
+    }
+
     private boolean leadsBesideAnEmptiedPartner(boolean benchedRestarts, Consumer<Host> beforehand) {
+        return leadsBesideAPartner(_ -> Disk.empty(), benchedRestarts, beforehand);
+    }
+
+    /**
+     * Only the partner has heard the newer, and has committed with it. Then it loses its disk.
+     *
+     * @param nextDisk is given that disk before the bench
+     */
+    private boolean leadsBesideAPartner(
+            UnaryOperator<Disk> nextDisk, boolean benchedRestarts, Consumer<Host> beforehand) {
         start(3, 1);
         put("k/", "old");
         Host older = leader(0);
         Host partner = followers(0).getFirst();
         Host benched = followers(0).getLast();
+        Disk next = nextDisk.apply(partner.disk());
         Runnable reconnectBenched = isolate(benched.port());
         seconds(17);
         beforehand.accept(older);
@@ -149,7 +166,9 @@ class TwinFaultsTest extends Script {
         put("k/", "acknowledged");
 
         isolate(newer.port());
-        restartEmpty(partner);
+        partner.crash();
+        partner.replaceDisk(next);
+        partner.start();
         if (benchedRestarts) {
             benched.crash();
             benched.start();

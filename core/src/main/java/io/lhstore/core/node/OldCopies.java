@@ -227,6 +227,9 @@ final class OldCopies implements ConfirmedTable.Folder {
     /** An operator says that this node is lost for good. */
     void giveUp(int node) {
         witness.giveUp(node);
+        if (context.layout.featureLevel() >= FeatureLevel.TWIN_WORDS) {
+            twinWords.giveUp(node);
+        }
         logNews();
     }
 

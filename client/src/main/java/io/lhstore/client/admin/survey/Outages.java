@@ -138,7 +138,11 @@ public final class Outages {
                     + " disk would not know. Start any other nodes; or, only" + trust(doubted);
         }
         List<Integer> survivors = loneSurvivors(configuration, emptied, down);
-        if (!survivors.isEmpty() && upWithout.applyAsInt(blank) >= majority) {
+        List<Integer> pair = configuration.getBench().getPairList();
+        boolean pairHasDisks = configuration.getBench().getPhase() == Bench.Phase.BENCHED
+                && Collections.disjoint(pair, down)
+                && pair.stream().filter(emptied::contains).allMatch(this::isCaught);
+        if (!survivors.isEmpty() && (pairHasDisks || upWithout.applyAsInt(blank) >= majority)) {
             refillWaits = true;
             return "waiting under the restart rule: " + replicas.nodes(emptied)
                     + " came back empty while another replica was benched, so only " + replicas.nodes(survivors)
@@ -154,13 +158,7 @@ public final class Outages {
             return "waiting for the control group, which must check that no old copy is among the restarted disks of "
                     + replicas.nodes(doubted) + ".";
         }
-        List<Integer> pair = configuration.getBench().getPairList();
-        boolean trustHelps = down.isEmpty()
-                ? !doubted.isEmpty()
-                : configuration.getBench().getPhase() == Bench.Phase.BENCHED
-                        && Collections.disjoint(pair, down)
-                        && pair.stream().filter(emptied::contains).allMatch(this::isCaught)
-                        && !Collections.disjoint(pair, doubted);
+        boolean trustHelps = down.isEmpty() ? !doubted.isEmpty() : pairHasDisks && !Collections.disjoint(pair, doubted);
         if (!mayElect && !emptied.isEmpty() && trustHelps) {
             refillWaits = true;
             return "waiting under the restart rule: " + replicas.nodes(emptied) + " came back empty while "
@@ -230,14 +228,14 @@ public final class Outages {
                 + replicas.nodes(hung) + " to answer";
     }
 
-    /** The one vote of a bench's pair that an emptied disk has left. Only that disk would have known of a twin. */
+    /** The one vote of a bench's pair that an empty or old disk has left. Only that disk would have known of a twin. */
     private List<Integer> loneSurvivors(Configuration configuration, List<Integer> emptied, List<Integer> down) {
         List<Integer> pair = configuration.getBench().getPairList();
         List<Integer> left = pair.stream()
                 .filter(id -> !emptied.contains(id) && !down.contains(id))
                 .toList();
         return layout.featureLevel() >= FeatureLevel.TWIN_WORDS
-                        && pair.stream().anyMatch(id -> emptied.contains(id) && !isCaught(id))
+                        && !Collections.disjoint(pair, emptied)
                         && Votes.count(configuration, left::contains) < 2
                 ? left
                 : List.of();
@@ -316,6 +314,7 @@ public final class Outages {
                 + (absent.stream().anyMatch(replicas::hangs) ? "stop it and " : "")
                 + "run `lhstore node trust --all --lost "
                 + replicas.ofUsers(absent).map(String::valueOf).collect(Collectors.joining(","))
-                + "`. Commits can then be lost if a restarted disk is an old copy, or if that node ever returns with its disk.";
+                + "`. Commits can then be lost if a restarted disk is an old copy, if a second process has run in"
+                + " another's place, or if that node ever returns with its disk.";
     }
 }
