@@ -47,7 +47,7 @@ Each also fails on the parent for other seeds than its own:
 
 The first was [a fault of the detector](bugs/starved-node-between-probes.md). In the second a commit ends as a conflict just after the power loss. In the third one is still undecided after 30 s, with syncs of 700 ms.
 Neither was traced, and 30 seeds can't show that the new timing was no worse.
-A new cluster's first commit of ten keys later took 9 to 17 s with syncs of 660 to 1,000 ms, 26 s with 1.5 s, and timed out with 2 s. `SlowClusterFaultsTest.aNewClustersFirstCommitEndsWithinTheDefaultTimeout` has the last as an expected failure. 
+A new cluster's first commit of ten keys later took 9 to 17 s with syncs of 660 to 1,000 ms, 26 s with 1.5 s, and timed out with 2 s. In 0.7.0 it passed with 2 s, and timed out with 2.5 s. `SlowClusterFaultsTest.aNewClustersFirstCommitEndsWithinTheDefaultTimeout` has 3 s as an expected failure.
 The next version kept each chore to its old beat, and only spared the run that would find nothing. Those tests passed, but `HoldingBackTest.aFloodedNodeKeepsItsRateAndHoldsBackOnlyItsOwnWork`
 saw a mean start delay of 482 ms, where it wants over 500. That was not traced either. So the client's timers are as they were.
 

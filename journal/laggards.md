@@ -63,3 +63,8 @@ No test isolates the first two signs or their patience: plants that removed one 
 
 A restart before the bench still waits. `status` counts a voter with a stuck disk as missing. It also names `node trust` once the restarted node has been up for 10 s and its group still can't commit,
 whatever the cause: that covers laggards and cut links. Sooner would advise trust in every ordinary power loss. `WaitAdviceTest` plays each wait that has no end, and does only what `status` says.
+
+## Checked by another model
+
+Three real nodes on four crowded cores took all that three or four writers could send for a minute: about 13 MB/s in values of 200 kB, and 40 MB/s in values of 900 kB with one node at a low priority.
+That node was called slow, but none was benched, and commits went on within 2 s when another was then killed. The tester's script for a slow link served 10 s after the restart. A hung disk was not tried on real processes.

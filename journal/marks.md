@@ -50,6 +50,22 @@ Two intact votes of a pair would know of each other's twins, so five replicas ne
 
 On real processes, following the first advice, to start the second process again, got its disk caught: the benched node had heard the first one get further. A recovery takes that disk as it is, so `status` says so.
 
+## Checked by another model
+
+It found one loss: [a twin beside a caught copy](bugs/twin-serves-with-old-copy.md), which the guard had skipped. That takes two old copies, and so more than is promised, but a wait avoids it.
+The price is 0.6.0's promise that a benched pair serves with an old copy and no operator. The first form of the fix also stopped a group whose lost node returned at once, so `--lost` now gives that node's next start the word.
+`--lost` itself lets a first process go on without its twin's commits, and `status` now says so.
+
+| what ran | result |
+|---|---|
+| Four real nodes, upgraded from 0.6.0 with two restarts at once, a bench and four power losses on the way | Each time they served by themselves with all 200 keys, and no disk was accused. |
+| Three real nodes with TLS and two loops: an old copy beside a bench, and an empty disk beside a paused node | `status` asked for `node trust`, which ended the wait with all keys. |
+| Simulated: two copies, and a lost control group whose survivor restarts before or after them | Both were caught. |
+| Simulated: two or three restarts, with one node cut from the control group's leader | It is vetted through another node. |
+| The same, cut from all of that group | The bucket waits, which is new. `status` names the network and `node trust`. |
+
+Shared votes and clocks that are set back were only read. A lost control group was not tried on real processes.
+
 ## What is left
 
 Each of [these arguments](old-copies.md#what-no-rule-can-do) was read again. They are now the [limits](../docs/promises.md#old-copies-that-cant-be-told), and `OldCopyLimitsTest` has what is still promised.
