@@ -68,4 +68,21 @@ Six nodes, 16 buckets, and 12 Python threads that move money among 400 accounts 
 
 - A torn version that was overwritten and cleaned up before the loss leaves no trace. Nor does a transaction that only read a lost write.
 - False alarms: [the manual](../docs/recovery.md#keys-in-doubt) lists them.
-- The review reads all keys, though the index of changes could spare it most.
+- The review reads all keys, though the index of changes could spare it most. It has not been timed on much data.
+- Marks count against no limit of memory.
+
+## Checked by another model
+
+It ran six real nodes with 16 buckets, while ten Python threads moved money among 300 accounts and logged each transfer in each of its rows. One run each, on a very busy machine.
+
+| loss | result |
+|---|---|
+| One node, and another 20 s later | Four buckets with nothing in doubt. All 551 acknowledged transfers were whole, and the sum was right. |
+| Two at once, while a third had hung for 2 s, with TLS | The 12 listed keys were just those that reads refused, with no false alarm. No half transfer or wrong balance could be read. The list outlasted splits and a crash of all nodes. Settling one by one and all at once worked. |
+
+In the simulator it showed two of the author's worries to be real, and fixed them: [an open transaction](bugs/open-transaction-ends-doubt.md) and [a second recovery](bugs/second-recovery-loses-marks.md) could each end a doubt.
+Seed 150 catches the plant `doubt-misses-torn`.
+
+Older tests now keep all keys before they read. Their raw prewrites have no footprint, so they count as those of 0.6.0. That hid whether a transaction which a recovery completes is left in doubt: a new test shows that it is not.
+
+Not tried: much data, a recovered standby or paused rules beyond their authors' tests, and a refill from a backup that has a torn version from an earlier recovery.

@@ -1,17 +1,24 @@
 package io.lhstore.core.recovery;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.replica.Replica;
+import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.core.txn.view.DoubtCheck;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtMark;
 import io.lhstore.protocol.wire.DoubtState;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response.Code;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Has the buckets that this node leads log their marks for the table's doubts. For one step. */
@@ -19,13 +26,18 @@ final class DoubtReview {
     /** Its last entry has that version of the table. */
     private record Proposed(BucketService service, Range range, long tableVersion, boolean found) {}
 
+    private final PeerContext context;
     private final Layout layout;
     private final Findings findings;
     private final int batchBytes;
     private final Map<Integer, Proposed> proposed = new HashMap<>();
 
-    DoubtReview(Layout layout, Findings findings, int batchBytes) {
-        this.layout = layout;
+    /** By tenure, a timestamp above all snapshots that were served without the rules. It is 0 until the oracle answers. */
+    private final Map<BucketService, Long> fences = new HashMap<>();
+
+    DoubtReview(PeerContext context, Findings findings, int batchBytes) {
+        this.context = context;
+        layout = context.layout;
         this.findings = findings;
         this.batchBytes = batchBytes;
     }
@@ -43,11 +55,35 @@ final class DoubtReview {
         return false;
     }
 
-    /** By the rules of earlier recoveries too, since this one may have lost their marks. */
-    TornKeys newSearch() {
-        return new TornKeys(layout.recovery().getDoubtsList().reversed().stream()
+    boolean needsRows() {
+        return !rules().isEmpty();
+    }
+
+    /** Those of earlier recoveries too, since this one may have lost their marks. */
+    private List<Doubt> rules() {
+        return layout.recovery().getDoubtsList().reversed().stream()
                 .filter(rule -> rule.getCause() == Doubt.Cause.TORN && rule.getRangesCount() > 0)
-                .toList());
+                .toList();
+    }
+
+    /** Returns whether no transaction that was shown a torn key here can lock it any more. Its write would hide that. */
+    boolean seal(Bucket bucket, BucketService service) {
+        Long fence = fences.putIfAbsent(service, 0L);
+        if (fence == null) {
+            Request.Builder request = Request.newBuilder();
+            request.getTimestampsBuilder().setCount(1);
+            context.questions.add(new PeerContext.Question(
+                    request.build(),
+                    answer -> fences.compute(
+                            service, (_, _) -> answer.getCode() == Code.OK ? answer.getTimestamp() : null)));
+            return false;
+        }
+        service.raiseFence(fence);
+        return fence != 0 && bucket.fence() >= fence;
+    }
+
+    TornKeys newSearch(Bucket bucket) {
+        return new TornKeys(rules(), bucket.locks().map(Command::getKey).collect(toSet()));
     }
 
     /** Does nothing unless the leader and the range are still those that were read. */

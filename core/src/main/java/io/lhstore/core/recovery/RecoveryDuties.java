@@ -63,7 +63,7 @@ public final class RecoveryDuties {
         this.adopt = adopt;
         pages = newPages();
         locks = new OldLocks(context, plan, listed);
-        review = new DoubtReview(context.layout, findings, batchBytes());
+        review = new DoubtReview(context, findings, batchBytes());
     }
 
     private int batchBytes() {
@@ -107,7 +107,7 @@ public final class RecoveryDuties {
                     ? StrandedList.of(plan, context.layout.listings())
                     : new StrandedList();
             locks = new OldLocks(context, plan, listed);
-            review = new DoubtReview(context.layout, findings, batchBytes());
+            review = new DoubtReview(context, findings, batchBytes());
             nextAt = 0;
             var _ = adopt.apply(plan.getLineage());
         }
@@ -243,12 +243,13 @@ public final class RecoveryDuties {
                     && replica.machine() instanceof Bucket bucket
                     && !findings.done.covers(bucket.range())
                     && review.isDue(bucket, service)
+                    && (!review.needsRows() || review.seal(bucket, service))
                     && !searching) {
                 DoubtReview step = review;
-                TornKeys torn = step.newSearch();
+                TornKeys torn = step.newSearch(bucket);
                 Range range = bucket.range();
                 Runnable propose = () -> step.propose(replica, service, range, torn);
-                if (torn.needsRows()) {
+                if (step.needsRows()) {
                     read(replica, range, torn::read, propose, this::review);
                 } else {
                     propose.run();

@@ -9,6 +9,7 @@ import io.lhstore.protocol.wire.DoubtMark;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TornKeys {
     private final List<Doubt> rules;
+    private final Set<ByteString> locked;
     private final Map<ByteString, DoubtMark.Builder> marks = new LinkedHashMap<>();
 
     /** The key whose last version so far is a torn value. It needs no mark unless another follows. */
@@ -24,13 +26,13 @@ final class TornKeys {
 
     private boolean foundNew;
 
-    /** @param rules newest first */
-    TornKeys(List<Doubt> rules) {
+    /**
+     * @param rules newest first
+     * @param locked the keys that may yet be written by a transaction which has read them
+     */
+    TornKeys(List<Doubt> rules, Set<ByteString> locked) {
         this.rules = rules;
-    }
-
-    boolean needsRows() {
-        return !rules.isEmpty();
+        this.locked = locked;
     }
 
     void read(RowChange row) {
@@ -61,10 +63,10 @@ final class TornKeys {
     }
 
     private void leaveKey() {
-        if (showsIt != null) {
+        if (showsIt != null && !locked.contains(showsIt)) {
             marks.remove(showsIt);
-            showsIt = null;
         }
+        showsIt = null;
     }
 
     /** Whether a rule that awaits its review concerns any key here. */

@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtMark;
 import io.lhstore.protocol.wire.DoubtRange;
+import io.lhstore.protocol.wire.DoubtState;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.StrandedTransaction;
 import java.util.ArrayList;
@@ -90,6 +91,24 @@ public final class Doubts {
             }
         }
         return marks;
+    }
+
+    /** Whether that survivor has missed an earlier review, and clean-up may have removed the history that it read. */
+    public static boolean mayLackMarks(DoubtState survived, Layout table) {
+        return table.recovery().getDoubtsList().stream()
+                .filter(rule -> rule.getReviewed() != 0 && rule.getId() > survived.getTableVersion())
+                .flatMap(rule -> rule.getRangesList().stream())
+                .anyMatch(lost -> lost.getSince() < table.safePoint());
+    }
+
+    /** Nothing says which keys had those marks, and some were deleted. */
+    public static Doubt.Builder ofLostMarks(Range range, long until, Layout table) {
+        return Doubt.newBuilder()
+                .setId(table.version())
+                .setCause(Doubt.Cause.STALE)
+                .addRanges(over(range))
+                .setUntil(until)
+                .setOrigin("its bucket no longer knows which keys an earlier recovery left in doubt");
     }
 
     /** For people. */
