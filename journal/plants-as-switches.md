@@ -23,6 +23,6 @@ The product's `isOn` is `return false`. `bin/plants` compiles another class of t
 The review named no files, so we took those that a request passes from the client's engine to the log's files. The link agent's `link-stale-timestamp` stays a patch, since it needs 15 lines and a field.
 
 A few patches deleted code or changed a field's first value, and their switches break the same rule in another way. All 111, and the six that came with them, were caught afterwards.
-[Kept outcomes](long-outcomes.md) then hid three plants from the tests that they named, by giving the right answer in another way. Those now name stricter ones.
+Three plants later got past the tests that they named, probably because [kept outcomes](long-outcomes.md) or a leftover marker gave the right answer in another way. They now have stricter ones. `leader-counts-unsynced` falls only to a seed.
 
 A switch also needs no compiler, and can't stop compiling unnoticed, as [a patch once did](cheap-plants.md).

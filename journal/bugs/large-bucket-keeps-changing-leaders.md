@@ -24,7 +24,11 @@ The tester's script now serves after 6 s and 4 elections (one run).
 | A lock's age counts from when the replica applied it. | Renewals are not logged, so each failover would abort every transaction that is over 1.5 s old. |
 | A lock's age is read from its start. | A timestamp is no time: the oracle may be minutes ahead. |
 
-**Tests.** `TakeOverTest` sees only clients' answers and counts of elections, on real processes on four cores. Before the fix its key took no commit in a minute. `TakeOverFaultsTest` has the slices and the short tenures, each with a planted bug.
+**Tests.** `TakeOverTest` sees only clients' answers and counts of elections, on real processes on four cores. Before the fix its key took no commit in a minute, through about 100 elections. It counts only the time in which the nodes had those cores. `TakeOverFaultsTest` has the slices and the short tenures, each with a planted bug.
+
+**The rollback was the next flood.** On a machine with a load of 80 on 32 cores the test failed again, with 21 s and a few more elections. We first blamed the load. But the resolver logged all 200,000 keys again as fast as it could.
+A rollback now names a lock with a long key by its number, and such a key counts as several: 10.4 s. A large transaction's locks now go one slice for each write of the rows, those that somebody waits for first: 10.1 and 7.7 s, of the 10 allowed. Those are single runs, and the last gain is within their noise.
+What is left is mostly the take-over itself, twice, since the bucket is handed back: about 5 s each on that machine.
 
 **Cost.** Nothing for a commit. A replica forgets its silences when it restarts or installs a snapshot, and a split's child begins without any.
 

@@ -25,9 +25,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** A change of leader beside very many locks, seen only from outside, so that it holds for any table of locks. */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Isolated("Other clusters would share its four cores.")
 class TakeOverTest {
     private static final String ROW = "https://example.org/" + "0".repeat(580);
 
@@ -61,14 +63,14 @@ class TakeOverTest {
             cluster.pause(leader);
             Thread.sleep(1000);
             cluster.resume(leader);
-            long resumed = System.nanoTime();
+            Duration resumed = ownTime(cluster, cores);
             store.admin().configure(null, null, null, Map.of("lock-expiry-millis", 1500L), List.of());
             store.transact(tx -> {
                 tx.put(Key.of(ROW, column("w1", 7)), "new".getBytes(UTF_8));
                 return null;
             });
 
-            assertThat(Duration.ofNanos(System.nanoTime() - resumed))
+            assertThat(ownTime(cluster, cores).minus(resumed))
                     .as("the wait for a dead worker's key")
                     .isLessThan(MOST_WAIT);
             awaitLocks(cluster, 0);
@@ -106,6 +108,24 @@ class TakeOverTest {
                 .mapToObj(node -> Probe.ask(cluster.address(node), inspect).getInfo())
                 .mapToLong(figure)
                 .sum();
+    }
+
+    /** A clock that runs as fast as the nodes have four cores, used or idle. It stops for what other processes take of them. */
+    private static Duration ownTime(LocalCluster cluster, String cores) throws IOException {
+        String ours = "cpu(" + cores.replace(',', '|') + ") .*";
+        long idleTicks = Files.readAllLines(Path.of("/proc/stat")).stream()
+                .filter(line -> line.matches(ours))
+                .map(line -> line.split(" ", -1))
+                .mapToLong(fields -> Long.parseLong(fields[4]) + Long.parseLong(fields[5]))
+                .sum();
+        return IntStream.rangeClosed(1, cluster.size())
+                .mapToObj(node -> cluster.running(node)
+                        .orElseThrow()
+                        .info()
+                        .totalCpuDuration()
+                        .orElseThrow())
+                .reduce(Duration.ofMillis(10 * idleTicks), Duration::plus)
+                .dividedBy(4);
     }
 
     /** Spare cores would hide a long turn. */

@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -43,18 +45,24 @@ final class Resolver {
     private static final Set<Code> VERDICTS = EnumSet.of(Code.OK, Code.ROLLED_BACK, Code.UNDECIDED, Code.TOO_OLD);
 
     private static final int LONG_WAIT_MILLIS = 5000;
+    private static final int MANY_LOCKS = 1024;
 
     private final Tenure tenure;
     private final Context context;
     private final Cells cells;
     private final long patienceMillis;
 
-    private final Map<Owner, Set<Cell>> asking = new HashMap<>();
+    private final Map<Owner, SequencedSet<Cell>> asking = new HashMap<>();
 
     /** Until then no lock is wanted or old enough to ask about, so a sweep need not look at any. */
     private long quietUntil;
 
     private boolean sweeping;
+
+    /** The locks of large transactions whose outcomes are known, and that are in nobody's way. */
+    private final SequencedMap<Cell, Consumer<Cell>> unhurried = new LinkedHashMap<>();
+
+    private boolean isSettling;
 
     /** The last that a sweep has found. */
     private @Nullable Cell longInTheWay;
@@ -153,6 +161,7 @@ final class Resolver {
         if (cell.lock == null) {
             return;
         }
+        cells.weigh(cell.key);
         quietUntil = cell.wanted ? 0 : Math.min(quietUntil, cell.lockedAt + expiryMillis());
         if (cell.lockWaiters != null) {
             cell.lockWaiters.dropAnswered();
@@ -160,7 +169,7 @@ final class Resolver {
         if (isLongInTheWay(cell)) {
             longInTheWay = cell;
         }
-        if (isDue(cell, context.now() - cell.lockedAt)) {
+        if (isDue(cell, context.now() - cell.lockedAt) && (cell.wanted || !unhurried.containsKey(cell))) {
             ask(cell);
         }
     }
@@ -186,23 +195,61 @@ final class Resolver {
         Owner owner =
                 Plants.isOn("resolver-by-start-alone") ? new Owner(lock.getStart(), ByteString.EMPTY) : Owner.of(lock);
         cell.askedAt = context.now();
-        Set<Cell> locked = asking.computeIfAbsent(owner, _ -> new LinkedHashSet<>());
+        SequencedSet<Cell> locked = asking.computeIfAbsent(owner, _ -> new LinkedHashSet<>());
         if (locked.isEmpty()) {
             boolean wait = cell.wanted && chases(cell);
             check(cell, wait, answer -> answered(owner, wait, answer));
         }
-        locked.add(cell);
+        // Whoever waits for it need not wait for the rest of a large transaction.
+        if (cell.wanted) {
+            locked.addFirst(cell);
+        } else {
+            locked.add(cell);
+        }
     }
 
     private void answered(Owner owner, boolean waited, Response.Builder answer) {
         long start = owner.start();
         Consumer<Cell> step = cell -> {
+            cells.weigh(cell.key);
             settle(cell, start, answer);
             if (waited && answer.getCode() == Code.UNDECIDED && cell.isLockedBy(start) && cell.wanted) {
                 chase(cell);
             }
         };
-        cells.inSlices(Objects.requireNonNull(asking.remove(owner)), step, () -> {});
+        Set<Cell> locked = Objects.requireNonNull(asking.remove(owner));
+        if (locked.size() < MANY_LOCKS) {
+            cells.inSlices(locked, step, () -> {});
+        } else if (answer.getCode() == Code.OK || answer.getCode() == Code.ROLLED_BACK || waited) {
+            Consumer<Cell> putOff = cell -> {
+                if (cell.wanted) {
+                    step.accept(cell);
+                } else {
+                    unhurried.put(cell, step);
+                }
+            };
+            cells.inSlices(locked, putOff, this::settleUnhurried);
+        }
+    }
+
+    /** A slice at a time, once the rows have the last. Otherwise every new commit would queue behind them all. */
+    private void settleUnhurried() {
+        if (isSettling || unhurried.isEmpty()) {
+            return;
+        }
+        isSettling = true;
+        for (int i = 0; i < MANY_LOCKS && !unhurried.isEmpty(); i++) {
+            Map.Entry<Cell, Consumer<Cell>> next = unhurried.pollFirstEntry();
+            next.getValue().accept(next.getKey());
+        }
+        cells.proposals.hurry();
+        tenure.confirm(() -> {
+            tenure.afterWritten(() -> {
+                isSettling = false;
+                settleUnhurried();
+            });
+            context.rows.writeSoon();
+        });
     }
 
     private void check(Cell cell, boolean wait, Consumer<Response.Builder> answer) {

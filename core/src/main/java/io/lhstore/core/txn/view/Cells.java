@@ -42,8 +42,8 @@ public final class Cells {
     /** Nodes have room for a transaction's longer keys in its locks, but not again in the requests and entries that end them. */
     private static final int SHORT_KEY_BYTES = 1024;
 
-    /** To hash and sort a long key takes as long as several short ones. */
-    private static final int KEY_BYTES_PER_STEP = 512;
+    /** A longer key counts as several in a turn's work, and is not logged again when its lock is rolled back. */
+    private static final int KEY_BYTES_PER_STEP = 128;
 
     /**
      * As many cells as may be passed in one go, in any order.
@@ -103,7 +103,7 @@ public final class Cells {
     }
 
     private void inherit(Command lock) {
-        context.searches.passed(lock.getKey().size() / KEY_BYTES_PER_STEP);
+        weigh(lock.getKey());
         Cell cell = obtain(lock.getKey());
         Command other = cell.lock;
         if (other == null || lock.getStart() < other.getStart()) {
@@ -116,6 +116,11 @@ public final class Cells {
                     .add(lock.getStart() < other.getStart() ? other : lock);
         }
         lastLockNumber = Math.max(lastLockNumber, lock.getLock());
+    }
+
+    /** For a step that hashes, sorts or writes the key. */
+    public void weigh(ByteString key) {
+        context.searches.passed(key.size() / KEY_BYTES_PER_STEP);
     }
 
     /** Takes the step for each, in as many turns as that needs. Nothing more runs once the tenure is over. */
@@ -351,7 +356,7 @@ public final class Cells {
     /** Leaves a marker, lock or no lock, so that a late prewrite is refused. */
     public Batch rollBack(Cell cell, long start, boolean deciding) {
         long lock = cell.isLockedBy(start) ? cell.lockNumber() : 0;
-        BucketCommand command = lock != 0 && isLong(cell.key)
+        BucketCommand command = lock != 0 && cell.key.size() >= KEY_BYTES_PER_STEP
                 ? new BucketCommand.Unlock(start, lock)
                 : new BucketCommand.Rollback(cell.key, start, lock);
         return conclude(cell, command, start, 0, null, deciding);
