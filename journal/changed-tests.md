@@ -585,3 +585,7 @@ A further model read the last reader's own changes, and those after them. It fou
 | `CatchUpFaultsTest.theEntriesAfterASnapshotAreKeptWhateverTheLimits` | It begins to catch entries only at the snapshot's last part. | It caught the first entry to the returned node, and took that for the one after the snapshot. The set-up now ends 200 ms later, so the dead node stopped being the heir before the last put, whose entries then came with a heartbeat after its start. |
 
 Their assertions are the same. Each passed under six seeds, and failed under all six with its own fix taken back.
+
+## A timestamp that stood for a time
+
+`ContinuousBackupTest.itOutlastsItsNodeAndItsPlaceAndUndoesAMistake` read a point's time from its timestamp's bits. It failed when the node that it kills also led the oracle, since timestamps were then 600 ms ahead. It now takes the time from the catalog, and asserts the same of it.

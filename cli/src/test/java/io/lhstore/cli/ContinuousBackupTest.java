@@ -94,7 +94,7 @@ class ContinuousBackupTest {
                                     "--from-backup",
                                     "live",
                                     "--at",
-                                    timeOf(before),
+                                    timeOf(before, url),
                                     "--row-prefix",
                                     "row1/",
                                     "--part",
@@ -110,7 +110,7 @@ class ContinuousBackupTest {
                     .isEqualTo(Duration.ofHours(1).toMillis());
             assertThat(alone.run("backup", url, "--list").ok())
                     .containsOnlyOnce("full")
-                    .contains(timeOf(before));
+                    .contains(timeOf(before, url));
             PointArchive points = new PointArchive(Archive.at(url));
             await().atMost(PATIENCE).until(() -> points.read().links().stream().anyMatch(link -> link.level() > 0));
             awaitPoint(store);
@@ -134,7 +134,7 @@ class ContinuousBackupTest {
             assertThatThrownBy(() -> store.admin().backups().restore(url, 1))
                     .hasMessageContaining("no restore point that early");
             new Cli(folder, cluster.addresses())
-                    .run("restore", url, "--to", timeOf(before))
+                    .run("restore", url, "--to", timeOf(before, url))
                     .ok();
             assertThat(BackupTest.everything(store)).isEqualTo(saved);
             try (Snapshot now = store.snapshot()) {
@@ -167,7 +167,15 @@ class ContinuousBackupTest {
                 .newest();
     }
 
-    private static String timeOf(long timestamp) {
-        return Instant.ofEpochMilli(Timestamps.millis(timestamp)).toString();
+    /** Timestamps are ahead of the time of day for some seconds after the oracle's failover. */
+    private static String timeOf(long point, String url) throws IOException {
+        Instant time = new PointArchive(Archive.at(url))
+                .read().points().stream()
+                        .filter(link -> link.timestamp() == point)
+                        .findFirst()
+                        .orElseThrow()
+                        .time();
+        assertThat(time).isBefore(Instant.ofEpochMilli(Timestamps.millis(point) + 250));
+        return time.toString();
     }
 }
