@@ -125,7 +125,7 @@ Seven nodes and 100 clients with TLS, at 100 a second, on six cores of a busy ma
 | Before | 3,047, 3,080, 2,212 | 725, 720, 715 |
 | Now | 1,524, 1,434, 1,253 | 297, 293, 247 |
 
-That still misses a second. These 100 clients share two threads for handshakes, which separate workers would not. `AgentFaultsTest` has a machine that is quick enough, and as an expected failure one that is not. There the longest takes 5.8 s, probably since a forwarder is given up after 0.4 s, handshake or not.
+That still misses a second. These 100 clients share two threads for handshakes, which separate workers would not. `AgentFaultsTest` has a machine that is quick enough, and as an expected failure one that is not. There the longest takes [3.2 s](bugs/lingering-commits-cost-handshakes.md), probably since a forwarder is given up after 0.4 s, handshake or not.
 The first takes 1.7 s without the change. A cheaper form of it with five workers passed either way, so it has fifty.
 
 ## A flood

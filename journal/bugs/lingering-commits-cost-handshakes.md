@@ -9,4 +9,14 @@ Each went there directly when it had lingered for 0.9 s. They caused 149 of the 
 
 **Fix.** They are taken back when their node is rerouted, and go at once through the forwarder.
 
-**Test.** The same one, unchanged: 0.91 s, and 195 connections.
+Other seeds then showed two more leaks. Nodes whose routes had not opened yet were never deferred. And a forwarder that the worker still had a connection to stayed suspect until its own turn to be rerouted, so all calls before that went directly.
+
+**Test.** The same one, unchanged. Under ten seeds:
+
+| each with those above | longest, ms | connections |
+|---|---|---|
+| Lingering commits are forwarded | 786 to 1,011 | 144 to 231 |
+| Nodes without an open route are deferred | 752 to 964 | 125 to 207 |
+| Nodes with a connection are rerouted first | 638 to 682 | 78 to 121 |
+
+The expected failure with slow handshakes stays, at 3.2 s. Real processes were not timed again.

@@ -17,6 +17,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.io.IOException;
 import java.security.cert.X509Certificate;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -137,13 +138,14 @@ public final class Linked implements Transport {
     @Override
     public boolean defers(String address) {
         // Every call asks, so the usual answer reads no clock.
-        Way way = lastConnectAt == Long.MIN_VALUE ? null : byProcess.get(Loops.process(address));
-        if (way == null) {
+        if (lastConnectAt == Long.MIN_VALUE) {
             return false;
         }
         long now = around.millis();
         lastConnectAt = now < lastConnectAt ? lastConnectAt : Long.MIN_VALUE;
-        return now < way.connectAt;
+        Way way = byProcess.get(Loops.process(address));
+        // A node that has not been needed yet comes last.
+        return way == null ? doubted && now < lastConnectAt : now < way.connectAt;
     }
 
     private void sendDirectly(Way way, Frame frame) {
@@ -376,7 +378,8 @@ public final class Linked implements Transport {
 
         /** The node is not to blame. */
         private void goRound(Way way) {
-            if (way.open) {
+            if (way.open || around.millis() < way.connectAt) {
+                way.held.clear();
                 way.loops.forEach(address -> around.tell(engine -> engine.rerouted(address)));
             }
             end(way);
@@ -400,12 +403,16 @@ public final class Linked implements Transport {
             doubted = true;
             dialAt = Math.max(dialAt, around.millis() + RETRY_MILLIS);
             connectInTurn();
-            List.copyOf(routes.values()).forEach(this::goRound);
+            // Those that have a connection come first, so that the forwarder is no longer suspect when it is needed.
+            routes.values().stream()
+                    .sorted(Comparator.comparingLong(way -> way.connectAt))
+                    .toList()
+                    .forEach(this::goRound);
         }
 
         private void connectInTurn() {
             List<Way> unconnected = routes.values().stream()
-                    .filter(way -> way.open && way.closeDirectAt == Long.MAX_VALUE)
+                    .filter(way -> isGreeted() && way.closeDirectAt == Long.MAX_VALUE)
                     .toList();
             long turn = around.millis();
             for (Way way : unconnected) {
