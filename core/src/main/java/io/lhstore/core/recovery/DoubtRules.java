@@ -67,10 +67,18 @@ final class DoubtRules {
                 .max()
                 .orElseThrow();
         Doubt.Builder rule = Doubt.newBuilder().setUntil(until);
+        long since = firstLacked(job.getRestore(), table);
         Restorations.ranges(job.getRestore())
-                .forEach(range -> rule.addRanges(
-                        Doubts.over(range).setSince(job.getRestore().getBackupTimestamp())));
+                .forEach(range -> rule.addRanges(Doubts.over(range).setSince(since)));
         return until == 0 ? null : rule;
+    }
+
+    /** A restore of the same backup has undone the commits between the two in all buckets, so those are not torn. */
+    private static long firstLacked(RestorePlan refill, Layout table) {
+        RestorePlan origin = Restorations.origin(table.jobs());
+        return origin != null && origin.getBackup().equals(refill.getBackup())
+                ? origin.getTimestamp() + 1
+                : refill.getBackupTimestamp();
     }
 
     private static boolean isOpening(ClusterJob job) {
