@@ -37,3 +37,16 @@ Nothing is parked if the survivor provably has every commit, or if a refill is o
 - A notification is lost with the write that caused it. A trigger can be lost alone, and its transaction's other writes are then torn.
 - A change of a key before the parking merges with the old notification into one run. That run was due anyway.
 - A recovery below feature level 7 parks nothing, nor are the ledger's pages from before 0.4.0 parked in a survivor.
+
+## Checked by another model
+
+On real processes with TLS, a survivor came back with 21,260 notifications of 64 observers, one with the longest name. All were parked, and neither release's Java workers nor Python's `await_idle` minded them.
+A backup, its restore and a promoted standby kept those that were still parked. After `--run`, each ran once.
+
+Without TLS, `--run` was killed halfway, the cluster was recovered a second time from a node that had missed it, and `--run` was killed again. In the end each of 12,000 ran once.
+A combiner's 20 revived additions were refused, and after `doubts keep --all` were folded once.
+
+It fixed [a refusal that came too late](bugs/refused-client-unparks.md). Python's `definitions()` now leaves out `NAME (parked)`, which its other calls neither show nor take. That has no test, but was seen on those processes.
+Java's still shows it, as documented. The `observers` command of 0.6.0 shows it with a backlog of 0.
+
+Not tried: a second recovery in the middle of the parking, a backlog beyond 20,000, a rule that matches no key, and a refill's old table outside its own test.

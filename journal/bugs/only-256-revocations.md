@@ -14,3 +14,5 @@ Pages for the list were the first plan. They would have been a third kind of pag
 **Test.** `RevocationFaultsTest.anyNumberOfCertificatesCanBeRevoked` was expected to fail before. `aLongListTravelsOnlyWhenItChangesAndReachesEverybody` has 20,000, a node that was away, a restart of all, and a standby.
 
 **Cost.** Each revocation still sends the whole list once to every node and to each client that follows the table: 340 KB at 10,000.
+
+**Checked by another model** on real processes with TLS. With 30,002 revoked, a restarted node and a standby refused the first and the last, and let another in. The command of 0.6.0 still read a key and the status.

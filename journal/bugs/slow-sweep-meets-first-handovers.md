@@ -2,7 +2,7 @@
 
 **Found by** CI. It is open.
 
-**How it shows.** With syncs of 700 ms on all nodes, a deletion of ten keys ends about 85 s after its order was acknowledged.
+**How it shows.** With syncs of 700 ms on all nodes, a deletion of ten keys ends over a minute after its order was acknowledged: 84 s in one run.
 
 **Cause.** There, a change of the table takes 3 to 5 s. Since a sweep [waits for the nodes' disks](../orders-that-outlive-the-control-group.md), it begins two changes later, by 8 s.
 It then no longer ends before the new cluster hands all its buckets to the leaders that the table names. Each serves nothing for about 15 s, and the sweep loses more than that. With the waits switched off, it took 41 s.
