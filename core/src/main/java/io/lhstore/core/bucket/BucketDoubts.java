@@ -3,11 +3,15 @@ package io.lhstore.core.bucket;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtMark;
 import io.lhstore.protocol.wire.DoubtState;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -15,11 +19,24 @@ import java.util.stream.Stream;
 /** What a bucket's own log says of keys that are in doubt. The table has the other rules. */
 public final class BucketDoubts {
     private final NavigableMap<ByteString, DoubtMark> marks = new ConcurrentSkipListMap<>(Keys.ORDER);
+    private final Long2ObjectMap<HeldLock> locks;
     private List<Doubt> rules = List.of();
     private long tableVersion;
 
-    BucketDoubts(DoubtState image) {
+    /** @param locks the bucket's own, by number */
+    BucketDoubts(DoubtState image, Long2ObjectMap<HeldLock> locks) {
+        this.locks = locks;
         apply(image);
+    }
+
+    /** A lock's mark as it is logged and saved. Locks may take half the heap, so their keys and values must not be copied. */
+    public static DoubtMark referring(DoubtMark mark, Command lock) {
+        return mark.toBuilder().clearKey().clearWrite().setLock(lock.getLock()).build();
+    }
+
+    private static DoubtMark filled(DoubtMark reference, Command lock) {
+        DoubtMark.Builder mark = reference.toBuilder().clearLock().setKey(lock.getKey());
+        return (lock.hasValue() ? mark.setWrite(lock.getValue()) : mark).build();
     }
 
     /** Any thread may read them. */
@@ -52,10 +69,22 @@ public final class BucketDoubts {
                 .filter(rule -> rule.getId() > change.getSettled())
                 .distinct()
                 .toList();
-        change.getMarksList().forEach(mark -> marks.merge(mark.getKey(), mark, BucketDoubts::later));
+        change.getMarksList().forEach(this::add);
         change.getUnmarkedList().forEach(marks::remove);
         if (change.getSettled() != 0) {
             marks.values().removeIf(mark -> mark.getDoubt() <= change.getSettled());
+        }
+    }
+
+    /** A lock that has ended since its mark was proposed had a known outcome, and needs none. */
+    private void add(DoubtMark mark) {
+        if (mark.getLock() == 0) {
+            marks.merge(mark.getKey(), mark, BucketDoubts::later);
+            return;
+        }
+        HeldLock held = locks.get(mark.getLock());
+        if (held != null && held.command().getStart() == mark.getTransaction()) {
+            add(filled(mark, held.command()));
         }
     }
 
@@ -82,7 +111,22 @@ public final class BucketDoubts {
     }
 
     DoubtState save() {
-        return withoutMarks().addAllMarks(marks.values()).build();
+        Map<DoubtMark, DoubtMark> references = new IdentityHashMap<>();
+        if (!marks.isEmpty()) {
+            for (HeldLock held : locks.values()) {
+                Command lock = held.command();
+                DoubtMark mark = marks.get(lock.getKey());
+                if (mark != null && mark.getTransaction() == lock.getStart()) {
+                    DoubtMark reference = referring(mark, lock);
+                    if (filled(reference, lock).equals(mark)) {
+                        references.put(mark, reference);
+                    }
+                }
+            }
+        }
+        DoubtState.Builder saved = withoutMarks();
+        marks.values().forEach(mark -> saved.addMarks(references.getOrDefault(mark, mark)));
+        return saved.build();
     }
 
     DoubtState splitOff(Range kept) {

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.bucket.BucketDoubts;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.KeyKind;
@@ -111,8 +112,9 @@ final class OldLocks {
             if (KeyKind.of(lock.getKey()) == KeyKind.USER && bucket.doubts().lacks(mark)) {
                 areAll = false;
                 if (marking.computeIfAbsent(service, _ -> new LongOpenHashSet()).add(lock.getLock())) {
-                    service.propose(new BucketCommand.Doubts(
-                            DoubtState.newBuilder().addMarks(mark).build()));
+                    service.propose(new BucketCommand.Doubts(DoubtState.newBuilder()
+                            .addMarks(BucketDoubts.referring(mark, lock))
+                            .build()));
                 }
             }
         }

@@ -6,14 +6,16 @@ import io.lhstore.core.io.Encoding;
 import io.lhstore.core.runtime.Locks;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.DoubtMark;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** What a snapshot has yet to send of a machine's state. Locks are encoded only as they go, and follow the rest. */
+/** What a snapshot has yet to send of a machine's state. Locks and marks are encoded only as they go, and follow the rest. */
 final class UnsentState {
     private final Machine machine;
     private final long releasedAtStart;
     private final Queue<Command> locks = new ArrayDeque<>();
+    private final Queue<DoubtMark> marks = new ArrayDeque<>();
     private long lockBytes;
     private ByteString encoded;
 
@@ -24,13 +26,18 @@ final class UnsentState {
         MessageLite state = machine.save();
         if (state instanceof BucketState bucket) {
             locks.addAll(bucket.getLocksList());
-            state = bucket.toBuilder().clearLocks().build();
+            marks.addAll(bucket.getDoubts().getMarksList());
+            BucketState.Builder rest = bucket.toBuilder().clearLocks();
+            if (!marks.isEmpty()) {
+                rest.getDoubtsBuilder().clearMarks();
+            }
+            state = rest.build();
         }
         encoded = Encoding.of(state).toByteString();
     }
 
     boolean isEmpty() {
-        return encoded.isEmpty() && locks.isEmpty();
+        return encoded.isEmpty() && locks.isEmpty() && marks.isEmpty();
     }
 
     /** At most this much of the locks here is kept by nothing else. */
@@ -40,11 +47,17 @@ final class UnsentState {
 
     ByteString next(int most) {
         BucketState.Builder more = BucketState.newBuilder();
-        for (int bytes = encoded.size(); bytes < most && !locks.isEmpty(); ) {
+        int bytes = encoded.size();
+        while (bytes < most && !locks.isEmpty()) {
             Command lock = locks.remove();
             more.addLocks(lock);
             bytes += lock.getSerializedSize();
             lockBytes -= Locks.bytesOf(lock);
+        }
+        while (bytes < most && !marks.isEmpty()) {
+            DoubtMark mark = marks.remove();
+            more.getDoubtsBuilder().addMarks(mark);
+            bytes += mark.getSerializedSize();
         }
         encoded = encoded.concat(Encoding.of(more.build()).toByteString());
         ByteString piece = encoded.substring(0, Math.min(most, encoded.size()));

@@ -11,6 +11,7 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.BucketState;
 import io.lhstore.protocol.wire.Ceiling;
 import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.wire.DoubtState;
 import io.lhstore.protocol.wire.Table;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -18,7 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Decodes what {@link io.lhstore.core.replica.Machine#save} gave. A bucket's locks may take half the heap, so they are read one at a time. */
+/** Decodes what {@link io.lhstore.core.replica.Machine#save} gave. A bucket's locks or marks may take half the heap, so they are read one at a time. */
 public final class States {
     private States() {}
 
@@ -34,6 +35,7 @@ public final class States {
     private static BucketState bucket(CodedInputStream in) throws IOException {
         List<Command> locks = new ArrayList<>();
         Map<ByteString, ByteString> primaries = new HashMap<>();
+        BucketState.Builder state = BucketState.newBuilder();
         ByteString.Output rest = ByteString.newOutput();
         CodedOutputStream out = CodedOutputStream.newInstance(rest);
         for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
@@ -42,14 +44,14 @@ public final class States {
                 in.readMessage(lock, ExtensionRegistryLite.getEmptyRegistry());
                 locks.add(lock.setPrimary(primaries.computeIfAbsent(lock.getPrimary(), first -> first))
                         .build());
+            } else if (WireFormat.getTagFieldNumber(tag) == BucketState.DOUBTS_FIELD_NUMBER) {
+                DoubtState.Builder doubts = state.getDoubtsBuilder();
+                in.readMessage(doubts, ExtensionRegistryLite.getEmptyRegistry());
             } else {
                 in.skipField(tag, out);
             }
         }
         out.flush();
-        return BucketState.newBuilder()
-                .mergeFrom(rest.toByteString())
-                .addAllLocks(locks)
-                .build();
+        return state.mergeFrom(rest.toByteString()).addAllLocks(locks).build();
     }
 }

@@ -1,0 +1,15 @@
+# A recovery's marks copied the locks, and ended a small node
+
+**Found by** `FullHeapTest.aBucketIsRebuiltWithTheLargestTransactionsLocks`, before any release.
+
+**How it showed.** A node of 512 MiB ran out of heap seconds after it had rebuilt a bucket with 100,000 undecided locks.
+
+**Cause.** Each such lock gets a mark that keeps its write. The leader proposed all marks at once, each with its key and value. A heap dump had the locks' 64 MB of values, and 67 log entries of 1 MB beside them.
+Applying those would have made another copy, and so would loading an image with both. Footprints, links and the take-over in slices were suspected, but took no notable room in the dump.
+
+**Fix.** While its lock is held, a mark is logged and saved as the lock's number, and shares the lock's key and value in memory. Marks are also read from an image and sent in a snapshot one at a time, as locks are.
+Pacing the proposals would not have done: all marks must be there before the first rollback, so the copies would still have met.
+
+**Test.** That one, unchanged, and `MarksOfLocksTest`.
+
+**Left.** After the rollback, the marks keep the writes, and no limit counts them. A second recovery that marks locks which the first had rolled back saves those values twice.
