@@ -9,4 +9,6 @@ It then no longer ends before the new cluster hands all its buckets to the leade
 
 **Tried.** The sweep now gets its timestamp during the wait. That saved 2 s, and stays. Nodes could begin by a word in the leader's answers to their reports, which would save a change of the table. That was not built.
 
+**Where the time goes.** In one trace, a step's primary commit was proposed at 74.8 s, and the hand-over began at 77.3. The old leader committed it by 80, but its paused service gave no answer. The step ended at 99, once the successor served, which then went over the bucket again. Answering what is in flight before a hand-over was not tried.
+
 **Test.** `SlowClusterFaultsTest.aNewClustersSweepEndsWithinAMinuteThoughItsLeadersChange` is expected to fail.
