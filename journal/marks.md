@@ -60,11 +60,12 @@ The price is 0.6.0's promise that a benched pair serves with an old copy and no 
 |---|---|
 | Four real nodes, upgraded from 0.6.0 with two restarts at once, a bench and four power losses on the way | Each time they served by themselves with all 200 keys, and no disk was accused. |
 | Three real nodes with TLS and two loops: an old copy beside a bench, and an empty disk beside a paused node | `status` asked for `node trust`, which ended the wait with all keys. |
+| Six real nodes lost power, and two of the control group stayed dead | `status` named the wait, and `recover` ended it with all keys, rebuilding no bucket. |
 | Simulated: two copies, and a lost control group whose survivor restarts before or after them | Both were caught. |
 | Simulated: two or three restarts, with one node cut from the control group's leader | It is vetted through another node. |
 | The same, cut from all of that group | The bucket waits, which is new. `status` names the network and `node trust`. |
 
-Shared votes and clocks that are set back were only read. A lost control group was not tried on real processes.
+Shared votes and clocks that are set back were only read.
 
 ## What is left
 

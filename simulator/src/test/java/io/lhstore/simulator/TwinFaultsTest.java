@@ -101,9 +101,11 @@ class TwinFaultsTest extends Script {
         partner.start();
         seconds(2);
         link(partner, older, newer);
-        cluster.admin(older, AdminRequest.newBuilder().setTrust(true));
 
         for (int i = 0; i < 30; i++) {
+            if (i == 10) {
+                cluster.admin(older, AdminRequest.newBuilder().setTrust(true));
+            }
             world.run(SECOND / 10);
             assertThat(partner.inspect().getLeadsList()).isEmpty();
             assertThat(older.inspect().getLeadsList()).isEmpty();
