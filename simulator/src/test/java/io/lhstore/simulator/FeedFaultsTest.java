@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.FeedLease.Standing;
@@ -101,6 +103,24 @@ class FeedFaultsTest extends Script {
         assertThat(warning()).contains("ends in", "nearly full");
         pass(HOUR / 6);
         assertThat(read().getDetail()).contains("too old", "nearly full");
+    }
+
+    @Test
+    @KnownIssue("the lag of a reader that is 20 s behind")
+    void theLagIsRightWhileTimestampsAreAhead() {
+        start(3, 1);
+        long ahead = timestamp() + Timestamps.ofMillis(HOUR);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(ahead)));
+        long since = timestamp();
+        create(since, HOUR, false);
+        long later = timestamp();
+        seconds(20);
+        assertThat(acknowledge(Range.ALL, since, later).getCode()).isEqualTo(Code.OK);
+        seconds(2);
+
+        assertThat(leader(Groups.CONTROL).inspect().getCondition().getFeeds(0).getLagMillis())
+                .as("the lag of a reader that is 20 s behind")
+                .isGreaterThan(15_000);
     }
 
     @Test
