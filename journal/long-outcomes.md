@@ -43,3 +43,9 @@ On the disk, 1,000 commits a second keep about 16 MB on each replica, by arithme
 
 A restore, a refill and a promotion raise the bucket's horizon, and below that a primary used to give no verdict. But only an *undone* restore takes records.
 So the bucket keeps a bound on the starts of its own commits, and when its rows are cleared, its outcomes are whole from that bound on. Between it and the horizon, no trace means no commit.
+
+## Checked by another model
+
+It read the paths through splits, the upgrade, recovery and a promotion, and found no wrong verdict. It found that [the open page outlived erasure](bugs/open-page-outlives-erasure.md).
+The older tests that were changed are as strict as before. It did not measure the pages under sustained load, or damage one.
+A search that finds nothing also passes the bucket's later pages, since an export goes on to the end of its position. That is done in slices, and was not timed.

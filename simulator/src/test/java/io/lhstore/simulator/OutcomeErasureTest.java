@@ -35,10 +35,10 @@ class OutcomeErasureTest extends Script {
 
         pass(Limits.OUTCOME_MILLIS - 120_000);
         assertThat(send(outcome).getTimestamp()).isEqualTo(commit);
-        assertThat(cluster.hosts()).allMatch(host -> logHas(host, name));
+        assertThat(cluster.hosts()).allMatch(host -> checkpointHas(host, name));
 
         pass(120_000);
-        assertThat(cluster.hosts()).noneMatch(host -> logHas(host, name));
+        assertThat(cluster.hosts()).noneMatch(host -> checkpointHas(host, name));
         assertThat(cluster.hosts())
                 .allMatch(host -> host.disk().rows().everything(Range.ALL).isEmpty());
         assertThat(send(outcome).getCode()).isEqualTo(Code.TOO_OLD);
@@ -51,8 +51,8 @@ class OutcomeErasureTest extends Script {
         seconds(ERASE_SECONDS);
     }
 
-    private static boolean logHas(Host host, long name) {
+    private static boolean checkpointHas(Host host, long name) {
         ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        return host.disk().log().holds(new String(bytes.putLong(name).array(), ISO_8859_1));
+        return host.disk().rows().checkpoint().toString(ISO_8859_1).contains(new String(bytes.putLong(name).array(), ISO_8859_1));
     }
 }

@@ -97,6 +97,14 @@ public final class KeptOutcomes {
         }
     }
 
+    /** Clean-up never sees the open page, which would keep the hashes of deleted keys until the next commit. */
+    void fenced(long fence) {
+        if (!open.isEmpty() && open.highest() + OutcomePage.KEPT < fence) {
+            listedFrom = Math.max(listedFrom, open.highest() + 1);
+            open = new OutcomePage();
+        }
+    }
+
     /** The rows go. */
     void clear() {
         wholeFrom = Math.max(wholeFrom, Plants.isOn("outcome-outlives-clearing") ? 0 : committedBelow);

@@ -93,6 +93,10 @@ public final class OutcomePage {
         return new CommitMarker(Notices.outcomes(position, highest).concat(encode()), highest + KEPT, highest);
     }
 
+    long highest() {
+        return highest;
+    }
+
     boolean isEmpty() {
         return entries.isEmpty();
     }

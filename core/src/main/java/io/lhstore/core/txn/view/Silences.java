@@ -12,6 +12,9 @@ public final class Silences {
     /** After this many expiries of leading, all that it has waited for has been ended or heard. */
     private static final int EXPIRIES_REMEMBERED = 4;
 
+    /** A leader that was cut off from its start has heard nobody either, so it takes this many past tenures to fill an expiry. */
+    private static final int LEAST_TENURES = 3;
+
     /** On the clock that runs only while this replica leads. */
     private final Object2LongOpenHashMap<Owner> awaitedFrom = new Object2LongOpenHashMap<>();
 
@@ -19,10 +22,13 @@ public final class Silences {
     private long ledBeforeTenure;
     private long tenureBegan;
     private long forgottenAt;
+    private long mostCarriedOver;
 
     void beginTenure(long now) {
         tenureBegan = now;
+        led = Math.min(led, ledBeforeTenure + mostCarriedOver);
         ledBeforeTenure = led;
+        forgottenAt = Math.min(forgottenAt, led);
         if (Plants.isOn("tenure-renews-locks")) {
             awaitedFrom.clear();
         }
@@ -44,6 +50,7 @@ public final class Silences {
 
     public void tick(long now, long expiryMillis) {
         led = ledBeforeTenure + now - tenureBegan;
+        mostCarriedOver = expiryMillis / LEAST_TENURES;
         if (!awaitedFrom.isEmpty() && led - forgottenAt > EXPIRIES_REMEMBERED * expiryMillis) {
             awaitedFrom.clear();
             awaitedFrom.trim();
