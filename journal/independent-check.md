@@ -24,6 +24,18 @@ Four or five runs shared a machine with a load average of up to 85, so they say 
 Clean-up did go on in `outage`, and the same check gave 25 s on 4097cbb. The fifth check missed it too, with 18 s. Some reads waited for the lost buckets for up to a minute, and their
 snapshots probably held the safe point. That is still not proven. Each of the other tools had also passed on an earlier commit, `misuse.py` but for the first finding below.
 
+### During the work on 0.7.0
+
+A model that had written none of it ran these once each, on four crowded cores, after the changes to take-overs and outcomes. All passed.
+
+| run | faults | commits | checked |
+|---|--:|--:|---|
+| `lhstore chaos --loops 2`, 75 s | 12 | 1,844 | 14,854 reads |
+| `lhstore chaos`, 75 s | 10 | 5,676 | 39,110 reads |
+| `faults.py faults 100`, unchanged | 2 | 2,299 | 84,162 values and absences, and a restored backup |
+
+The last is weak evidence: a drain took most of its time. No other scenario was run.
+
 ## Method
 
 Five node processes of 512 MiB have buckets of 4 MiB, which split and move all the time, and 10 s of retention. Clients write down what they send and get. Meanwhile nodes are

@@ -48,9 +48,14 @@ It costs the oracle's log up to 1.5 KB in each entry, about one a second, and ea
 
 I first tested the rule about another machine in a cluster with one replica, and its plant survived: the oracle has three members even there. `AgesTest` has it now.
 
+### Checked by another model
+
+Three real nodes had a rule of 25 s, through a rolling upgrade from 0.6.0, a kill of all, and a pause of each. The 22 keys that expired were first missed after 30 to 43 s.
+Their clocks were right: fast ones were only read for, beside the simulator's tests. A rule whose age is changed is a new job, and keeps no count of the old one.
+
 ## What is left
 
-- While the oracle hears only one other clock, a fast one still moves the timestamps, and a feed that is being read then shows too small a lag.
+- While the oracle hears only one other clock, a fast one still moves the timestamps, and a feed that is being read then shows too small a lag: 2 s for 20 in `FeedFaultsTest`, which expects that failure.
 - Time that no oracle has counted is lost to a key whose timestamp is ahead: while the cluster is down, before feature level 7, before a promotion, and since the last entry that a rebuilt oracle has.
   Such a key is late by that time, or by its timestamp's lead if that is less. Only a time of day could fill the gap, and it is the thing in doubt.
 - If two nodes start at once with different clocks and hear no third, each believes its own. Snapshots by the times of that period are refused, and [so are leases](bugs/leases-go-by-one-clock.md), but lags go by the leader's clock.

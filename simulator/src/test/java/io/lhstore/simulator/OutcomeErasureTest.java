@@ -29,8 +29,8 @@ class OutcomeErasureTest extends Script {
         send(prewrite("secret/", start, "secret/", "v"));
         long commit = send(commit("secret/", start, timestamp())).getTimestamp();
         await(write(someone, null, "secret/"));
-        Request.Builder outcome = request("secret/", start)
-                .setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
+        Request.Builder outcome =
+                request("secret/", start).setCheck(Request.Check.newBuilder().setAbort(Request.Check.Abort.ALWAYS));
         long name = OutcomePage.nameOf(outcome.getKey());
 
         pass(Limits.OUTCOME_MILLIS - 120_000);
@@ -53,6 +53,10 @@ class OutcomeErasureTest extends Script {
 
     private static boolean checkpointHas(Host host, long name) {
         ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-        return host.disk().rows().checkpoint().toString(ISO_8859_1).contains(new String(bytes.putLong(name).array(), ISO_8859_1));
+        return host.disk()
+                .rows()
+                .checkpoint()
+                .toString(ISO_8859_1)
+                .contains(new String(bytes.putLong(name).array(), ISO_8859_1));
     }
 }
