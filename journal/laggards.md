@@ -52,7 +52,7 @@ The first form passed the tester's script (7 s) and 21 scripted cases. Then rand
 
 An older test found one more: a disk whose batches take 8 s owed a few bytes and had taken none, was benched, and then one of the pair died. Hence the one append and the allowance.
 
-With these changes 399 of 400 runs pass, with values of which the link carries four a second. The other stalled for 17 s, where 15 are allowed, and was not traced.
+With these changes 399 of 400 runs pass, with values of which the link carries four a second. The other stalled for 17 s, where 15 are allowed, since [the oracle went back to the laggard](bugs/oracle-returns-to-a-clogged-node.md).
 The first runs had values that took 2 s each, and 3 of 200 of those [still fail](bugs/leader-behind-very-slow-link.md).
 We tried making a control leader that hears most nodes late step down. It changed nothing (20 failures in 139 runs against 21 in 136), and was deleted.
 
