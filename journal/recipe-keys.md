@@ -27,7 +27,7 @@ A node's sweeps spare the keys as soon as it runs this code, for stored rules to
 So at feature level 7 the control group sets `spares_recipes` in a new version of the observers, which each bucket logs. The definitions stay equal, so an old worker's `define` still repeats them.
 On three real nodes, with 0.6.0's client writing throughout, a term notified an observer until the last node was upgraded, and not afterwards. A rule of 0.6.0 then kept all terms.
 
-A deletion that 0.6.0 finished is repeated after a recovery under the new rule. Recipes' keys that it took without naming them can then come back with a survivor.
+A deletion that 0.6.0 finished is repeated after a recovery under the new rule. Recipes' keys that it may have taken without naming them are [in doubt](bugs/refill-revives-terms-of-older-sweeps.md).
 
 Tables will put a prefix before the row. `#index` and `#queue` are found anywhere in a row, but `combiner:` only at its start, which must then mean the start of the user's part.
 
@@ -55,4 +55,4 @@ On real nodes, both new clients opened an index of 0.6.0 at a standby, where the
 
 `rewind --row-prefix t7:` left `t7:words#index` with a term for a page that it had removed, and said so. A second run with `--with-recipes` mended that. The command of 0.6.0 says nothing, so the upgrade step now names this case.
 
-[One bug stays open](bugs/refill-revives-terms-of-older-sweeps.md). The changed older tests are as strict as before. Not tried: a backup during a backfill, and stores too large to scan.
+The changed older tests are as strict as before. Not tried: a backup during a backfill, and stores too large to scan.

@@ -3,6 +3,7 @@ package io.lhstore.backup;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.OlderSweeps;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Response;
@@ -10,13 +11,15 @@ import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepPlan.Stage;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.NullMarked;
 
 /**
  * The keys of a backup of which nothing says whether a sweep has deleted them since. To guess would lose keys, or bring
  * deleted ones back. A sweep that was stopped has taken an unknown part of its keys. And only their commits tell which
  * keys a deletion that ran during the backup spares, but early releases saved none. Nor does anything say which keys a
- * rewind has brought back, or what it has put in place of a value that it undid.
+ * rewind has brought back, or what it has put in place of a value that it undid. See also {@link OlderSweeps}.
  */
 @NullMarked
 final class KeysInDoubt {
@@ -25,6 +28,9 @@ final class KeysInDoubt {
     private final List<SweepPlan> suspects;
     private final List<SweepPlan> rewound;
     private final List<ClusterJob> rewinds;
+
+    /** The reaches of {@link OlderSweeps}, by their ids. */
+    private final Map<Long, SweepPlan> older = new TreeMap<>();
 
     /** These take their keys once more after the refill. */
     private final List<SweepPlan> running;
@@ -41,6 +47,9 @@ final class KeysInDoubt {
         long backup = plan.getBackupTimestamp();
         List<SweepPlan> all = deletions.begunSince(plan);
         rewinds = deletions.rewindsSince(plan);
+        jobs.stream()
+                .filter(job -> backup < OlderSweeps.end(job.getSweep()) && deletions.outlasts(job.getSweep()))
+                .forEach(job -> older.put(job.getId(), OlderSweeps.reach(job.getSweep())));
         rewound = all.stream()
                 .filter(sweep -> !sweep.getTask().getAgain()
                         && !deletions.rewindsOf(sweep, backup).isEmpty())
@@ -73,6 +82,7 @@ final class KeysInDoubt {
     boolean mayHaveAny() {
         return !suspects.isEmpty()
                 || !rewound.isEmpty()
+                || !older.isEmpty()
                 || rewinds.stream().anyMatch(job -> job.getSweep().getTask().getTo() < refill.getBackupTimestamp());
     }
 
@@ -89,6 +99,13 @@ final class KeysInDoubt {
             }
         }
         refuseRewound(entry, latest);
+        older.forEach((id, reach) -> {
+            if (reach.getTask().getTo() < latest && Deletions.took(reach, entry.getKey(), entry.getCommit())) {
+                throw refusal("the backup has keys of an index or a queue that sweep " + id
+                        + " may have changed, as 0.6.0 did not spare those. Name a backup from after the upgrade,"
+                        + " or add --allow-deleted-keys and then run that sweep again with --with-recipes");
+            }
+        });
     }
 
     private void refuseRewound(Response.Entry entry, long latest) {

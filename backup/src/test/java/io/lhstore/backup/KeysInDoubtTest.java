@@ -86,6 +86,31 @@ class KeysInDoubtTest {
         assertThat(refusal(earlier.build(), rule.build())).isNull();
     }
 
+    @Test
+    void theTermsThatASweepOfTheLastReleaseMayHaveChangedAreNotLoaded() {
+        String term = "site:words#index//0";
+        ClusterJob old = deletion("site", 200, State.DONE);
+        assertThat(refusalOf(term, old)).hasMessageContaining("sweep 200").hasMessageContaining("0.6.0");
+        assertThat(refusalOf(term, rewind(5, 300, State.DONE))).hasMessageContaining("0.6.0");
+        assertThat(refusalOf(term, rewind(50, 300, State.DONE))).isNull();
+        assertThat(refusalOf(term, deletion("site", 50, State.DONE))).isNull();
+        assertThat(refusalOf(term, deletion("other", 200, State.DONE))).isNull();
+        assertThat(refusalOf(term, old, deletion("site:words#", 300, State.DONE)))
+                .isNull();
+        assertThat(refusalOf("site:words#index", old)).isNull();
+
+        ClusterJob.Builder rule = old.toBuilder();
+        rule.getSweepBuilder().setExpiredBefore(150).getTaskBuilder().setAction(Action.EXPIRE);
+        rule.getSweepBuilder().setSparesRecipesFrom(BACKUP + 1);
+        assertThat(refusalOf(term, rule.build())).hasMessageContaining("0.6.0");
+        rule.getSweepBuilder().setSparesRecipesFrom(BACKUP - 1);
+        assertThat(refusalOf(term, rule.build())).isNull();
+
+        ClusterJob.Builder recent = old.toBuilder();
+        recent.getSweepBuilder().setSparesRecipesFrom(1);
+        assertThat(refusalOf(term, recent.build())).isNull();
+    }
+
     private static ClusterJob rewind(long to, long timestamp, State state) {
         ClusterJob.Builder job = deletion("site", timestamp, state).toBuilder();
         job.getSweepBuilder().getTaskBuilder().setAction(Action.REWIND).setTo(to);
@@ -99,9 +124,13 @@ class KeysInDoubtTest {
     }
 
     private @Nullable Throwable refusal(ClusterJob... jobs) {
+        return refusalOf("site1", jobs);
+    }
+
+    private @Nullable Throwable refusalOf(String row, ClusterJob... jobs) {
         RestorePlan refill = RestorePlan.newBuilder().setBackupTimestamp(BACKUP).build();
         Response.Entry entry = Response.Entry.newBuilder()
-                .setKey(Keys.encode(Keys.utf8("site1"), new byte[0]))
+                .setKey(Keys.encode(Keys.utf8(row), new byte[0]))
                 .setCommit(10)
                 .build();
         return catchThrowable(() -> new KeysInDoubt(refill, List.of(jobs)).refuse(entry));

@@ -7,6 +7,7 @@ import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.OlderSweeps;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.RefillCommits;
 import io.lhstore.protocol.table.Restorations;
@@ -56,6 +57,7 @@ final class RevivedKeys {
         for (ClusterJob job : jobs) {
             if (job.hasSweep() && !job.getSweep().getTask().getDryRun()) {
                 ofSweep(job, asFarAsItMayHaveGone(job, plan), plan).forEach(doubts::add);
+                ofOlderNodes(job, plan).forEach(doubts::add);
             }
         }
         List<DoubtRange> beyondMemory = plan.getGroupsList().stream()
@@ -100,6 +102,17 @@ final class RevivedKeys {
         return isUnknown
                 ? Stream.of(doubt(Deletions.reach(task, bound, refills), lacking(plan, end, 0), mayHaveTaken(job)))
                 : Stream.of();
+    }
+
+    private Stream<Doubt> ofOlderNodes(ClusterJob job, RecoveryPlan plan) {
+        SweepPlan sweep = job.getSweep();
+        long end = OlderSweeps.end(sweep);
+        return end == 0 || !deletions.outlasts(sweep)
+                ? Stream.of()
+                : Stream.of(doubt(
+                        OlderSweeps.reach(sweep),
+                        lacking(plan, end, sweep.getTask().getTo()),
+                        "sweep " + job.getId() + " may have changed it, as 0.6.0 spared no index or queue"));
     }
 
     /** Unless one whole rewind led back to before it. Then that rewind's own doubt has all the keys that stayed deleted. */

@@ -4,6 +4,7 @@ import io.lhstore.core.control.retention.Horizons;
 import io.lhstore.core.oracle.Ages;
 import io.lhstore.core.runtime.PeerContext.Question;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.Layout;
@@ -145,6 +146,7 @@ public final class SweepPasses implements JobKind {
                                 .clearBelow()
                                 .clearWithin())
                         .setRecovery(recovery()));
+        noteSparing(job.getSweepBuilder(), 1);
         boolean rule = SweepPlans.isRule(task);
         long alike = running.stream()
                 .filter(other -> SweepPlans.isRule(other.getSweep().getTask()) == rule)
@@ -167,6 +169,12 @@ public final class SweepPasses implements JobKind {
         }
         String lack = missingHistory(task);
         return lack != null ? "nothing was rewound, since " + lack : missingObserver(task);
+    }
+
+    private void noteSparing(SweepPlan.Builder plan, long from) {
+        if (plan.getSparesRecipesFrom() == 0 && layout.featureLevel() >= RecipeKeys.LEVEL) {
+            plan.setSparesRecipesFrom(from);
+        }
     }
 
     private @Nullable String missingHistory(SweepTask task) {
@@ -222,6 +230,9 @@ public final class SweepPasses implements JobKind {
             return null;
         }
         watch.timestamp = 0;
+        if (fresh != 0) {
+            noteSparing(job.getSweepBuilder(), plan.getTimestamp() == 0 ? 1 : Math.max(fresh, plan.getLease()));
+        }
         switch (plan.getStage()) {
             case STARTING, RESTING -> {
                 if (fresh != 0 && (plan.getStage() == Stage.STARTING || fresh >= plan.getTimestamp() + period(plan))) {

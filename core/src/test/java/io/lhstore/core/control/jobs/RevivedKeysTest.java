@@ -66,13 +66,32 @@ class RevivedKeysTest {
                 .isFalse();
     }
 
+    @Test
+    void aSweepOfTheLastReleaseLeavesDoubtOnTheTermsThatItMayHaveTaken() {
+        ByteString term = Keys.encode(Keys.utf8("s:words#index//0"), Keys.utf8("contents"));
+        ClusterJob.Builder deletion = sweep(Action.DELETE, 100, 0, State.DONE).toBuilder();
+        List<ClusterJob> old = List.of(deletion.build());
+        deletion.getSweepBuilder().setSparesRecipesFrom(1);
+
+        assertThat(isInDoubt(old, survivor(105), term, 99)).isTrue();
+        assertThat(isInDoubt(old, survivor(105), term, 100)).isFalse();
+        assertThat(isInDoubt(old, survivor(106), term, 99)).isFalse();
+        assertThat(isInDoubt(old, survivor(105), KEY, 99)).isFalse();
+        assertThat(isInDoubt(List.of(deletion.build()), survivor(105), term, 99))
+                .isFalse();
+    }
+
     private static boolean isInDoubt(List<ClusterJob> retired, LostGroup.Builder lost, long commit) {
+        return isInDoubt(retired, lost, KEY, commit);
+    }
+
+    private static boolean isInDoubt(List<ClusterJob> retired, LostGroup.Builder lost, ByteString key, long commit) {
         RecoveryPlan plan =
                 RecoveryPlan.newBuilder().setTimestamp(RECOVERY).addGroups(lost).build();
         List<Doubt> doubts = new RevivedKeys(retired, ObserverSet.getDefaultInstance()).ofSurvivors(plan, retired);
         return doubts.stream()
                 .anyMatch(doubt ->
-                        doubt.getRanges(0).getSince() <= commit && Deletions.took(doubt.getSweep(), KEY, commit));
+                        doubt.getRanges(0).getSince() <= commit && Deletions.took(doubt.getSweep(), key, commit));
     }
 
     private static LostGroup.Builder survivor(long since) {
