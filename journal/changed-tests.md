@@ -589,3 +589,7 @@ Their assertions are the same. Each passed under six seeds, and failed under all
 ## A timestamp that stood for a time
 
 `ContinuousBackupTest.itOutlastsItsNodeAndItsPlaceAndUndoesAMistake` read a point's time from its timestamp's bits. It failed when the node that it kills also led the oracle, since timestamps were then 600 ms ahead. It now takes the time from the catalog, and asserts the same of it.
+
+## A lock that no survivor can decide
+
+`FullHeapTest.aBucketIsRebuiltWithTheLargestTransactionsLocks` expected a key of an undecided transaction to read as absent. It now demands the refusal, keeps all keys, and then makes its old assertion. No line was removed. A second model read the change.

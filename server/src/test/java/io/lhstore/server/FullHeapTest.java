@@ -10,7 +10,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.DoubtfulKeys;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Limits;
@@ -184,6 +186,12 @@ class FullHeapTest {
         try (Store store = cluster.builder().timeout(Duration.ofMinutes(2)).connect()) {
             // A recovery's only voter waits for this after a restart.
             store.admin().trust(1);
+            // The lost nodes may have committed it.
+            assertThatThrownBy(() -> store.transact(tx -> tx.get(Key.of("row", "%020d".formatted(7)))))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("in doubt");
+            DoubtfulKeys doubts = store.admin().recovery().doubts();
+            doubts.keepAll(doubts.newest());
             assertThat(store.<Boolean>transact(
                             tx -> tx.get(Key.of("row", "%020d".formatted(7))).isPresent()))
                     .isFalse();

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
@@ -111,7 +110,7 @@ public final class BucketDoubts {
     }
 
     DoubtState save() {
-        Map<DoubtMark, DoubtMark> references = new IdentityHashMap<>();
+        IdentityHashMap<DoubtMark, DoubtMark> references = new IdentityHashMap<>();
         if (!marks.isEmpty()) {
             for (HeldLock held : locks.values()) {
                 Command lock = held.command();
