@@ -7,7 +7,8 @@
 **Cause.** `SizeSample` keeps 2,048 entries for each bucket, up to two million, whatever the memory. They take 48 MiB of a heap of 208, and as much again while they are saved.
 
 **Fix.** It has at most one entry for each 512 bytes of the rows' memory, and at least 131,072 as before. From about 2.5 GiB for a loop, nothing changes. A saved sample that is larger is thinned by the first writes.
-The same import now spent 16 of 115 s collecting, in one run on a crowded machine.
+The first form lowered the sample's capacity, which counts units of bytes and not entries. That made sizes coarse where large values left plenty of room, and `RocksRowsTest` failed. The limit is now on the entries themselves.
+With the first form, the same import spent 16 of 115 s collecting, in one run on a crowded machine.
 
 **Test.** `SizeSampleTest`.
 

@@ -72,7 +72,7 @@ public final class SizeSample {
         mostEntries = Math.clamp(memoryBytes / MEMORY_PER_ENTRY, MIN_ENTRIES, MAX_ENTRIES);
         deletedTable = savedDeleted.hasRemaining() ? savedDeleted.getLong() : 0;
         if (saved.hasRemaining()) {
-            capacity = Math.min(saved.getInt(), mostEntries);
+            capacity = saved.getInt();
             logUnit = saved.getInt();
             removedLarge = saved.getLong();
             entries.ensureCapacity(saved.remaining() / (Long.BYTES + Integer.BYTES));
@@ -89,10 +89,10 @@ public final class SizeSample {
         int old = set(id, entry(id, bytes));
         countRemoved(bytes < Stored.LARGE_BYTES ? largeWeight(old) : 0);
         deletedTable += bytes == 0 ? tableBytes(weight(old), largeWeight(old)) : 0;
-        if (total >> logUnit > capacity) {
+        if (total >> logUnit > capacity || entries.size() > mostEntries) {
             logUnit++;
             thin();
-        } else if (logUnit > 0 && total >> logUnit < capacity / 4) {
+        } else if (logUnit > 0 && total >> logUnit < capacity / 4 && entries.size() < mostEntries / 4) {
             logUnit--;
         }
     }
@@ -257,7 +257,7 @@ public final class SizeSample {
 
     private void cutAt(List<Range> ranges) {
         asked = List.copyOf(ranges);
-        capacity = Math.clamp((long) ranges.size() * ENTRIES_PER_RANGE, MIN_ENTRIES, mostEntries);
+        capacity = Math.clamp((long) ranges.size() * ENTRIES_PER_RANGE, MIN_ENTRIES, MAX_ENTRIES);
         pieceStarts = LongStream.concat(
                         LongStream.of(0),
                         ranges.stream().flatMapToLong(range -> LongStream.of(range.first(), range.last() + 1)))
