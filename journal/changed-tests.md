@@ -593,3 +593,7 @@ Their assertions are the same. Each passed under six seeds, and failed under all
 ## A lock that no survivor can decide
 
 `FullHeapTest.aBucketIsRebuiltWithTheLargestTransactionsLocks` expected a key of an undecided transaction to read as absent. It now demands the refusal, keeps all keys, and then makes its old assertion. No line was removed. A second model read the change.
+
+## Terms that a sweep of 0.6.0 took
+
+`OlderDeletionsTest` was expected to fail, and demanded that a refill leave those terms out. Nothing tells which of them that sweep took, so `KeysInDoubtTest` and `RevivedKeysTest` now demand a refusal and a doubt. A second model read them. Nobody saw them fail without the fix, and no plant covers it.
