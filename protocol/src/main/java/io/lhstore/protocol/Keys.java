@@ -21,6 +21,9 @@ public final class Keys {
     /** Keys of different rows differ by then, and so do most short ones of one row. */
     private static final int COMPARED_SINGLY = 16;
 
+    /** The buffers for a faster comparison are 250 bytes of garbage, which short keys don't earn back. */
+    private static final int SHORT_BYTES = 128;
+
     private static final Hasher64 XXH3 = Hashing.xxh3_64();
 
     private Keys() {}
@@ -29,10 +32,11 @@ public final class Keys {
     private static int compare(ByteString one, ByteString other) {
         int shared = Math.min(one.size(), other.size());
         int at = 0;
-        while (at < shared && at < COMPARED_SINGLY && one.byteAt(at) == other.byteAt(at)) {
+        int singly = shared <= SHORT_BYTES ? shared : COMPARED_SINGLY;
+        while (at < singly && one.byteAt(at) == other.byteAt(at)) {
             at++;
         }
-        if (at == COMPARED_SINGLY) {
+        if (at == singly && singly < shared) {
             at = one.asReadOnlyByteBuffer().mismatch(other.asReadOnlyByteBuffer());
         }
         return at < 0 || at == shared

@@ -24,6 +24,9 @@ public final class Encoding {
      */
     private static final int BUFFER_BYTES = 16 << 10;
 
+    /** A lock without its value fits. */
+    private static final int SHARING_BUFFER_BYTES = 160;
+
     private final int size;
     private final Writer writer;
 
@@ -63,6 +66,15 @@ public final class Encoding {
 
     /** The result shares its large byte strings with the message. */
     public ByteString toByteString() {
+        return toByteString(BUFFER_BYTES);
+    }
+
+    /** It shares those of a few hundred bytes too, at the price of more pieces. */
+    public ByteString toSharingByteString() {
+        return toByteString(SHARING_BUFFER_BYTES);
+    }
+
+    private ByteString toByteString(int bufferBytes) {
         List<ByteString> pieces = new ArrayList<>();
         OutputStream collector = new OutputStream() {
             @Override
@@ -73,13 +85,13 @@ public final class Encoding {
             @Override
             public void write(byte[] bytes, int offset, int length) {
                 pieces.add(
-                        length > BUFFER_BYTES
+                        length > bufferBytes
                                 ? UnsafeByteOperations.unsafeWrap(bytes, offset, length)
                                 : ByteString.copyFrom(bytes, offset, length));
             }
         };
         try {
-            writeTo(collector);
+            writeTo(collector, bufferBytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -87,7 +99,11 @@ public final class Encoding {
     }
 
     public void writeTo(OutputStream stream) throws IOException {
-        CodedOutputStream output = CodedOutputStream.newInstance(stream, Math.min(BUFFER_BYTES, size));
+        writeTo(stream, BUFFER_BYTES);
+    }
+
+    private void writeTo(OutputStream stream, int bufferBytes) throws IOException {
+        CodedOutputStream output = CodedOutputStream.newInstance(stream, Math.min(bufferBytes, size));
         writer.writeTo(output);
         output.flush();
     }

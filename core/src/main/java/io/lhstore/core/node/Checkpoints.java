@@ -1,6 +1,7 @@
 package io.lhstore.core.node;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.admission.Reserve;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Encoding;
@@ -16,6 +17,7 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Pieces;
 import io.lhstore.protocol.wire.Checkpoint;
 import io.lhstore.protocol.wire.LogBatch;
@@ -121,13 +123,16 @@ final class Checkpoints {
         restoredMillis = checkpoint.getMillis();
     }
 
-    /** The state comes onto the heap in pieces, since there may be no gap for it whole. */
+    /** A bucket is decoded from where it lies, since the heap may have no room for its locks twice. Other states come in pieces. */
     private void restoreReplica(ByteBuffer encoded) {
         List<ByteBuffer> state = new ArrayList<>(1);
         Checkpoint.Replica.Builder saved = Messages.parseWithout(
                 Checkpoint.Replica.parser(), encoded, Checkpoint.Replica.STATE_FIELD_NUMBER, state)
                 .toBuilder();
-        state.forEach(bytes -> saved.setState(Messages.decode(() -> ByteString.readFrom(new Pieces().add(bytes)))));
+        state.forEach(bytes -> saved.setState(
+                Groups.isBucket(saved.getGroup())
+                        ? UnsafeByteOperations.unsafeWrap(bytes)
+                        : Messages.decode(() -> ByteString.readFrom(new Pieces().add(bytes)))));
         replicas.restore(saved.build());
     }
 

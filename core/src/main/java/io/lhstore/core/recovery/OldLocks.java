@@ -24,6 +24,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Ends the transactions that began before a recovery, as far as anybody knows their outcome. For one step. */
 final class OldLocks {
+    /** A command for each would hold up the node for seconds. */
+    private static final int MARKS_PER_COMMAND = 1024;
+
     private final PeerContext context;
     private final long timestamp;
     private final @Nullable Doubt rule;
@@ -107,16 +111,20 @@ final class OldLocks {
             return true;
         }
         boolean areAll = true;
+        List<DoubtMark> unsent = new ArrayList<>();
         for (Command lock : undecided) {
             DoubtMark mark = Doubts.undecided(lock, rule);
             if (KeyKind.of(lock.getKey()) == KeyKind.USER && bucket.doubts().lacks(mark)) {
                 areAll = false;
                 if (marking.computeIfAbsent(service, _ -> new LongOpenHashSet()).add(lock.getLock())) {
-                    service.propose(new BucketCommand.Doubts(DoubtState.newBuilder()
-                            .addMarks(BucketDoubts.referring(mark, lock))
-                            .build()));
+                    unsent.add(BucketDoubts.referring(mark, lock));
                 }
             }
+        }
+        for (int from = 0; from < unsent.size(); from += MARKS_PER_COMMAND) {
+            List<DoubtMark> marks = unsent.subList(from, Math.min(unsent.size(), from + MARKS_PER_COMMAND));
+            service.propose(new BucketCommand.Doubts(
+                    DoubtState.newBuilder().addAllMarks(marks).build()));
         }
         return areAll;
     }
