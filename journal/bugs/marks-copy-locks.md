@@ -15,7 +15,7 @@ Pacing the proposals would not have done: all marks must be there before the fir
 | cause | seen as | fix |
 |---|---|---|
 | A restart copied a bucket's checkpoint onto the heap before it decoded it. With marks, the locks no longer fitted twice. | A node that never started, at 194 of 201 MB | It is decoded where it lies. |
-| The rebuilding encoded a full copy of the locks. | A peak of 184 MB, now 116 | The encoding shares their values. |
+| The rebuilding encoded a full copy of the locks. | A peak of 184 MB, now about 124 | The encoding shares their values. |
 | The new comparison of keys made four buffers whenever the compiler did not remove them: 11 KB of garbage for each mark. | One turn of over 8 s, with 20 full collections, in about half of the runs | Keys of up to 128 bytes are compared byte by byte again. |
 
 The first guess at that turn was the command for each mark. They now go 1,024 at a time, but the collections stayed.
