@@ -5,6 +5,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.server.NodeProcess.Launch;
+import io.lhstore.server.os.LoopCores;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.transport.Address;
 import java.io.IOException;
@@ -436,6 +437,10 @@ public final class LocalCluster implements AutoCloseable {
             JSON.writerWithDefaultPrettyPrinter().writeValue(next.toFile(), plan);
             Files.move(next, planFile(), StandardCopyOption.ATOMIC_MOVE);
             Files.writeString(folder.resolve("addresses"), addresses() + "\n");
+            int loops = plan.nodes().stream()
+                    .mapToInt(node -> Math.max(1, node.loops()))
+                    .sum();
+            LoopCores.announce(folder.resolve(NodeProcess.CORES), loops);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import io.lhstore.server.os.LoopCores;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
 
 /** One node of a local cluster, known only by its folder, so that any later command can find it. Needs Linux. */
 final class NodeProcess {
+    /** The file beside the nodes' folders through which they divide their cores. */
+    static final String CORES = "cores";
+
     private static final Duration START_PATIENCE = Duration.ofMinutes(5);
     private static final Duration EXIT_PATIENCE = Duration.ofMinutes(1);
 
@@ -69,8 +73,12 @@ final class NodeProcess {
         }
         arguments.addAll(moreArguments);
         arguments.addAll(launch.arguments());
+        List<String> jvmOptions = new ArrayList<>(launch.jvmOptions());
+        if (launch.cpus().isEmpty()) {
+            jvmOptions.add("-D" + LoopCores.CLAIMS + "=" + folder.resolveSibling(CORES));
+        }
         ProcessBuilder builder = NodeJvm.process(
-                        new MemoryBudget(launch.memory()).withinMachine(), launch.jvmOptions(), arguments)
+                        new MemoryBudget(launch.memory()).withinMachine(), jvmOptions, arguments)
                 .redirectInput(Redirect.from(Path.of("/dev/null").toFile()))
                 .redirectOutput(Redirect.appendTo(log().toFile()));
         if (!launch.cpus().isEmpty()) {

@@ -10,6 +10,7 @@ import io.lhstore.server.monitor.Monitor;
 import io.lhstore.server.monitor.ProcessReadings;
 import io.lhstore.server.net.NettyNetwork;
 import io.lhstore.server.os.HeapPages;
+import io.lhstore.server.os.LoopCores;
 import io.lhstore.server.os.ProcessEnd;
 import io.lhstore.server.os.ServiceManager;
 import io.lhstore.server.os.SpareCores;
@@ -163,6 +164,9 @@ final class NodeServer {
             if (fitsMemory) {
                 new MemoryMark(config.data()).write(config.memory());
             }
+            if (!config.memory().isSmall()) {
+                LoopCores.offerTo(threads);
+            }
             // The port opens only after the replay, so that clients turn to other nodes meanwhile.
             network.loop().later(() -> network.loop().guard(this::listen));
         }
@@ -259,6 +263,7 @@ final class NodeServer {
         Map<String, Long> figures =
                 new TreeMap<>(network.loop().ask(network::metrics).join());
         figures.put("compactions_yield", SpareCores.compactionsYield() ? 1L : 0L);
+        figures.put("loop_cores", (long) LoopCores.held());
         figures.putAll(ProcessSurroundings.metrics(config.network().tls()));
         return ProcessReadings.of(asked, figures);
     }

@@ -25,7 +25,7 @@ final class Starvation {
 
         /** From the thread's {@code stat} in /proc. */
         static Look parse(String stat) {
-            String[] afterName = stat.substring(stat.lastIndexOf(") ") + 2).split(" ", -1);
+            String[] afterName = LinuxThread.fieldsAfterName(stat);
             return new Look(
                     Integer.parseInt(stat.substring(0, stat.indexOf(' '))),
                     afterName[0].equals("R"),
