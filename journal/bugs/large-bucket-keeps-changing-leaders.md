@@ -30,6 +30,9 @@ The tester's script now serves after 6 s and 4 elections (one run).
 A rollback now names a lock with a long key by its number, and such a key counts as several: 10.4 s. A large transaction's locks now go one slice for each write of the rows, those that somebody waits for first: 10.1 and 7.7 s, of the 10 allowed. Those are single runs, and the last gain is within their noise.
 What is left is mostly the take-over itself, twice, since the bucket is handed back: about 5 s each on that machine.
 
+**The count of the memory was the third.** The test failed once more, with 11.6 s. We blamed the take-over, but a profile showed 45 to 80% of all three loops in `LockMemory`, which added up every lock at each heartbeat,
+and 10% in a search for the newest start. A bucket with over 512 locks now keeps those sums as locks come and go. A new leader sorts nothing, and neither does the resolver: the keys are put in order only for a listing, or beside new writes, and in slices.
+
 **Cost.** Nothing for a commit. A replica forgets its silences when it restarts or installs a snapshot, and a split's child begins without any.
 
-**Still in one turn.** A split, a checkpoint and `LockMemory`'s count pass all locks once, without comparing keys.
+**Still in one turn.** A split and a checkpoint pass all locks once, without comparing keys.

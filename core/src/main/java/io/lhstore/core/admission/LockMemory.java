@@ -159,7 +159,7 @@ final class LockMemory {
         Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
         for (Replica replica : replicas.active()) {
             if (replica.machine() instanceof Bucket bucket) {
-                bucket.locks().forEach(lock -> bytes.addTo(lock.getStart(), Locks.bytesOf(lock)));
+                bucket.addLockBytesTo(bytes);
             }
         }
         return bytes;

@@ -108,7 +108,11 @@ final class Resolver {
                 left.computeIfAbsent(Owner.of(lock), _ -> new ArrayList<>()).add(cell);
             }
         };
-        cells.pass(call::isAnswered, note, () -> settleDecided(left, call, then));
+        cells.pass(note, () -> {
+            if (!call.isAnswered()) {
+                settleDecided(left, call, then);
+            }
+        });
     }
 
     private void settleDecided(Map<Owner, List<Cell>> left, Call call, Runnable then) {
@@ -154,7 +158,7 @@ final class Resolver {
         sweeping = true;
         longInTheWay = longInTheWay().orElse(null);
         quietUntil = context.now() + Math.min(expiryMillis(), LONGEST_QUIET_MILLIS);
-        cells.pass(() -> false, this::review, () -> sweeping = false);
+        cells.pass(this::review, () -> sweeping = false);
     }
 
     private void review(Cell cell) {

@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 /** A bucket's cells, by the hashes of their keys. Cells are seldom in the processor's cache, so no call touches another key's. */
 @NullMarked
 final class CellTable {
-    /** More slices than this take too long to sort in one turn, so they are kept in order before anybody asks. */
+    /** Beyond so many slices, each new cell has a few others sorted, so that the first search need not wait for that. */
     private static final int MOST_UNSORTED_SLICES = 16;
+
+    private static final int SORTED_FOR_EACH = 8;
 
     /** Fewer are passed sooner than they are kept in order. */
     private final int sliceKeys;
@@ -27,6 +29,9 @@ final class CellTable {
 
     /** Only while there are many, or each listing that a large commit checks would pass all its locks. */
     private @Nullable NavigableSet<Cell> sorted;
+
+    /** Those that were here when the sorting began, and that it has yet to reach. */
+    private List<Cell> unsorted = List.of();
 
     CellTable(int sliceKeys) {
         this.sliceKeys = sliceKeys;
@@ -42,6 +47,14 @@ final class CellTable {
     }
 
     Cell obtain(ByteString key) {
+        if (size > MOST_UNSORTED_SLICES * sliceKeys && !isReady()) {
+            sort(SORTED_FOR_EACH);
+        }
+        return inherit(key);
+    }
+
+    /** The same, with no sorting. */
+    Cell inherit(ByteString key) {
         Cell cell = find(key);
         if (cell == null) {
             cell = new Cell(key);
@@ -49,8 +62,6 @@ final class CellTable {
             size++;
             if (sorted != null) {
                 sorted.add(cell);
-            } else if (size > MOST_UNSORTED_SLICES * sliceKeys) {
-                sort();
             }
         }
         return cell;
@@ -67,25 +78,65 @@ final class CellTable {
             size--;
             if (sorted != null) {
                 sorted.remove(cell);
-                sorted = size < sliceKeys / 2 ? null : sorted;
+                if (size < sliceKeys / 2) {
+                    sorted = null;
+                    unsorted = List.of();
+                }
             }
         }
+    }
+
+    /** Whether {@link #slice} may be called. If not, this has sorted a slice of the cells, and should be asked again. */
+    boolean prepareSlices() {
+        if (isReady()) {
+            return true;
+        }
+        sort(sliceKeys);
+        return false;
+    }
+
+    private void sort(int most) {
+        if (sorted == null) {
+            sorted = new TreeSet<>(Comparator.comparing((Cell cell) -> cell.key, Keys.ORDER));
+            unsorted = toList();
+        }
+        for (int i = 0; i < most && !unsorted.isEmpty(); i++) {
+            Cell cell = unsorted.removeLast();
+            if (cell.equals(find(cell.key))) {
+                sorted.add(cell);
+            }
+        }
+        unsorted = unsorted.isEmpty() ? List.of() : unsorted;
+    }
+
+    private boolean isReady() {
+        return sorted == null ? size <= sliceKeys : unsorted.isEmpty();
+    }
+
+    /** All of the span's cells, in any order. */
+    List<Cell> within(Span span) {
+        if (span.isEmpty()) {
+            return List.of();
+        } else if (sorted != null && isReady()) {
+            return new ArrayList<>(sorted.subSet(new Cell(span.from()), new Cell(span.to())));
+        }
+        long first = Keys.position(span.from());
+        long last = Keys.position(span.to());
+        List<Cell> all = toList();
+        // Positions are much quicker to compare than keys.
+        all.removeIf(cell ->
+                Long.compareUnsigned(Keys.position(cell.key) - first, last - first) > 0 || !span.contains(cell.key));
+        return all;
     }
 
     /** The span's first cells, or its last. */
     Cells.Slice slice(Span span, boolean backwards) {
         if (size == 0 || span.isEmpty()) {
             return new Cells.Slice(span, List.of(), null);
-        } else if (sorted == null && size <= sliceKeys) {
-            long first = Keys.position(span.from());
-            long last = Keys.position(span.to());
-            List<Cell> all = toList();
-            // Positions are much quicker to compare than keys.
-            all.removeIf(cell -> Long.compareUnsigned(Keys.position(cell.key) - first, last - first) > 0
-                    || !span.contains(cell.key));
-            return new Cells.Slice(span, all, null);
+        } else if (sorted == null) {
+            return new Cells.Slice(span, within(span), null);
         }
-        NavigableSet<Cell> within = sort().subSet(new Cell(span.from()), true, new Cell(span.to()), false);
+        NavigableSet<Cell> within = sorted.subSet(new Cell(span.from()), true, new Cell(span.to()), false);
         List<Cell> found = new ArrayList<>();
         for (Cell cell : backwards ? within.descendingSet() : within) {
             if (found.size() == sliceKeys) {
@@ -95,14 +146,6 @@ final class CellTable {
             found.add(cell);
         }
         return new Cells.Slice(span, found, null);
-    }
-
-    private NavigableSet<Cell> sort() {
-        if (sorted == null) {
-            sorted = new TreeSet<>(Comparator.comparing((Cell cell) -> cell.key, Keys.ORDER));
-            sorted.addAll(toList());
-        }
-        return sorted;
     }
 
     boolean isEmpty() {

@@ -11,7 +11,6 @@ import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.protocol.Plants;
-import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.table.Excused;
 import io.lhstore.protocol.wire.Command;
@@ -104,7 +103,7 @@ public final class Cells {
 
     private void inherit(Command lock) {
         weigh(lock.getKey());
-        Cell cell = obtain(lock.getKey());
+        Cell cell = byKey.inherit(lock.getKey());
         Command other = cell.lock;
         if (other == null || lock.getStart() < other.getStart()) {
             cell.lock = lock;
@@ -157,12 +156,7 @@ public final class Cells {
             Cell cell = find(span.from());
             return cell == null ? List.of() : List.of(cell);
         }
-        List<Cell> found = new ArrayList<>();
-        for (Span rest = Span.of(span); rest != null; ) {
-            Slice slice = byKey.slice(rest, false);
-            found.addAll(slice.cells);
-            rest = slice.rest;
-        }
+        List<Cell> found = byKey.within(Span.of(span));
         context.searches.passed(found.size());
         return found;
     }
@@ -172,28 +166,16 @@ public final class Cells {
      * That may take many turns. A cell that comes meanwhile may be missed, and the rows show all of one that goes.
      */
     public void search(Span span, boolean backwards, Call call, Predicate<Slice> visitor) {
-        search(span, backwards, call::isAnswered, visitor);
-    }
-
-    /** The same for all cells, until it is no longer wanted. {@code done} follows the last. */
-    public void pass(BooleanSupplier isUnwanted, Consumer<Cell> visitor, Runnable done) {
-        search(Span.of(Range.ALL), false, isUnwanted, slice -> {
-            slice.cells.forEach(visitor);
-            if (slice.rest == null) {
-                done.run();
-            }
-            return true;
-        });
-    }
-
-    private void search(Span span, boolean backwards, BooleanSupplier isUnwanted, Predicate<Slice> visitor) {
         context.searches.run(new BooleanSupplier() {
             private Span rest = span;
 
             @Override
             public boolean getAsBoolean() {
-                if (tenure.isOver() || isUnwanted.getAsBoolean()) {
+                if (tenure.isOver() || call.isAnswered()) {
                     return false;
+                } else if (!byKey.prepareSlices()) {
+                    context.searches.passed(context.searches.sliceKeys());
+                    return true;
                 }
                 Slice slice = byKey.slice(rest, backwards);
                 context.searches.passed(slice.cells.size());
@@ -201,6 +183,11 @@ public final class Cells {
                 return visitor.test(slice) && slice.rest != null;
             }
         });
+    }
+
+    /** The same for the cells that there are now, in any order, which spares sorting them. {@code done} follows the last. */
+    public void pass(Consumer<Cell> visitor, Runnable done) {
+        inSlices(byKey.toList(), visitor, done);
     }
 
     /** Whether no key is in use, so that the rows show all. */

@@ -23,6 +23,7 @@ class CellTableTest {
     private final CellTable table = new CellTable(SLICE_KEYS);
     private final Set<Cell> model = new HashSet<>();
     private final Random random = new Random(1);
+    private int slicings;
 
     @Test
     void aSpanHasItsCellsWhileTheTableGrowsAndShrinks() {
@@ -32,7 +33,14 @@ class CellTableTest {
             for (int i = 0; i < 2000; i++) {
                 made.add(table.obtain(anyKey(random.nextInt(10))));
                 model.add(made.getLast());
-                check();
+                if (i > 1000 * round) {
+                    check();
+                }
+                if (i % 5 == 0) {
+                    Cell gone = made.get(random.nextInt(made.size()));
+                    table.remove(gone);
+                    model.remove(gone);
+                }
             }
             Collections.shuffle(made, random);
             for (Cell cell : made) {
@@ -42,6 +50,7 @@ class CellTableTest {
             }
             assertThat(table.isEmpty()).isTrue();
         }
+        assertThat(slicings).isGreaterThan(500);
     }
 
     /** The two endings have one hash code. */
@@ -54,6 +63,14 @@ class CellTableTest {
             int row = random.nextInt(10);
             RowSpan span = new RowSpan(anyKey(row), random.nextBoolean() ? anyKey(row) : ByteString.EMPTY);
             boolean backwards = random.nextBoolean();
+            Set<Cell> expected =
+                    model.stream().filter(cell -> span.contains(cell.key)).collect(Collectors.toSet());
+            assertThat(table.within(Span.of(span))).containsExactlyInAnyOrderElementsOf(expected);
+            // Cells come and go between the steps of the sorting.
+            if (!table.prepareSlices()) {
+                return;
+            }
+            slicings++;
             Set<Cell> found = new HashSet<>();
             for (Span rest = Span.of(span); rest != null; ) {
                 Cells.Slice slice = table.slice(rest, backwards);
@@ -61,10 +78,7 @@ class CellTableTest {
                 found.addAll(slice.cells());
                 rest = slice.rest();
             }
-            assertThat(found)
-                    .isEqualTo(model.stream()
-                            .filter(cell -> span.contains(cell.key))
-                            .collect(Collectors.toSet()));
+            assertThat(found).isEqualTo(expected);
         }
     }
 }
