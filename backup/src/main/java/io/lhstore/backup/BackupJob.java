@@ -9,6 +9,7 @@ import io.lhstore.backup.format.ExpiryRule;
 import io.lhstore.backup.format.Parent;
 import io.lhstore.backup.format.PartFile;
 import io.lhstore.backup.format.Plan;
+import io.lhstore.backup.format.SavedTable;
 import io.lhstore.backup.format.Tally;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
@@ -20,6 +21,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -178,6 +180,7 @@ final class BackupJob {
     private Plan plan(Layout layout, Snapshot snapshot) throws IOException {
         if (earlier != null) {
             requireChanges(earlier, snapshot);
+            requireTables(earlier, layout);
         }
         ObserverSet observers = observers(snapshot);
         return new Plan(
@@ -206,6 +209,13 @@ final class BackupJob {
                         Backfill.of(layout.jobs(), timestamp, true).stream(),
                         Backfill.of(later, timestamp, false).stream())
                 .toList();
+    }
+
+    private static void requireTables(Chain chain, Layout layout) {
+        if (chain.newest().tables() == null
+                && layout.catalog().at(chain.newest().timestamp()).stream().anyMatch(Catalog::exists)) {
+            throw chain.cannotFollow("lacks the tables, since a command of an earlier release took it");
+        }
     }
 
     /** Each bucket answers for its own history. Asking one first leaves the place empty if the chain has ended. */
@@ -299,6 +309,9 @@ final class BackupJob {
                 gaps.list().stream().map(Gap::encoded).toList(),
                 layout.parameters().getRevokedList(),
                 ExpiryRules.in(layout.jobs()).stream().map(ExpiryRule::of).toList(),
+                currentLayout().catalog().at(plan.timestamp()).stream()
+                        .map(SavedTable::of)
+                        .toList(),
                 written);
         finish(holds, own.seal(archive));
     }

@@ -12,6 +12,7 @@ import io.lhstore.client.Observers;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Copying;
 import io.lhstore.client.driver.Pager;
@@ -84,7 +85,7 @@ final class PartSaver {
     private void write() throws IOException {
         Gaps fresh = new Gaps();
         PartGaps gaps = new PartGaps(new Range(save.getFirst(), save.getLast()));
-        Scan scan = Scan.all().positions(save.getFirst(), save.getLast());
+        Scan scan = Scan.all().allTables().positions(save.getFirst(), save.getLast());
         long since = save.getLabel().getSince();
         Copying copying = store.admin().copying();
         Pager pages = since != 0
@@ -150,7 +151,8 @@ final class PartSaver {
     }
 
     private void saveOwed(Errand.Save.Backfill backfill, PartFile file) throws IOException {
-        Scan scan = Scan.all()
+        Scan scan = new Table("", backfill.getTable())
+                .scan()
                 .positions(backfill.getFirst(), save.getLast())
                 .rowPrefix(backfill.getRowPrefix().toByteArray())
                 .columnPrefix(backfill.getColumnPrefix().toByteArray());

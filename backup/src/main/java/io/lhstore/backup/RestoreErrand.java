@@ -116,6 +116,7 @@ final class RestoreErrand {
             plan.clearRanges();
         }
         if (Restorations.isWhole(plan)) {
+            plan.addAllTables(contents.tableEntries());
             contents.rules().forEach(rule -> plan.addRules(rule.task()));
             contents.observers().forEach(observer -> plan.addObservers(observer.definition()));
         }

@@ -120,7 +120,11 @@ public final class Columns {
 
     /** For tools that speak the wire protocol: the bounds in that row, or nothing if no column can pass them. */
     public Optional<RowSpan> in(byte[] row) {
-        ByteString first = Key.of(row).encoded();
+        return in(Table.DEFAULT, row);
+    }
+
+    public Optional<RowSpan> in(Table table, byte[] row) {
+        ByteString first = table.key(row).encoded();
         return limit == 0 || !from.startsWith(prefix) || (to != null && Keys.ORDER.compare(from, to) >= 0)
                 ? Optional.empty()
                 : Optional.of(new RowSpan(first.concat(from), to == null ? ByteString.EMPTY : first.concat(to)));

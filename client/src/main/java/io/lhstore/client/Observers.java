@@ -1,5 +1,6 @@
 package io.lhstore.client;
 
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import java.time.Duration;
 import java.util.List;
@@ -28,7 +29,7 @@ public interface Observers {
     Duration DEFAULT_RUN_DEADLINE = Duration.ofMinutes(2);
 
     /**
-     * Has every put or delete of a column that starts with the prefix notify this observer, whichever client makes it.
+     * Has every put or delete of a column that starts with the prefix, in the default table, notify this observer, whichever client makes it.
      * Returns once that holds in the whole cluster. Keys that exist already are not notified. To repeat a definition
      * changes nothing, and needs no admin certificate. The keys of indexes, queues and combiners don't notify it.
      *
@@ -39,6 +40,20 @@ public interface Observers {
 
     /** As {@link #define(String, byte[])}, from UTF-8. */
     void define(String name, String columnPrefix);
+
+    /**
+     * As {@link #define(String, byte[])}, for that table's keys in place of the default table's. The observer is dropped
+     * with its table.
+     */
+    void define(String name, Table table, byte[] columnPrefix);
+
+    /** As {@link #define(String, Table, byte[])}, from UTF-8. */
+    default void define(String name, Table table, String columnPrefix) {
+        define(name, table, Keys.utf8(columnPrefix));
+    }
+
+    /** Defines an observer that only triggers notify, with keys of that table. */
+    void define(String name, Table table);
 
     /** As {@link #define(String, byte[])}, but the keys of indexes, queues and combiners notify it too. */
     void defineWithRecipes(String name, byte[] columnPrefix);
@@ -146,7 +161,7 @@ public interface Observers {
     }
 
     /** An observer. It has no column prefix if only triggers notify it. */
-    record Definition(String name, Optional<byte[]> columnPrefix, boolean withRecipes) {}
+    record Definition(String name, Optional<byte[]> columnPrefix, boolean withRecipes, Table table) {}
 
     record Notification(String observer, Key key) {}
 

@@ -28,8 +28,23 @@ public final class Scan {
         this.gaps = gaps;
     }
 
+    /** All keys of the default table. */
     public static Scan all() {
         return ALL;
+    }
+
+    /** That table's keys instead. */
+    public Scan table(Table table) {
+        return new Scan(
+                from, filter.toBuilder().setTable(table.id()).clearAllTables().build(), gaps);
+    }
+
+    /**
+     * For tools that copy or measure a whole cluster: the keys of all tables instead, with those that dropped tables have
+     * left so far. {@link Key#tableId} tells them apart.
+     */
+    public Scan allTables() {
+        return new Scan(from, filter.toBuilder().clearTable().setAllTables(true).build(), gaps);
     }
 
     /**

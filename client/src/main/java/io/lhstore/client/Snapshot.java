@@ -51,14 +51,27 @@ public interface Snapshot extends AutoCloseable {
      * A range of the row's columns, forwards or backwards. With a limit, the first page is asked for at once, so listings
      * that are opened together are fetched in parallel.
      */
-    Stream<Entry> list(byte[] row, Columns columns);
+    default Stream<Entry> list(byte[] row, Columns columns) {
+        return list(Table.DEFAULT, row, columns);
+    }
+
+    /** As {@link #list(byte[], Columns)}, in that table. */
+    Stream<Entry> list(Table table, byte[] row, Columns columns);
+
+    default Stream<Entry> list(Table table, String row, Columns columns) {
+        return list(table, Keys.utf8(row), columns);
+    }
+
+    default Stream<Entry> list(Table table, String row, String columnPrefix) {
+        return list(table, row, Columns.startingWith(columnPrefix));
+    }
 
     /** As {@link #list(byte[], Columns)}, from UTF-8. */
     default Stream<Entry> list(String row, Columns columns) {
         return list(Keys.utf8(row), columns);
     }
 
-    /** Every key once, fetched as for {@link #list}. Rows come in hash order, each with its columns in order. */
+    /** Every key of the default table once, fetched as for {@link #list}. Rows come in hash order, each with its columns in order. */
     default Stream<Entry> scan() {
         return scan(Scan.all());
     }

@@ -150,6 +150,15 @@ public final class Store implements AutoCloseable {
         return lanes.statistics();
     }
 
+    /**
+     * The table that has this name now. It asks a node, so keep the answer. {@code admin().tables()} creates tables.
+     *
+     * @throws RefusedException if there is none
+     */
+    public Table table(String name) {
+        return admin().tables().get(name);
+    }
+
     /** Functions that run after keys change. */
     public Observers observers() {
         return new ClusterObservers(lanes, executor);

@@ -17,7 +17,7 @@ public interface Transaction extends Snapshot {
 
     /**
      * Notifies the observer of the key if and when this transaction commits, without writing the key. Any number of
-     * transactions may trigger one key without conflict. The commit is refused if no observer has this name, unless
+     * transactions may trigger one key without conflict. The commit is refused if the observer is of another table. So it is if no observer has this name, unless
      * the key is a whole queue of a combiner of this name: the queue's row with an empty column. A combiner that is
      * defined later finds that queue by itself.
      */

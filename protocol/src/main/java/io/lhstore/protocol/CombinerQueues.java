@@ -38,6 +38,11 @@ public final class CombinerQueues {
         return queue.matches() && Notices.isName(queue.group(1)) ? queue.group(1) : null;
     }
 
+    /** The same for a key's row. All queues are in the default table. */
+    public static @Nullable String ownerOf(ByteString key) {
+        return Keys.isInNamedTable(key) ? null : ownerOf(Keys.row(key));
+    }
+
     /** Whether that trigger is for a whole queue of its observer. An addition's is only for its slot. */
     public static boolean isForWholeQueue(ByteString trigger) {
         ByteString subject = Notices.subject(trigger);
@@ -46,7 +51,7 @@ public final class CombinerQueues {
 
     /** Whether that trigger or notice tells a combiner of additions in one of its queues. */
     public static boolean isForQueue(ByteString key) {
-        return Notices.observer(key).equals(ownerOf(Keys.row(Notices.subject(key))));
+        return Notices.observer(key).equals(ownerOf(Notices.subject(key)));
     }
 
     /** Whether that key is of a record of additions. */
@@ -73,7 +78,7 @@ public final class CombinerQueues {
         try {
             ByteBuffer rest = ByteBuffer.wrap(unparked(record));
             while (rest.hasRemaining()) {
-                if (!test.test(Keys.encode(field(rest), field(rest)))) {
+                if (!test.test(readKey(rest))) {
                     return false;
                 }
                 rest.position(rest.position() + Long.BYTES);
@@ -93,9 +98,28 @@ public final class CombinerQueues {
         }
     }
 
-    /** Reads the row or the column of a record's addition, which has those two and then its amount. */
-    public static byte[] field(ByteBuffer record) {
-        byte[] field = new byte[record.getShort()];
+    /** One addition of a record: the key's row with its length, as in the key, the column with its length, and the amount. */
+    public static byte[] addition(ByteString key, long amount) {
+        ByteString row = RowSpan.rowOf(key).substring(Keys.POSITION_BYTES);
+        byte[] column = Keys.column(key);
+        ByteBuffer addition = ByteBuffer.allocate(row.size() + Short.BYTES + column.length + Long.BYTES);
+        row.copyTo(addition);
+        return addition.putShort((short) column.length)
+                .put(column)
+                .putLong(amount)
+                .array();
+    }
+
+    /** Reads an {@link #addition} up to its amount. */
+    public static ByteString readKey(ByteBuffer record) {
+        short length = record.getShort();
+        long table = length < 0 ? record.getLong() : TableIds.DEFAULT;
+        byte[] row = field(record, length < 0 ? (length & Short.MAX_VALUE) - TableIds.BYTES : length);
+        return Keys.encode(table, row, field(record, record.getShort()));
+    }
+
+    private static byte[] field(ByteBuffer record, int length) {
+        byte[] field = new byte[length];
         record.get(field);
         return field;
     }

@@ -12,11 +12,17 @@ import java.util.Comparator;
 /**
  * Keys as they are sent, logged and ordered: the position (8 bytes), the row's length (2 bytes), the row and the
  * column. Numbers are big-endian, so byte order keeps a bucket together, and a row's columns in order.
+ *
+ * <p>In a named table, the length has its top bit set, and the row has the {@linkplain TableIds table's id} in front. No
+ * row is long enough to set that bit, so none can pass for a table's. The id has no part in the position: rows of one
+ * name are in one bucket, whatever their tables.
  */
 public final class Keys {
     public static final int POSITION_BYTES = 8;
     public static final int HEADER_BYTES = POSITION_BYTES + 2;
     public static final Comparator<ByteString> ORDER = Keys::compare;
+
+    private static final int IN_TABLE = 0x8000;
 
     /** Keys of different rows differ by then, and so do most short ones of one row. */
     private static final int COMPARED_SINGLY = 16;
@@ -75,6 +81,47 @@ public final class Keys {
                 .array());
     }
 
+    public static ByteString encode(long table, byte[] row, byte[] column) {
+        if (table == TableIds.DEFAULT) {
+            return encode(row, column);
+        }
+        return UnsafeByteOperations.unsafeWrap(
+                ByteBuffer.allocate(HEADER_BYTES + TableIds.BYTES + row.length + column.length)
+                        .putLong(Long.reverse(hashOfRow(row)))
+                        .putShort((short) (IN_TABLE | (TableIds.BYTES + row.length)))
+                        .putLong(table)
+                        .put(row)
+                        .put(column)
+                        .array());
+    }
+
+    /** Takes any bytes. For a key of the default table it looks at one. */
+    public static long table(ByteString key) {
+        return key.size() >= HEADER_BYTES + TableIds.BYTES && isInNamedTable(key)
+                ? longAt(key, HEADER_BYTES)
+                : TableIds.DEFAULT;
+    }
+
+    /** The bytes must have a header. */
+    public static boolean isInNamedTable(ByteString key) {
+        return key.byteAt(POSITION_BYTES) < 0;
+    }
+
+    /** What every choice of keys by their rows comes to. */
+    public static boolean rowStartsWith(ByteString key, long table, ByteString prefix) {
+        return table(key) == table && rowStartsWith(key, prefix);
+    }
+
+    /** In whatever table. */
+    static boolean rowStartsWith(ByteString key, ByteString prefix) {
+        return prefix.isEmpty()
+                || key.substring(rowAt(key), HEADER_BYTES + rowLength(key)).startsWith(prefix);
+    }
+
+    private static int rowAt(ByteString key) {
+        return isInNamedTable(key) ? HEADER_BYTES + TableIds.BYTES : HEADER_BYTES;
+    }
+
     /** Sorts before every key at this position, and after all at earlier ones. */
     public static ByteString startOf(long position) {
         return UnsafeByteOperations.unsafeWrap(
@@ -97,8 +144,9 @@ public final class Keys {
         return Long.reverse(position(key));
     }
 
+    /** Without its table. */
     public static byte[] row(ByteString key) {
-        return key.substring(HEADER_BYTES, HEADER_BYTES + rowLength(key)).toByteArray();
+        return key.substring(rowAt(key), HEADER_BYTES + rowLength(key)).toByteArray();
     }
 
     public static byte[] column(ByteString key) {
@@ -109,7 +157,7 @@ public final class Keys {
         return key.substring(HEADER_BYTES + rowLength(key)).startsWith(prefix);
     }
 
-    /** Whether {@link #encode} gives these bytes for some row and column within the limits, or {@link Notices} does. */
+    /** Whether {@link #encode} gives these bytes for some table, row and column within the limits, or {@link Notices} does. */
     public static boolean isValid(ByteString key) {
         if (KeyKind.of(key).isInternal()) {
             return Notices.isValid(key);
@@ -118,13 +166,17 @@ public final class Keys {
             return false;
         }
         int column = key.size() - HEADER_BYTES - rowLength(key);
-        return rowLength(key) <= Limits.ROW_BYTES
+        int row = HEADER_BYTES + rowLength(key) - rowAt(key);
+        return row >= 0
+                && row <= Limits.ROW_BYTES
+                && (!isInNamedTable(key) || TableIds.isValid(table(key)))
                 && column >= 0
                 && column <= Limits.COLUMN_BYTES
                 && hashOfRow(row(key)) == hash(key);
     }
 
+    /** From the header to the column, and so with a table's id. */
     public static int rowLength(ByteString key) {
-        return (key.byteAt(POSITION_BYTES) & 0xff) << 8 | (key.byteAt(POSITION_BYTES + 1) & 0xff);
+        return (key.byteAt(POSITION_BYTES) & 0x7f) << 8 | (key.byteAt(POSITION_BYTES + 1) & 0xff);
     }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * observer that matches one does so by accident, unless it asks for them.
  *
  * <p>They are told by their names alone, since every release's clients write them as ordinary keys, and since replicas
- * must agree without reading another bucket. A counter's keys are not among them: its row is the user's, under any name.
+ * must agree without reading another bucket. A counter's keys are not among them: its row is the user's, under any name. All are in the default table.
  */
 public final class RecipeKeys {
     /** From here on, observers spare them, and a sweep or an observer can ask for them. */
@@ -66,6 +66,9 @@ public final class RecipeKeys {
 
     /** The length of {@code NAME#} or {@code combiner:} in its row, or 0 if it is no recipe's key. */
     private static int namingLength(ByteString key) {
+        if (Keys.isInNamedTable(key)) {
+            return 0;
+        }
         int rowEnd = Keys.HEADER_BYTES + Keys.rowLength(key);
         int numberAt = numberAt(key);
         if (numberAt == rowEnd) {

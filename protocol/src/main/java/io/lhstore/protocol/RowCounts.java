@@ -26,6 +26,7 @@ public final class RowCounts {
         return key.size() == Keys.HEADER_BYTES + Keys.rowLength(key) + COLUMN.length()
                 && key.size() >= Keys.HEADER_BYTES + QUEUE_END.size()
                 && key.byteAt(key.size() - QUEUE_END.size()) == '#'
+                && !Keys.isInNamedTable(key)
                 && (key.endsWith(QUEUE_END) || key.endsWith(INDEX_END));
     }
 }

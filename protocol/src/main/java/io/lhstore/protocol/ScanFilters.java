@@ -35,16 +35,27 @@ public final class ScanFilters {
         return filter.hasLast() && Long.compareUnsigned(Keys.position(key), filter.getLast()) > 0;
     }
 
+    /** The table that it reads, unless it reads all. A listing's is that of its row. */
+    public static long table(Request.Scan scan) {
+        long listed = Keys.table(scan.getPrefix());
+        return listed != TableIds.DEFAULT ? listed : scan.getFilter().getTable();
+    }
+
     public static boolean accepts(ScanFilter filter, ByteString key) {
-        if (filter.getNoKeys()) {
-            return false;
-        } else if (filter.getRowPrefix().isEmpty() && filter.getColumnPrefix().isEmpty()) {
-            return !isBeyond(filter, key);
-        }
-        int columnAt = Keys.HEADER_BYTES + Keys.rowLength(key);
-        return !isBeyond(filter, key)
-                && key.substring(Keys.HEADER_BYTES, columnAt).startsWith(filter.getRowPrefix())
-                && key.substring(columnAt).startsWith(filter.getColumnPrefix());
+        return accepts(filter, filter.getTable(), key);
+    }
+
+    public static boolean accepts(Request.Scan scan, ByteString key) {
+        return accepts(scan.getFilter(), table(scan), key);
+    }
+
+    private static boolean accepts(ScanFilter filter, long table, ByteString key) {
+        return !filter.getNoKeys()
+                && !isBeyond(filter, key)
+                && (filter.getAllTables() || Plants.isOn("scan-crosses-tables")
+                        ? Keys.rowStartsWith(key, filter.getRowPrefix())
+                        : Keys.rowStartsWith(key, table, filter.getRowPrefix()))
+                && (filter.getColumnPrefix().isEmpty() || Keys.columnStartsWith(key, filter.getColumnPrefix()));
     }
 
     /** Equal for equal pages. It finds damage, and is no defence against forgery. */

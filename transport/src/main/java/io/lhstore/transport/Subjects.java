@@ -1,7 +1,9 @@
 package io.lhstore.transport;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.rights.Rights;
+import io.lhstore.protocol.rights.Scopes;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
@@ -9,14 +11,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A named client's rights are its certificate's subject. A node that knows nothing of rights knows no such subject, and
+ * A named client's rights are its certificate's subject. A node that knows nothing of rights, or of tables, knows no such subject, and
  * so refuses it, where it would pass over an extension.
  */
 public final class Subjects {
     private static final Pattern NAMED =
-            Pattern.compile("CN=([^,]+)((?:,OU=(?:read|write):[0-9a-f]*+)*+),OU=client,O=lhstore");
+            Pattern.compile("CN=([^,]+)((?:,OU=(?:read|write):(?:[0-9a-f]{16}\\.)?+[0-9a-f]*+)*+),OU=client,O=lhstore");
 
     private Subjects() {}
 
@@ -52,15 +55,24 @@ public final class Subjects {
 
     private static String units(String right, List<ByteString> prefixes) {
         return prefixes.stream()
-                .map(prefix -> ",OU=" + right + ":" + HexFormat.of().formatHex(prefix.toByteArray()))
+                .map(scope -> ",OU=" + right + ":"
+                        + (Scopes.table(scope) == TableIds.DEFAULT ? "" : TableIds.text(Scopes.table(scope)) + ".")
+                        + HexFormat.of().formatHex(Scopes.row(scope).toByteArray()))
                 .collect(Collectors.joining());
     }
 
+    private static long table(@Nullable String id) {
+        if (id != null && !TableIds.isValid(HexFormat.fromHexDigitsToLong(id))) {
+            throw new IllegalArgumentException(id + " is no table's id");
+        }
+        return id == null ? TableIds.DEFAULT : HexFormat.fromHexDigitsToLong(id);
+    }
+
     private static List<ByteString> prefixes(String right, String units) {
-        return Pattern.compile(right + ":([0-9a-f]*)")
+        return Pattern.compile(right + ":(?:([0-9a-f]{16})\\.)?([0-9a-f]*)")
                 .matcher(units)
                 .results()
-                .map(unit -> ByteString.fromHex(unit.group(1)))
+                .map(unit -> Scopes.of(table(unit.group(1)), ByteString.fromHex(unit.group(2))))
                 .toList();
     }
 }

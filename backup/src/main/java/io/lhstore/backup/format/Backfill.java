@@ -23,7 +23,8 @@ public record Backfill(
         String columnPrefix,
         long writtenBefore,
         long position,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withRecipes) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withRecipes,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long table) {
 
     /** The jobs are as they were before the snapshot if {@code fresh}, and otherwise as at any later time. */
     public static List<Backfill> of(List<ClusterJob> jobs, long snapshot, boolean fresh) {
@@ -42,7 +43,8 @@ public record Backfill(
                                 .formatHex(plan.getTask().getColumnPrefix().toByteArray()),
                         plan.getWrittenBefore() == 0 ? snapshot : SweepPlans.bound(plan),
                         fresh ? plan.getPosition() : 0,
-                        plan.getTask().getWithRecipes()))
+                        plan.getTask().getWithRecipes(),
+                        plan.getTask().getTable().getId()))
                 .toList();
     }
 
@@ -53,6 +55,7 @@ public record Backfill(
     public Errand.Save.Backfill order(Range part) {
         return Errand.Save.Backfill.newBuilder()
                 .setObserver(observer)
+                .setTable(table)
                 .setRowPrefix(ByteString.fromHex(rowPrefix))
                 .setColumnPrefix(ByteString.fromHex(columnPrefix))
                 .setWrittenBefore(writtenBefore)

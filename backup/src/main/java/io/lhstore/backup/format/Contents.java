@@ -18,6 +18,7 @@ import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.TableEntry;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  * @param gaps what it left out; it is whole only if there is none
  * @param revoked the serial numbers of the certificates that the cluster refused when the backup ended
  * @param rules the cluster's expiry rules when the backup ended; none before release 0.7.0
+ * @param tables those of its snapshot; null if its writer knew no tables, and so has left out the keys of any
  * @param parts in the order of their names; from format 2 on, their ranges follow one another and cover all positions
  */
 public record Contents(
@@ -63,20 +65,31 @@ public record Contents(
         List<Observer> observers,
         List<String> revoked,
         List<ExpiryRule> rules,
+        @Nullable List<SavedTable> tables,
         List<Part> parts) {
     /** Its column prefix is in hexadecimal, and null if only triggers notify it. */
     public record Observer(
             String name,
             @Nullable String columnPrefix,
-            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withRecipes) {
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withRecipes,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            SavedTable table) {
         public static Observer of(ObserverDefinition defined) {
             String prefix = HexFormat.of().formatHex(defined.getColumnPrefix().toByteArray());
-            return new Observer(defined.getName(), defined.hasColumnPrefix() ? prefix : null, defined.getWithRecipes());
+            return new Observer(
+                    defined.getName(),
+                    defined.hasColumnPrefix() ? prefix : null,
+                    defined.getWithRecipes(),
+                    SavedTable.of(defined.getTable()));
         }
 
         public ObserverDefinition definition() {
             ObserverDefinition.Builder defined =
                     ObserverDefinition.newBuilder().setName(name).setWithRecipes(withRecipes);
+            if (table != null) {
+                defined.setTable(table.ref());
+            }
             return (columnPrefix == null ? defined : defined.setColumnPrefix(ByteString.fromHex(columnPrefix))).build();
         }
     }
@@ -100,16 +113,25 @@ public record Contents(
     /** A link that was merged from others. It has no notifications, so no chain ends with it. */
     private static final int MERGED_FORMAT = 4;
 
+    /** A manifest with tables adds this to its format, so that releases without tables refuse it. */
+    private static final int WITH_TABLES = 2;
+
     private static final String MANIFEST = "manifest.json";
     private static final String LATER_MANIFEST = "manifest\\.\\p{XDigit}{16}\\.json";
     private static final HexFormat HEX = HexFormat.of();
 
     public static Contents of(Plan plan, long millis, List<KeyGap> gaps, List<Part> parts) {
-        return of(plan, millis, gaps, List.of(), List.of(), parts);
+        return of(plan, millis, gaps, List.of(), List.of(), List.of(), parts);
     }
 
     public static Contents of(
-            Plan plan, long millis, List<KeyGap> gaps, List<String> revoked, List<ExpiryRule> rules, List<Part> parts) {
+            Plan plan,
+            long millis,
+            List<KeyGap> gaps,
+            List<String> revoked,
+            List<ExpiryRule> rules,
+            List<SavedTable> tables,
+            List<Part> parts) {
         return new Contents(
                 FORMAT,
                 plan.cluster(),
@@ -123,6 +145,7 @@ public record Contents(
                 plan.observers(),
                 revoked,
                 rules,
+                tables,
                 parts.stream().sorted(Comparator.comparing(Part::file)).toList());
     }
 
@@ -142,11 +165,18 @@ public record Contents(
                 List.of(),
                 newest.revoked,
                 List.of(),
+                newest.tables,
                 parts);
     }
 
     public Instant time() {
         return Instant.ofEpochMilli(Timestamps.timeOf(timestamp, millis));
+    }
+
+    public List<TableEntry> tableEntries() {
+        return tables == null
+                ? List.of()
+                : tables.stream().map(SavedTable::entry).toList();
     }
 
     boolean isMerged() {
@@ -209,10 +239,11 @@ public record Contents(
             throws IOException {
         try {
             JsonNode manifest = JSON.readTree(text);
-            int format = manifest.path("format").asInt();
+            int written = manifest.path("format").asInt();
+            int format = written > MERGED_FORMAT ? written - WITH_TABLES : written;
             if (format < 1 || format > MERGED_FORMAT) {
                 throw new IllegalArgumentException(archive + " has backup format " + manifest.path("format")
-                        + ", and this version reads up to " + MERGED_FORMAT);
+                        + ", and this version reads up to " + (MERGED_FORMAT + WITH_TABLES));
             }
             List<KeyGap> gaps = new ArrayList<>();
             manifest.path("leftOut")
@@ -240,6 +271,7 @@ public record Contents(
                     list(manifest.path("observers"), Observer.class),
                     list(manifest.path("revoked"), String.class),
                     list(manifest.path("expiryRules"), ExpiryRule.class),
+                    manifest.has("tables") ? list(manifest.path("tables"), SavedTable.class) : null,
                     parts);
         } catch (JsonProcessingException e) {
             throw new DamagedBackupException(archive, MANIFEST, "is not a manifest");
@@ -345,7 +377,7 @@ public record Contents(
 
     private byte[] manifest() throws JsonProcessingException {
         ObjectNode manifest = JSON.createObjectNode()
-                .put("format", format)
+                .put("format", tableEntries().isEmpty() ? format : format + WITH_TABLES)
                 .put("cluster", HEX.toHexDigits(cluster))
                 .put("backup", HEX.toHexDigits(backup))
                 .put("generation", HEX.toHexDigits(generation))
@@ -364,6 +396,9 @@ public record Contents(
         }
         if (!rules.isEmpty()) {
             manifest.putPOJO("expiryRules", rules);
+        }
+        if (tables != null) {
+            manifest.putPOJO("tables", tables);
         }
         ArrayNode leftOut = manifest.putArray("leftOut");
         gaps.forEach(gap -> leftOut.addObject()

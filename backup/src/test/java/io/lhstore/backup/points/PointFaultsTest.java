@@ -329,7 +329,7 @@ class PointFaultsTest {
     }
 
     private static Contents.Observer observerOf(long timestamp) {
-        return new Contents.Observer("of " + timestamp, null, false);
+        return new Contents.Observer("of " + timestamp, null, false, null);
     }
 
     private long nextSnapshot() {

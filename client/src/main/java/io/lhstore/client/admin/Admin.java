@@ -194,6 +194,10 @@ public final class Admin {
         return new ContinuousBackup(cluster, errand -> copying().direct(errand, state -> {}));
     }
 
+    public Tables tables() {
+        return new Tables(cluster);
+    }
+
     public Sweeps sweeps() {
         return new Sweeps(cluster);
     }

@@ -1,6 +1,7 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.admin.survey.ClusterView;
+import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.NamedHold;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -31,7 +32,7 @@ final class LastOrders {
                 plan.getObservers().getVersion() > table.observers().getVersion()
                         ? plan.getObservers()
                         : table.observers();
-        Map<String, Object> kept = byName(observers, table.holds(), table.parameters());
+        Map<String, Object> kept = byName(observers, table.catalog(), table.holds(), table.parameters());
         view.nodes().stream()
                 .map(NodeInfo::getLastOrders)
                 .filter(logged -> logged.getVersion() > table.version())
@@ -42,17 +43,20 @@ final class LastOrders {
     }
 
     private static Stream<String> differences(Map<String, Object> kept, Table last) {
-        Map<String, Object> logged = byName(last.getObservers(), last.getHoldsList(), last.getParameters());
+        Map<String, Object> logged =
+                byName(last.getObservers(), new Catalog(last.getTables()), last.getHoldsList(), last.getParameters());
         return Stream.concat(kept.keySet().stream(), logged.keySet().stream())
                 .filter(name -> !Objects.equals(kept.get(name), logged.get(name)));
     }
 
     /** Without what counts down by itself. */
-    private static Map<String, Object> byName(ObserverSet observers, List<NamedHold> holds, Parameters parameters) {
+    private static Map<String, Object> byName(
+            ObserverSet observers, Catalog tables, List<NamedHold> holds, Parameters parameters) {
         Map<String, Object> orders = new HashMap<>();
         for (ObserverDefinition observer : observers.getObserversList()) {
             orders.put("the observer " + observer.getName(), observer);
         }
+        tables.existing().forEach(table -> orders.put("the table " + table.getName(), table.getId()));
         holds.forEach(hold -> orders.put("the hold " + hold.getName(), hold.getTimestamp()));
         parameters.getSettingsMap().forEach((name, value) -> orders.put("the setting " + name, value));
         parameters.getRevokedList().forEach(serial -> orders.put("the revocation of " + serial, true));

@@ -1,6 +1,7 @@
 package io.lhstore.client.admin;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.client.Table;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;
@@ -51,7 +52,7 @@ public record Sweep(
         PAUSED
     }
 
-    /** What a sweep is to do. It needs one of the two prefixes, and an empty one is refused. */
+    /** What a sweep is to do. In the default table it needs one of the two prefixes, and an empty one is refused. */
     public static final class Task {
         final SweepTask wire;
 
@@ -80,6 +81,13 @@ public record Sweep(
         /** Notifies the observer of each key of its columns. It needs no prefix, unless only triggers notify it. */
         public static Task backfill(String observer) {
             return new Task(SweepTask.newBuilder().setAction(Action.BACKFILL).setName(observer));
+        }
+
+        /** Acts on that table in place of the default one. A backfill takes its observer's. */
+        public Task table(Table table) {
+            return new Task(table.wire()
+                    .map(wire.toBuilder()::setTable)
+                    .orElse(wire.toBuilder().clearTable()));
         }
 
         public Task rowPrefix(byte[] prefix) {
@@ -121,6 +129,9 @@ public record Sweep(
         /** The command that starts it, as a shell takes it. None starts the repetition of a rule's passes. */
         @Override
         public String toString() {
+            if (wire.getDropsTable()) {
+                return "table drop " + wire.getTable().getName();
+            }
             String name = wire.getName().matches("[\\w.:/-]*") ? wire.getName() : quoted(wire.getNameBytes());
             String command = switch (wire.getAction()) {
                 case DELETE ->
@@ -133,6 +144,7 @@ public record Sweep(
                 case NONE, UNRECOGNIZED -> "unknown";
             };
             return command
+                    + (wire.hasTable() ? " --table " + wire.getTable().getName() : "")
                     + option("row", wire.getRowPrefix())
                     + option("column", wire.getColumnPrefix())
                     + (wire.getWithRecipes() ? " --with-recipes" : "")

@@ -1,10 +1,10 @@
 package io.lhstore.client.admin;
 
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.Table;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
-import io.lhstore.client.driver.Driver;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.table.Deletions;
@@ -16,7 +16,6 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
-import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.SweepTask;
 import java.security.SecureRandom;
@@ -41,9 +40,9 @@ import java.util.stream.Stream;
  * }</pre>
  */
 public final class Sweeps {
-    /** An expiry rule. Its prefixes may be empty, but not both. */
+    /** An expiry rule. In the default table, at most one of its prefixes is empty. */
     @SuppressWarnings("ArrayRecordComponent")
-    public record Rule(String name, byte[] rowPrefix, byte[] columnPrefix, Duration after, Sweep sweep) {}
+    public record Rule(String name, byte[] rowPrefix, byte[] columnPrefix, Duration after, Sweep sweep, Table table) {}
 
     private final Cluster cluster;
     private final Jobs jobs;
@@ -112,24 +111,24 @@ public final class Sweeps {
 
     /** An order can arrive after its sender has died, and must not undo what has been written since. */
     private long bound(SweepTask task) {
-        if (!SweepPlans.countsFromOrder(task)) {
-            return 0;
-        }
-        Request.Builder one = Request.newBuilder()
-                .setTimestamps(Request.Timestamps.newBuilder().setCount(1));
-        return Driver.join(cluster.ask(null, one)).getTimestamp();
+        return SweepPlans.countsFromOrder(task) ? cluster.timestamp() : 0;
     }
 
-    /** To the observer's own columns. */
+    /** To the observer's own table and columns. */
     private static SweepTask narrowed(SweepTask task, Layout layout) {
         ObserverDefinition observer = layout.observers().getObserversList().stream()
                 .filter(defined -> defined.getName().equals(task.getName()))
                 .findAny()
                 .orElseThrow(() -> new RefusedException("no observer is named " + task.getName()));
-        SweepTask backfill = task.toBuilder()
-                .setWithRecipes(task.getWithRecipes() || observer.getWithRecipes())
-                .build();
+        if (task.hasTable() && !task.getTable().equals(observer.getTable())) {
+            throw new RefusedException(observer.getName() + " is defined for another table");
+        }
+        SweepTask backfill = new Sweep.Task(task.toBuilder())
+                .table(Table.of(observer.getTable())).wire.toBuilder()
+                        .setWithRecipes(task.getWithRecipes() || observer.getWithRecipes())
+                        .build();
         if (!observer.hasColumnPrefix()
+                && !observer.hasTable()
                 && backfill.getRowPrefix().isEmpty()
                 && backfill.getColumnPrefix().isEmpty()) {
             throw new RefusedException(
@@ -218,7 +217,8 @@ public final class Sweeps {
                             task.getRowPrefix().toByteArray(),
                             task.getColumnPrefix().toByteArray(),
                             Duration.ofMillis(task.getAfterMillis()),
-                            Sweep.of(job));
+                            Sweep.of(job),
+                            Table.of(task.getTable()));
                 })
                 .toList();
     }

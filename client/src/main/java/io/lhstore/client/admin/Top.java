@@ -3,6 +3,7 @@ package io.lhstore.client.admin;
 import io.lhstore.client.Key;
 import io.lhstore.client.Priority;
 import io.lhstore.client.admin.survey.Survey;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Activity;
 import io.lhstore.protocol.wire.NodeInfo;
@@ -157,7 +158,7 @@ public record Top(
         Map<Key, Row> rows = new LinkedHashMap<>();
         for (NodeInfo info : infos) {
             for (Activity.Row row : kind.apply(info.getActivity()).getRowsList()) {
-                Key key = Key.of(row.getRow().toByteArray());
+                Key key = Key.decode(Keys.encode(row.getTable(), row.getRow().toByteArray(), new byte[0]));
                 rows.merge(
                         key,
                         new Row(key, row.getPerSecond(), info.getMember().getId()),

@@ -201,7 +201,7 @@ final class Verifier {
                 .setScan(Request.Scan.newBuilder()
                         .setLimit(PAGE_KEYS)
                         .setReplicaIndex(replicaIndex)
-                        .setFilter(ScanFilter.newBuilder().setDigest(digest)))
+                        .setFilter(ScanFilter.newBuilder().setDigest(digest).setAllTables(true)))
                 .build();
     }
 }

@@ -14,6 +14,7 @@ import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.Table;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.CommitStage;
@@ -187,10 +188,10 @@ public final class BlockingTransaction implements Transaction {
     }
 
     @Override
-    public Stream<Entry> list(byte[] row, Columns columns) {
+    public Stream<Entry> list(Table table, byte[] row, Columns columns) {
         checkOpen();
-        return columns.in(row)
-                .map(span -> list(Key.of(row, columns.prefix()).encoded(), span, columns))
+        return columns.in(table, row)
+                .map(span -> list(table.key(row, columns.prefix()).encoded(), span, columns))
                 .orElseGet(Stream::empty);
     }
 

@@ -9,6 +9,7 @@ import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Observers;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.Table;
 import io.lhstore.client.Times;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
@@ -81,12 +82,17 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public void define(String name, byte[] columnPrefix) {
-        define(name, columnPrefix, false);
+        define(name, Table.DEFAULT, columnPrefix);
+    }
+
+    @Override
+    public void define(String name, Table table, byte[] columnPrefix) {
+        define(named(name, table), columnPrefix);
     }
 
     @Override
     public void defineWithRecipes(String name, byte[] columnPrefix) {
-        define(name, columnPrefix, true);
+        define(named(name, Table.DEFAULT).setWithRecipes(true), columnPrefix);
     }
 
     @Override
@@ -94,13 +100,15 @@ public final class ClusterObservers implements Observers {
         defineWithRecipes(name, columnPrefix.getBytes(UTF_8));
     }
 
-    private void define(String name, byte[] columnPrefix, boolean withRecipes) {
+    private static ObserverDefinition.Builder named(String name, Table table) {
+        ObserverDefinition.Builder observer = ObserverDefinition.newBuilder().setName(checked(name));
+        table.wire().ifPresent(observer::setTable);
+        return observer;
+    }
+
+    private void define(ObserverDefinition.Builder observer, byte[] columnPrefix) {
         LimitExceededException.check("a column prefix", columnPrefix.length, Limits.OBSERVED_PREFIX_BYTES, "bytes");
-        define(ObserverDefinition.newBuilder()
-                .setName(checked(name))
-                .setColumnPrefix(ByteString.copyFrom(columnPrefix))
-                .setWithRecipes(withRecipes)
-                .build());
+        define(observer.setColumnPrefix(ByteString.copyFrom(columnPrefix)).build());
     }
 
     @Override
@@ -110,7 +118,12 @@ public final class ClusterObservers implements Observers {
 
     @Override
     public void define(String name) {
-        define(ObserverDefinition.newBuilder().setName(checked(name)).build());
+        define(name, Table.DEFAULT);
+    }
+
+    @Override
+    public void define(String name, Table table) {
+        define(named(name, table).build());
     }
 
     private void define(ObserverDefinition wanted) {
@@ -313,7 +326,8 @@ public final class ClusterObservers implements Observers {
                 defined.hasColumnPrefix()
                         ? Optional.of(defined.getColumnPrefix().toByteArray())
                         : Optional.empty(),
-                defined.getWithRecipes());
+                defined.getWithRecipes(),
+                Table.of(defined.getTable()));
     }
 
     private List<BucketBacklog> survey() {

@@ -8,6 +8,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.Table;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.driver.BlockingTransaction;
@@ -67,6 +68,11 @@ public final class Feed {
     public Feed part(int number, int count) {
         LimitExceededException.check("a feed", count, MOST_PARTS, "parts");
         return new Feed(driver, name, scan.part(number, count));
+    }
+
+    /** Reads that table in place of the default one. Once it has acknowledged, the feed refuses readers of others. */
+    public Feed table(Table table) {
+        return new Feed(driver, name, scan.table(table));
     }
 
     /** Reads only these rows. Once it has acknowledged, the feed refuses readers of others. */
@@ -178,6 +184,7 @@ public final class Feed {
 
     private FeedFilter filter() {
         return FeedFilter.newBuilder()
+                .setTable(scan.filter().getTable())
                 .setRowPrefix(scan.filter().getRowPrefix())
                 .setColumnPrefix(scan.filter().getColumnPrefix())
                 .build();

@@ -1,14 +1,15 @@
 package io.lhstore.client.recipes;
 
-import static io.lhstore.protocol.CombinerQueues.field;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Observers;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.driver.LateStarter;
 import io.lhstore.protocol.CombinerQueues;
@@ -26,6 +27,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -165,7 +167,7 @@ public final class Combiner {
         @Override
         public void accept(Transaction transaction, Key slot) {
             // A backfill or a trigger may name any key.
-            if (name.equals(CombinerQueues.ownerOf(slot.row()))) {
+            if (name.equals(CombinerQueues.ownerOf(slot.encoded()))) {
                 turns.take(Key.of(slot.row()), () -> fold(transaction, slot));
             }
         }
@@ -234,7 +236,10 @@ public final class Combiner {
             }
             bytes = ByteBuffer.wrap(record.value());
             while (bytes.hasRemaining() && sums.size() < most) {
-                sums.merge(Key.of(field(bytes), field(bytes)), BigInteger.valueOf(bytes.getLong()), BigInteger::add);
+                sums.merge(
+                        Key.decode(CombinerQueues.readKey(bytes)),
+                        BigInteger.valueOf(bytes.getLong()),
+                        BigInteger::add);
             }
             if (bytes.hasRemaining()) {
                 transaction.put(record.key(), Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit()));
@@ -249,9 +254,23 @@ public final class Combiner {
         return more;
     }
 
-    private static void apply(Transaction transaction, Map<Key, BigInteger> sums, Listener listener) {
+    /** Additions to a table that has been dropped are left out, or they would hold up their queue for good. */
+    private Map<Key, byte[]> read(Transaction transaction, Set<Key> keys) {
+        try {
+            return transaction.getAll(keys);
+        } catch (RefusedException e) {
+            List<Table> tables = store.admin().tables().list();
+            if (!keys.removeIf(
+                    key -> !Table.DEFAULT.contains(key) && tables.stream().noneMatch(table -> table.contains(key)))) {
+                throw e;
+            }
+            return transaction.getAll(keys);
+        }
+    }
+
+    private void apply(Transaction transaction, Map<Key, BigInteger> sums, Listener listener) {
         sums.values().removeIf(sum -> sum.signum() == 0);
-        Map<Key, byte[]> stored = transaction.getAll(sums.keySet());
+        Map<Key, byte[]> stored = read(transaction, sums.keySet());
         List<Change> changes = new ArrayList<>();
         sums.forEach((key, sum) -> {
             BigInteger before = number(stored.get(key));
@@ -270,15 +289,7 @@ public final class Combiner {
 
     private static byte[] encode(Key key, long amount) {
         ReservedRows.refuse(key.encoded());
-        byte[] row = key.row();
-        byte[] column = key.column();
-        return ByteBuffer.allocate(2 * Short.BYTES + row.length + column.length + Long.BYTES)
-                .putShort((short) row.length)
-                .put(row)
-                .putShort((short) column.length)
-                .put(column)
-                .putLong(amount)
-                .array();
+        return CombinerQueues.addition(key.encoded(), amount);
     }
 
     private static BigInteger number(byte @Nullable [] text) {

@@ -5,6 +5,7 @@ import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Keys;
@@ -31,19 +32,24 @@ public final class Counter {
 
     private static final int MOST_FOLDS_IN_A_ROW = 4;
     private static final int WAIT_MILLIS = 5000;
-    private static final byte[] ALL_COLUMNS = {};
     private static final AtomicLong ADDITIONS = new AtomicLong();
 
     private final Store store;
+    private final Table table;
     private final byte[] row;
     private final Key base;
     private final AtomicBoolean folding = new AtomicBoolean();
     private final AtomicBoolean hasWaited = new AtomicBoolean();
 
     public Counter(Store store, String row) {
+        this(store, Table.DEFAULT, row);
+    }
+
+    public Counter(Store store, Table table, String row) {
         this.store = store;
+        this.table = table;
         this.row = Keys.utf8(row);
-        this.base = Key.of(row);
+        this.base = table.key(row);
     }
 
     /** Adds in a transaction of its own. */
@@ -60,7 +66,7 @@ public final class Counter {
         ByteBuffer column = ByteBuffer.allocate(2 * Long.BYTES)
                 .putLong(transaction.timestamp())
                 .putLong(ADDITIONS.incrementAndGet());
-        transaction.put(Key.of(row, column.array()), bytes(delta));
+        transaction.put(table.key(row, column.array()), bytes(delta));
         if (ThreadLocalRandom.current().nextInt(ADDITIONS_PER_FOLD) == 0 && folding.compareAndSet(false, true)) {
             foldInBackground();
         }
@@ -106,7 +112,7 @@ public final class Counter {
 
     /** Throws {@link ArithmeticException} while the sum is beyond a long. */
     public long get(Snapshot snapshot) {
-        return snapshot.list(row, ALL_COLUMNS)
+        return snapshot.list(table, row, Columns.all())
                 .map(entry -> BigInteger.valueOf(number(entry.value())))
                 .reduce(BigInteger.ZERO, BigInteger::add)
                 .longValueExact();
@@ -118,7 +124,8 @@ public final class Counter {
     }
 
     private int fold(Transaction transaction, int most) {
-        List<Entry> entries = transaction.list(row, Columns.all().limit(most)).toList();
+        List<Entry> entries =
+                transaction.list(table, row, Columns.all().limit(most)).toList();
         long sum = 0;
         int deltas = 0;
         for (Entry entry : entries) {

@@ -450,9 +450,20 @@ public final class Pending implements BucketListener {
         return state.build();
     }
 
+    /** Whether that observer is defined, and not for the key's table. The parked notifications of all tables are alike. */
+    public boolean isOfAnotherTable(String name, ByteString key) {
+        for (ObserverDefinition observer : observers.getObserversList()) {
+            if (observer.getName().equals(name)) {
+                return observer.getTable().getId() != Keys.table(key) && !Parked.isName(name);
+            }
+        }
+        return false;
+    }
+
     /** Replicas of feature level 3 notify of a stand-in, and all must do the same. */
     private boolean observes(ObserverDefinition observer, ByteString key) {
         return observer.hasColumnPrefix()
+                && Keys.table(key) == observer.getTable().getId()
                 && Keys.columnStartsWith(key, observer.getColumnPrefix())
                 && !(shelf.isInUse() && KeyKind.of(key) == KeyKind.STAND_IN)
                 && !(observers.getSparesRecipes() && !observer.getWithRecipes() && RecipeKeys.includes(key));

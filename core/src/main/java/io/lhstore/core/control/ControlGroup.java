@@ -69,7 +69,7 @@ public final class ControlGroup implements Machine {
         return layout.version() > version ? Optional.of(layout.since(version)) : Optional.empty();
     }
 
-    /** The version, observers, holds and parameters if these entries were applied too. Each delta has all of those. */
+    /** The version, observers, tables, holds and parameters if these entries were applied too. Each delta has all of those. */
     public Table ordersAfter(List<LogEntry> unapplied) {
         Table last = layout.since(layout.version());
         Parameters parameters = layout.parameters();
@@ -83,6 +83,7 @@ public final class ControlGroup implements Machine {
         return Table.newBuilder()
                 .setVersion(last.getVersion())
                 .setObservers(last.getObservers())
+                .setTables(last.getTables())
                 .addAllHolds(last.getHoldsList())
                 .setParameters(parameters)
                 .build();

@@ -3,6 +3,7 @@ package io.lhstore.core.control;
 import io.lhstore.core.control.jobs.Jobs;
 import io.lhstore.core.control.jobs.ObserverCatalog;
 import io.lhstore.core.control.jobs.SweepPasses;
+import io.lhstore.core.control.jobs.TableCatalog;
 import io.lhstore.core.control.members.NodeLoad;
 import io.lhstore.core.control.members.Roster;
 import io.lhstore.core.control.members.SlowNodes;
@@ -76,6 +77,7 @@ public final class Controller {
     private final SlowNodes slowNodes;
     private final Reconfiguration reconfiguration;
     final ObserverCatalog catalog;
+    private final TableCatalog tables;
     final Holds holds;
     final FeedCatalog feeds;
     final ClusterClock clock;
@@ -111,12 +113,14 @@ public final class Controller {
         balancer = new Balancer(plan, ring, placer, splitter, tolerance);
         leaderBalancer = new LeaderBalancer(plan, ring, placer, splitter, tolerance);
         catalog = new ObserverCatalog(layout);
+        tables = new TableCatalog(layout, random);
         Horizons horizons = new Horizons(
                 layout, safePoint::fence, () -> plan.allMeasured() || now >= settings.get(Setting.DOWN_MILLIS));
         jobs = new Jobs(
                 layout,
                 roster,
                 catalog,
+                tables,
                 new SweepPasses(layout, catalog, horizons, roster::knows, () -> now, clock::wallMillis));
         feeds = new FeedCatalog(layout, holds, () -> Math.max(jobs.horizon(), horizons.highest()));
         retirement = new Retirement(plan, roster);
@@ -177,6 +181,12 @@ public final class Controller {
         }
         if (request.hasDefineObserver() && jobs.isStandby()) {
             return Receipts.answer("this cluster is a standby, and gets its observers with `lhstore standby promote`");
+        }
+        String badTable = tables.objection(request.getDefineObserver().getTable());
+        if (badTable != null) {
+            return Receipts.answer(badTable);
+        } else if (request.hasTable()) {
+            return Receipts.answer(jobs.grant(request.getTable()));
         }
         if (request.hasDropObserver()) {
             catalog.drop(request.getDropObserver());
@@ -279,13 +289,17 @@ public final class Controller {
                 && reconfiguration.parameters().equals(layout.parameters())
                 && featureLevel == layout.recordedLevel()
                 && catalog.observers().equals(layout.observers())
+                && tables.catalog().set().equals(layout.catalog().set())
                 && safePoint.excuses.excusal().equals(layout.excused().excusal())
                 && safePoint.fence() == layout.fence()
                 && safePoint.safe() == layout.safePoint()) {
             return null;
         }
-        return Table.newBuilder()
-                .setSince(layout.version())
+        Table.Builder delta = Table.newBuilder();
+        if (tables.catalog().set().getLastSerial() != 0) {
+            delta.setTables(tables.catalog().set());
+        }
+        return delta.setSince(layout.version())
                 .setVersion(layout.version() + 1)
                 .setBuckets(plan.image())
                 .setFeatureLevel(featureLevel)

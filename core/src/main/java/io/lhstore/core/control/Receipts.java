@@ -158,6 +158,7 @@ final class Receipts {
             case DEFINE_OBSERVER -> "observer " + order.getDefineObserver().getName();
             case DROP_OBSERVER -> "observer " + order.getDropObserver();
             case HOLD -> "hold " + order.getHold().getName();
+            case TABLE -> "table " + order.getTable().getName();
             case JOB -> subject(order.getJob());
             case FEED -> "feed " + order.getFeed().getName();
             default -> null;

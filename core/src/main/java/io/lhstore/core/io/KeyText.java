@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.TextFormat;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.TableIds;
 
 /** Names keys for people. */
 public final class KeyText {
@@ -18,7 +19,8 @@ public final class KeyText {
     public static String of(Span span) {
         ByteString key = span.from();
         if (span.isOneKey() && !KeyKind.of(key).isInternal() && Keys.isValid(key)) {
-            return "row " + quoted(Keys.row(key)) + ", column " + quoted(Keys.column(key));
+            return (Keys.isInNamedTable(key) ? "table " + TableIds.text(Keys.table(key)) + ", " : "") + "row "
+                    + quoted(Keys.row(key)) + ", column " + quoted(Keys.column(key));
         }
         return "the keys at the positions from %016x to %016x"
                 .formatted(span.positions().first(), span.positions().last());

@@ -148,6 +148,8 @@ public final class BucketJobs implements Pending.Watcher {
             }
             if (!pending.isDefined(Notices.observer(key)) && !CombinerQueues.isForWholeQueue(key)) {
                 prewrite.reply(Code.INVALID, "no observer is named " + Notices.observer(key) + ": define it first");
+            } else if (pending.isOfAnotherTable(Notices.observer(key), Notices.subject(key))) {
+                prewrite.reply(Code.INVALID, "the observer " + Notices.observer(key) + " is defined for another table");
             }
         } else if (pending.isLocked(key)) {
             prewrite.reply(Code.CONFLICT);

@@ -35,13 +35,14 @@ final class ForgottenOrders {
         plan.clearObservers();
     }
 
-    /** But for a deletion that a recovery repeats, which no order can stop, and one that had left no key for a stop to spare. */
+    /** But for a deletion that a recovery repeats or a dropped table needs, which no order can stop, and one that had left no key for a stop to spare. */
     private static void stopSweeps(Table.Builder table) {
         for (ClusterJob.Builder job : table.getJobsBuilderList()) {
             if (SweepPlans.isRunning(job)
                     && job.getSweep().getStage() != Stage.STOPPING
                     && job.getSweep().getEnded() == 0
                     && !job.getSweep().getTask().getDryRun()
+                    && !job.getSweep().getTask().getDropsTable()
                     && !job.getSweep().getTask().getAgain()) {
                 job.setFailure("the control group was recovered, and may have forgotten an order to stop it."
                                 + " Run its command again if it is still wanted")

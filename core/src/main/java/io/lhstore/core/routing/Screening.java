@@ -5,6 +5,7 @@ import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
+import io.lhstore.protocol.table.TableCheck;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -25,7 +26,7 @@ final class Screening {
             return untilUpgraded(operation.featureLevel(), table);
         }
         String problem = source.actsForClient() ? operation.problem(request) : null;
-        return problem == null ? null : refusal(Code.INVALID, problem);
+        return problem == null ? TableCheck.refusal(request, table) : refusal(Code.INVALID, problem);
     }
 
     /** If no member is in the way, the level is about to rise, or has risen and this node has yet to hear. */

@@ -3,6 +3,7 @@ package io.lhstore.core.runtime;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.rights.Scopes;
 import io.lhstore.protocol.wire.Activity;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,7 +35,8 @@ public final class RowSample {
         }
 
         void add(ByteString key, long weight) {
-            long position = Keys.position(key);
+            // Rows of one name have one position in all tables.
+            long position = Keys.position(key) ^ Keys.table(key);
             // The high bits are the same throughout a bucket.
             int slot = (int) position & (SLOTS - 1);
             if (positions[slot] == position || weights[slot] >= weight) {
@@ -42,7 +44,7 @@ public final class RowSample {
             } else if (Keys.isValid(key)) {
                 positions[slot] = position;
                 weights[slot] = weight - weights[slot];
-                rows[slot] = ByteString.copyFrom(Keys.row(key));
+                rows[slot] = Scopes.of(Keys.table(key), ByteString.copyFrom(Keys.row(key)));
             }
         }
 
@@ -117,7 +119,10 @@ public final class RowSample {
                 .sorted(Map.Entry.<ByteString, Long>comparingByValue(Comparator.reverseOrder())
                         .thenComparing(Map.Entry.comparingByKey(Keys.ORDER)))
                 .limit(most)
-                .forEach(row -> rates.addRowsBuilder().setRow(row.getKey()).setPerSecond(row.getValue() / seconds));
+                .forEach(row -> rates.addRowsBuilder()
+                        .setTable(Scopes.table(row.getKey()))
+                        .setRow(Scopes.row(row.getKey()))
+                        .setPerSecond(row.getValue() / seconds));
         return rates.build();
     }
 }

@@ -68,7 +68,7 @@ record SourcePages(
 
     private Request.Builder changes(ByteString from, long since) {
         Request.Scan.Builder changes = Request.Scan.newBuilder().setSince(since);
-        changes.getFilterBuilder().setLast(pass.range().last());
+        changes.getFilterBuilder().setLast(pass.range().last()).setAllTables(true);
         return Request.newBuilder().setKey(from).setChanges(changes);
     }
 

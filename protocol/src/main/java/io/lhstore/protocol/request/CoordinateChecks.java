@@ -4,6 +4,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.KeyName;
@@ -95,7 +96,8 @@ final class CoordinateChecks {
             if (key(write.getKey()) != null) {
                 return Validation.MALFORMED_KEY;
             }
-            if (ReservedRows.isObserversRow(write.getKey().getRow())) {
+            if (write.getKey().getTable() == TableIds.DEFAULT
+                    && ReservedRows.isObserversRow(write.getKey().getRow())) {
                 return ReservedRows.OBSERVERS_ROW;
             }
             if (write.hasValue()
@@ -120,7 +122,9 @@ final class CoordinateChecks {
 
     private static @Nullable String key(KeyName key) {
         boolean valid = key.getEncoded().isEmpty()
-                ? key.getRow().size() <= Limits.ROW_BYTES && key.getColumn().size() <= Limits.COLUMN_BYTES
+                ? (key.getTable() == TableIds.DEFAULT || TableIds.isValid(key.getTable()))
+                        && key.getRow().size() <= Limits.ROW_BYTES
+                        && key.getColumn().size() <= Limits.COLUMN_BYTES
                 : Keys.isValid(key.getEncoded());
         return valid ? null : Validation.MALFORMED_KEY;
     }

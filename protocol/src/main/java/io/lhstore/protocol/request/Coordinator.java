@@ -23,7 +23,10 @@ public interface Coordinator {
 
     static ByteString keyOf(KeyName name) {
         return name.getEncoded().isEmpty()
-                ? Keys.encode(name.getRow().toByteArray(), name.getColumn().toByteArray())
+                ? Keys.encode(
+                        name.getTable(),
+                        name.getRow().toByteArray(),
+                        name.getColumn().toByteArray())
                 : name.getEncoded();
     }
 

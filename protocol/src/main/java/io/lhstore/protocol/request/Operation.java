@@ -1,5 +1,6 @@
 package io.lhstore.protocol.request;
 
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -40,6 +41,7 @@ public enum Operation {
     LIST_HOLDS(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::none),
     DEFINE_FEED(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::feed),
     USE_FEED(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::feed),
+    DEFINE_TABLE(Target.CONTROL, Stage.OTHER, Access.ADMIN, TableIds.LEVEL, Validation::table),
     SETTLE_DOUBTS(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
     UNDRAIN(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::none),
     DEFINE_OBSERVER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::defineObserver),
@@ -179,6 +181,7 @@ public enum Operation {
                         ? LIST_HOLDS
                         : admin.getHold().getDeletionsOnly() ? HOLD_DELETIONS : HOLD;
             case ERRAND -> ERRAND;
+            case TABLE -> DEFINE_TABLE;
             case JOB ->
                 admin.getJob().getSubmit().getRestore().hasStandby()
                         ? STANDBY

@@ -10,6 +10,7 @@ import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -19,6 +20,7 @@ import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RequestOrBuilder;
+import io.lhstore.protocol.wire.TableOrder;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -225,6 +227,11 @@ public final class Validation {
 
     static @Nullable String feed(RequestOrBuilder request) {
         return FeedStates.problem(request.getAdmin().getFeed());
+    }
+
+    static @Nullable String table(RequestOrBuilder request) {
+        TableOrder order = request.getAdmin().getTable();
+        return Timestamps.isValid(order.getNow()) ? TableIds.problem(order.getName()) : "not a timestamp";
     }
 
     static @Nullable String hold(RequestOrBuilder request) {

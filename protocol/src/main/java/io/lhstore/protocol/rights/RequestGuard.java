@@ -71,14 +71,17 @@ public final class RequestGuard {
 
     /** A record of additions names other rows, and only in a listing can {@link AnswerGuard} tell that it is one. */
     private boolean mayGet(ByteString key) {
-        return CombinerQueues.isQueue(Rights.rowOf(key)) ? rights.readsAll() : rights.mayRead(key);
+        return CombinerQueues.isQueue(Scopes.ofKey(key)) ? rights.readsAll() : rights.mayRead(key);
     }
 
     /** Its key says only where it starts. The filter counts only for users' keys, which are all that such a prefix shows. */
     private boolean mayScan(Request.Scan scan) {
         return KeyKind.of(scan.getPrefix()) == KeyKind.USER
                 ? rights.mayRead(scan.getPrefix())
-                        || rights.mayReadRow(scan.getFilter().getRowPrefix())
+                        || (!scan.getFilter().getAllTables()
+                                && rights.mayReadRow(
+                                        ScanFilters.table(scan),
+                                        scan.getFilter().getRowPrefix()))
                 : rights.readsAll();
     }
 
@@ -105,6 +108,7 @@ public final class RequestGuard {
 
     private boolean mayRead(Coordinate.Page page) {
         KeyName first = KeyName.newBuilder()
+                .setTable(page.getTable())
                 .setRow(page.getRow())
                 .setColumn(page.getColumnPrefix())
                 .build();
@@ -112,7 +116,7 @@ public final class RequestGuard {
                 ? mayScan(Request.Scan.newBuilder()
                         .setPrefix(Coordinator.keyOf(first))
                         .build())
-                : rights.mayReadRow(page.getRowPrefix());
+                : rights.mayReadRow(page.getTable(), page.getRowPrefix());
     }
 
     private boolean mayRead(List<KeyName> keys) {
@@ -129,7 +133,7 @@ public final class RequestGuard {
 
     /** Whoever folds a combiner's queue may have more rights, and writes the keys that its records name. */
     private boolean mayPut(ByteString key, ByteString stored) {
-        boolean adds = !stored.isEmpty() && CombinerQueues.isQueue(Rights.rowOf(key)) && !writesAll();
+        boolean adds = !stored.isEmpty() && CombinerQueues.isQueue(Scopes.ofKey(key)) && !writesAll();
         return rights.mayWrite(key) && (!adds || CombinerQueues.addsOnlyTo(stored, rights::mayWrite));
     }
 

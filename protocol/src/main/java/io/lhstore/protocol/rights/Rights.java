@@ -6,12 +6,14 @@ import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.TableIds;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A client's name, and the prefixes of the rows that it may reach.
+ * A client's name, and the {@linkplain Scopes scopes} of the rows that it may reach.
  *
  * @param write it may read these too
  */
@@ -27,7 +29,8 @@ public record Rights(String name, List<ByteString> read, List<ByteString> write)
                             + "'");
         }
         if (read.size() + write.size() > MOST_PREFIXES
-                || Stream.concat(read.stream(), write.stream()).anyMatch(prefix -> prefix.size() > PREFIX_BYTES)) {
+                || Stream.concat(read.stream(), write.stream())
+                        .anyMatch(scope -> Scopes.row(scope).size() > PREFIX_BYTES)) {
             throw new IllegalArgumentException(
                     "a certificate has at most " + MOST_PREFIXES + " prefixes, of up to " + PREFIX_BYTES + " bytes");
         }
@@ -36,12 +39,16 @@ public record Rights(String name, List<ByteString> read, List<ByteString> write)
     }
 
     public boolean readsAll() {
-        return mayReadRow(ByteString.EMPTY);
+        return mayReadScope(ByteString.EMPTY);
     }
 
     /** The same answer holds for all rows that begin so. */
-    boolean mayReadRow(ByteString row) {
-        return isIn(row, write) || isIn(row, read);
+    boolean mayReadRow(long table, ByteString row) {
+        return mayReadScope(Scopes.of(table, row));
+    }
+
+    boolean mayReadScope(ByteString scope) {
+        return isIn(scope, write) || isIn(scope, read);
     }
 
     /** Takes any bytes. An observer's key counts as the key that it is about. */
@@ -54,22 +61,15 @@ public record Rights(String name, List<ByteString> read, List<ByteString> write)
         return covers(write, key) || ReservedRows.isStandInOf(name, key);
     }
 
-    /** Whether the key is of a row with one of these prefixes. One that is of no user's row takes the empty prefix. */
+    /** Whether the key is of a row in one of these scopes. One that is of no user's row takes the empty scope. */
     public static boolean covers(List<ByteString> prefixes, ByteString key) {
         return isIn(
                 switch (KeyKind.of(key)) {
-                    case USER -> rowOf(key);
-                    case NOTICE, TRIGGER -> Keys.isValid(key) ? rowOf(Notices.subject(key)) : ByteString.EMPTY;
+                    case USER -> Scopes.ofKey(key);
+                    case NOTICE, TRIGGER -> Keys.isValid(key) ? Scopes.ofKey(Notices.subject(key)) : ByteString.EMPTY;
                     default -> ByteString.EMPTY;
                 },
                 prefixes);
-    }
-
-    /** Or as much of it as these bytes have. */
-    static ByteString rowOf(ByteString key) {
-        return key.size() < Keys.HEADER_BYTES
-                ? ByteString.EMPTY
-                : key.substring(Keys.HEADER_BYTES, Math.min(key.size(), Keys.HEADER_BYTES + Keys.rowLength(key)));
     }
 
     private static boolean isIn(ByteString row, List<ByteString> prefixes) {
@@ -89,11 +89,24 @@ public record Rights(String name, List<ByteString> read, List<ByteString> write)
         return "the certificate of " + name + (both.isEmpty() ? " reaches no rows" : " may only " + both);
     }
 
-    private static String rows(List<ByteString> prefixes) {
-        return prefixes.contains(ByteString.EMPTY)
+    private static String rows(List<ByteString> scopes) {
+        return scopes.contains(ByteString.EMPTY)
+                ? "all rows"
+                : scopes.stream()
+                        .collect(Collectors.groupingBy(
+                                Scopes::table, TreeMap::new, Collectors.mapping(Scopes::row, Collectors.toList())))
+                        .entrySet()
+                        .stream()
+                        .map(table -> rows(table.getKey(), table.getValue()))
+                        .collect(Collectors.joining(" or "));
+    }
+
+    private static String rows(long table, List<ByteString> prefixes) {
+        String rows = prefixes.contains(ByteString.EMPTY)
                 ? "all rows"
                 : prefixes.stream()
                         .map(TextFormat::escapeBytes)
                         .collect(Collectors.joining("' or '", "rows that begin with '", "'"));
+        return table == TableIds.DEFAULT ? rows : rows + " in the table with the id " + TableIds.text(table);
     }
 }

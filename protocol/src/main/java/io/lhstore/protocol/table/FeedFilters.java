@@ -17,12 +17,13 @@ public final class FeedFilters {
         return wide.isEmpty()
                 || narrow.stream()
                         .allMatch(one -> wide.stream()
-                                .anyMatch(other -> one.getRowPrefix().startsWith(other.getRowPrefix())
+                                .anyMatch(other -> one.getTable() == other.getTable()
+                                        && one.getRowPrefix().startsWith(other.getRowPrefix())
                                         && one.getColumnPrefix().startsWith(other.getColumnPrefix())));
     }
 
     public static String refusal(String feed) {
         return "the feed " + feed
-                + " is acknowledged by a reader of other prefixes: give these keys a feed of their own";
+                + " is acknowledged by a reader of other prefixes or another table: give these keys a feed of their own";
     }
 }

@@ -69,6 +69,7 @@ public final class Layout {
 
     private Placements placements = new Placements(1);
     private Excused excused = Excused.NONE;
+    private Catalog catalog = Catalog.EMPTY;
     private final Map<Long, Table> deltas = new HashMap<>();
 
     /** Returns false, and changes nothing, if the table is not newer or starts after this version. */
@@ -106,6 +107,7 @@ public final class Layout {
                 .clearPackedPlacements()
                 .build();
         excused = table.getExcusal().equals(excused.excusal()) ? excused : new Excused(table.getExcusal());
+        catalog = table.getTables().equals(catalog.set()) ? catalog : new Catalog(table.getTables());
         deltas.clear();
         if (table.hasRecovery()) {
             recovery = table.getRecovery();
@@ -290,6 +292,10 @@ public final class Layout {
 
     public ObserverSet observers() {
         return header.getObservers();
+    }
+
+    public Catalog catalog() {
+        return catalog;
     }
 
     public Excused excused() {

@@ -6,6 +6,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.RecipeKeys;
 import io.lhstore.protocol.RowCounts;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJobOrBuilder;
@@ -77,10 +78,8 @@ public final class SweepPlans {
 
     /** Whether the task may change that key. */
     public static boolean takes(SweepTask task, ByteString key) {
-        int columnAt = Keys.HEADER_BYTES + Keys.rowLength(key);
-        ByteString row = key.substring(Keys.HEADER_BYTES, columnAt);
-        return row.startsWith(task.getRowPrefix())
-                && key.substring(columnAt).startsWith(task.getColumnPrefix())
+        return Keys.rowStartsWith(key, task.getTable().getId(), task.getRowPrefix())
+                && Keys.columnStartsWith(key, task.getColumnPrefix())
                 && (task.getAction() == SweepTask.Action.REWIND || !RowCounts.includes(key))
                 && !leavesToRecipe(task, key)
                 && KeyKind.of(key) == KeyKind.USER
@@ -98,9 +97,11 @@ public final class SweepPlans {
 
     /** Whether the rewind is sure to take every key that the other task does. */
     public static boolean takesAllOf(SweepTask rewind, SweepTask other) {
-        return other.getRowPrefix().startsWith(rewind.getRowPrefix())
+        return other.getTable().getId() == rewind.getTable().getId()
+                && other.getRowPrefix().startsWith(rewind.getRowPrefix())
                 && other.getColumnPrefix().startsWith(rewind.getColumnPrefix())
                 && (rewind.getWithRecipes()
+                        || rewind.hasTable()
                         || (!other.getWithRecipes()
                                 && (other.getRowPrefix().equals(rewind.getRowPrefix())
                                         || !RecipeKeys.mayBeNamedBy(other.getRowPrefix()))));
@@ -113,7 +114,8 @@ public final class SweepPlans {
 
     /** Whether some key has the prefixes of both. */
     public static boolean overlap(SweepTask one, SweepTask other) {
-        return overlap(one.getRowPrefix(), other.getRowPrefix())
+        return one.getTable().getId() == other.getTable().getId()
+                && overlap(one.getRowPrefix(), other.getRowPrefix())
                 && overlap(one.getColumnPrefix(), other.getColumnPrefix());
     }
 
@@ -127,7 +129,9 @@ public final class SweepPlans {
                 Math.max(task.getRowPrefix().size(), task.getColumnPrefix().size());
         if (prefixBytes > PREFIX_BYTES) {
             return "a sweep's prefix has at most " + PREFIX_BYTES + " bytes";
-        } else if (prefixBytes == 0 && task.getAction() != SweepTask.Action.BACKFILL) {
+        } else if (prefixBytes == 0
+                && task.getTable().getId() == TableIds.DEFAULT
+                && task.getAction() != SweepTask.Action.BACKFILL) {
             return "this needs a row prefix or a column prefix that is not empty";
         }
         String badName = Notices.isName(task.getName())

@@ -31,6 +31,6 @@ record ScannedPage(Request request, Response response, long generation) {
                         || RowSpan.isBelow(key, response.getResume())
                                 != request.getScan().getBackwards())
                 && KeyKind.of(key) == KeyKind.USER
-                && ScanFilters.accepts(request.getScan().getFilter(), key);
+                && ScanFilters.accepts(request.getScan(), key);
     }
 }

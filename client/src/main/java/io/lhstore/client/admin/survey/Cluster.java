@@ -86,6 +86,22 @@ public final class Cluster {
                 Driver.join(ask(null, Request.newBuilder().setInspect(BRIEF))).getInfo()));
     }
 
+    /** A new one, for an order. */
+    public long timestamp() {
+        Request.Builder one = Request.newBuilder()
+                .setTimestamps(Request.Timestamps.newBuilder().setCount(1));
+        return Driver.join(ask(null, one)).getTimestamp();
+    }
+
+    /** The placement table without members and placements. Unless it is confirmed, it is that of any node. */
+    public Table header(boolean confirmed) {
+        Request.FetchTable.Builder fetch = Request.FetchTable.newBuilder()
+                .setSince(Long.MAX_VALUE)
+                .setPage(0)
+                .setConfirmed(confirmed);
+        return Driver.join(ask(null, Request.newBuilder().setFetchTable(fetch))).getTable();
+    }
+
     /** See {@link Orders#give}. */
     public Orders.Answer order(AdminRequest.Builder order) {
         return driver.awaitInTime(

@@ -309,13 +309,18 @@ public final class EngineCoordinator implements Coordinator {
         ByteString first = Keys.startOf(0);
         if (page.hasRow()) {
             first = Keys.encode(
-                    page.getRow().toByteArray(), page.getColumnPrefix().toByteArray());
+                    page.getTable(),
+                    page.getRow().toByteArray(),
+                    page.getColumnPrefix().toByteArray());
             scan.setPrefix(first)
                     .setEnd(RowSpan.endAt(first, page.getToColumn()))
                     .setBackwards(page.getBackwards());
             first = higher(first, RowSpan.rowOf(first).concat(page.getFromColumn()));
         } else {
-            scan.getFilterBuilder().setRowPrefix(page.getRowPrefix()).setColumnPrefix(page.getColumnPrefix());
+            scan.getFilterBuilder()
+                    .setTable(page.getTable())
+                    .setRowPrefix(page.getRowPrefix())
+                    .setColumnPrefix(page.getColumnPrefix());
             if (page.hasLast()) {
                 scan.getFilterBuilder().setLast(page.getLast());
             }
@@ -335,6 +340,7 @@ public final class EngineCoordinator implements Coordinator {
                     Coordinated.Builder items = Coordinated.newBuilder();
                     for (Response.Entry entry : response.getEntriesList()) {
                         items.addItems(Coordinated.Item.newBuilder()
+                                .setTable(Keys.table(entry.getKey()))
                                 .setRow(ByteString.copyFrom(Keys.row(entry.getKey())))
                                 .setColumn(ByteString.copyFrom(Keys.column(entry.getKey())))
                                 .setValue(entry.getValue())

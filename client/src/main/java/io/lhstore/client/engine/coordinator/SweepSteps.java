@@ -12,6 +12,7 @@ import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.RowCounts;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.SweepMarks;
 import io.lhstore.protocol.request.ClientTag;
@@ -149,6 +150,8 @@ final class SweepSteps {
                     .setWrittenBefore(SweepPlans.bound(plan))
                     .setUndo(isRewind())
                     .setLast(step.lastPosition())
+                    .setStoredSince(task.getDropsTable() ? task.getTo() : 0)
+                    .setTable(task.getTable().getId())
                     .setRowPrefix(task.getRowPrefix())
                     .setColumnPrefix(task.getColumnPrefix());
             boolean deletesRefills =
@@ -187,6 +190,8 @@ final class SweepSteps {
             for (Response.Entry entry : page.getEntriesList()) {
                 if (!isRewind() && !SweepPlans.covers(step.plan(), entry.getCommit())) {
                     continue;
+                } else if (task.getDropsTable() && entry.getDeleted()) {
+                    continue;
                 } else if (SweepPlans.leavesToRecipe(task, entry.getKey())) {
                     step.leftToRecipe(entry.getKey());
                     continue;
@@ -202,7 +207,7 @@ final class SweepSteps {
                     boolean restores = isRewind() && !entry.getDeleted();
                     writes.copy(entry.getKey(), restores ? Optional.of(entry.getValue()) : Optional.empty());
                     if (restores) {
-                        notifyCombiner(Keys.row(entry.getKey()));
+                        notifyCombiner(entry.getKey());
                     }
                 }
                 keys++;
@@ -218,10 +223,10 @@ final class SweepSteps {
         }
 
         /** Additions that come back must be folded again. This node may not have heard of their combiner's definition. */
-        private void notifyCombiner(byte[] row) {
-            String combiner = CombinerQueues.ownerOf(row);
+        private void notifyCombiner(ByteString key) {
+            String combiner = CombinerQueues.ownerOf(key);
             if (combiner != null) {
-                writes.delete(Notices.trigger(combiner, Keys.encode(row, new byte[0]), start));
+                writes.delete(Notices.trigger(combiner, RowSpan.rowOf(key), start));
             }
         }
 

@@ -42,6 +42,7 @@ public final class Spans {
     /** For a client that may not hash. */
     public static KeyName.Builder name(ByteString key) {
         return KeyName.newBuilder()
+                .setTable(Keys.table(key))
                 .setRow(ByteString.copyFrom(Keys.row(key)))
                 .setColumn(ByteString.copyFrom(Keys.column(key)));
     }

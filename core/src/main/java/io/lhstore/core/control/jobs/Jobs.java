@@ -19,6 +19,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
+import io.lhstore.protocol.wire.TableOrder;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,6 +40,8 @@ public final class Jobs {
     private final Roster roster;
     private final RestorePhases restore;
     private final SweepPasses sweep;
+    private final TableCatalog tables;
+    private final DroppedTables droppedTables;
     private final ContinuousBackups continuous = new ContinuousBackups();
     private final List<ClusterJob.Builder> jobs = new ArrayList<>();
     private final List<ClusterJob> retired = new ArrayList<>();
@@ -46,12 +49,14 @@ public final class Jobs {
     /** The newest round, and those after which this leader has given rounds only to deletions that a recovery repeats. */
     private final Set<Long> freshRounds = new HashSet<>();
 
-    public Jobs(Layout layout, Roster roster, ObserverCatalog catalog, SweepPasses sweep) {
+    public Jobs(Layout layout, Roster roster, ObserverCatalog catalog, TableCatalog tables, SweepPasses sweep) {
+        this.tables = tables;
+        droppedTables = new DroppedTables(layout, tables, catalog, sweep);
         this.sweep = sweep;
         horizons = sweep.horizons;
         this.layout = layout;
         this.roster = roster;
-        restore = new RestorePhases(layout, catalog, horizons::fence);
+        restore = new RestorePhases(layout, catalog, tables, horizons::fence);
         layout.jobs().forEach(job -> jobs.add(job.toBuilder()));
         freshRounds.add(newestRound());
     }
@@ -130,6 +135,10 @@ public final class Jobs {
         String badRules = InheritedRules.objection(wanted.getRestore().getRulesList(), all());
         if (badRules != null) {
             return badRules;
+        }
+        String badTable = tables.objection(wanted.getSweep().getTask().getTable());
+        if (badTable != null) {
+            return badTable;
         }
         JobKind kind = kind(wanted);
         List<ClusterJob.Builder> running = running().stream()
@@ -253,6 +262,7 @@ public final class Jobs {
                 .filter(job -> job.getRestore().getRulesCount() > 0)
                 .toList()
                 .forEach(this::inheritRules);
+        droppedTables.review(this);
     }
 
     /** In the change of the table that opens the buckets, unless they have to wait for the end of an upgrade. */
@@ -280,6 +290,20 @@ public final class Jobs {
                 startOver(job, spoiled);
             }
         }
+    }
+
+    /** Returns why not, or null. */
+    public @Nullable String grant(TableOrder order) {
+        if (isStandby()) {
+            return "this cluster is a standby, and has the tables of its source";
+        } else if (isRestoringAll()) {
+            return "the cluster is being restored, and its tables can't change until that ends";
+        }
+        return tables.grant(order);
+    }
+
+    boolean isRestoringAll() {
+        return running().stream().anyMatch(job -> job.hasRestore() && Restorations.isWhole(job.getRestore()));
     }
 
     /** Until its promotion begins. */

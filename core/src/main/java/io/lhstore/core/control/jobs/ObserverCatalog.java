@@ -99,7 +99,8 @@ public final class ObserverCatalog {
         if (has(wanted.getName())) {
             return observers.getObserversList().contains(wanted)
                     ? null
-                    : "the observer " + wanted.getName() + " is defined for other columns: drop it first";
+                    : "the observer " + wanted.getName()
+                            + " is defined for other columns or another table: drop it first";
         }
         if (wanted.getWithRecipes() && !FeatureLevel.isSupportedByAll(RecipeKeys.LEVEL, layout)) {
             return FeatureLevel.advice(RecipeKeys.LEVEL);

@@ -6,6 +6,8 @@ import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RangeSet;
+import io.lhstore.protocol.TableIds;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -26,6 +28,7 @@ import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.RestorePlan.Phase;
 import io.lhstore.protocol.wire.RestoreStep.Kind;
 import io.lhstore.protocol.wire.StandbyPlan;
+import io.lhstore.protocol.wire.TableEntry;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +43,7 @@ final class RestorePhases implements JobKind {
 
     private final Layout layout;
     private final ObserverCatalog catalog;
+    private final TableCatalog tables;
     private final LongSupplier fence;
     private StandbyLoading standby;
     private Hearing hearing = new Hearing(0, Phase.CLOSING);
@@ -62,11 +66,12 @@ final class RestorePhases implements JobKind {
         }
     }
 
-    RestorePhases(Layout layout, ObserverCatalog catalog, LongSupplier fence) {
+    RestorePhases(Layout layout, ObserverCatalog catalog, TableCatalog tables, LongSupplier fence) {
+        this.tables = tables;
         this.fence = fence;
         this.layout = layout;
         this.catalog = catalog;
-        standby = new StandbyLoading(layout);
+        standby = new StandbyLoading(layout, tables);
     }
 
     void hear(GroupFact fact) {
@@ -98,11 +103,21 @@ final class RestorePhases implements JobKind {
                 .clearAbandoning();
         if (plan.hasStandby() && catalog.observers().getObserversCount() > 0) {
             return "a standby gets its observers from the source: drop this cluster's own first";
+        } else if (plan.hasStandby() && !tables.catalog().existing().isEmpty()) {
+            return "a standby gets its tables from the source: drop this cluster's own first";
         } else if (plan.hasStandby()) {
             plan = job.setRestore(StandbyPlans.of(
                             plan.getStandby().getSource().getAddresses(),
                             plan.getStandby().getSource().getTls()))
                     .getRestoreBuilder();
+        }
+        List<TableEntry> lacking = tables.lacking(plan.getTablesList());
+        plan.clearTables().addAllTables(lacking);
+        String badTables = lacking.isEmpty() || layout.featureLevel() >= TableIds.LEVEL
+                ? tables.objection(lacking, layout.jobs())
+                : "the backup has tables, and " + FeatureLevel.advice(TableIds.LEVEL);
+        if (badTables != null) {
+            return badTables;
         }
         List<ObserverDefinition> wanted = List.copyOf(plan.getObserversList());
         plan.clearObservers();
@@ -236,6 +251,10 @@ final class RestorePhases implements JobKind {
             plan.getObserversList().stream()
                     .filter(catalog.observers().getObserversList()::contains)
                     .forEach(observer -> catalog.drop(observer.getName()));
+            plan.getTablesList().forEach(table -> tables.remove(table.getId()));
+        }
+        if (plan.hasStandby() && plan.getStandby().hasWhole()) {
+            tables.replace(List.of());
         }
         plan.setPhase(Phase.UNDOING);
         job.setFailure(failure);
@@ -254,7 +273,7 @@ final class RestorePhases implements JobKind {
         RestorePlan.Builder plan = job.getRestoreBuilder();
         if (hearing.round != job.getRound() || hearing.phase != plan.getPhase()) {
             hearing = new Hearing(job.getRound(), plan.getPhase());
-            standby = new StandbyLoading(layout);
+            standby = new StandbyLoading(layout, tables);
         }
         boolean allStepped = Restorations.ranges(plan).stream().allMatch(hearing.stepped::covers);
         boolean spoiled = hearing.kinds.contains(Kind.SPOILED);
@@ -313,6 +332,7 @@ final class RestorePhases implements JobKind {
             // The record stays in every delta of the table, and need only say whether there were ranges.
             List<KeyGap> first = plan.getRangesList().stream().limit(1).toList();
             plan.clearObservers()
+                    .clearTables()
                     .clearDeletions()
                     .clearStraddling()
                     .clearRanges()
@@ -358,6 +378,7 @@ final class RestorePhases implements JobKind {
             plan.setFoundEmpty(true);
         }
         plan.getObserversList().forEach(catalog::define);
+        plan.getTablesList().forEach(tables::put);
     }
 
     /** Applications may have stored the backup's timestamps, so this cluster must not issue those again. */

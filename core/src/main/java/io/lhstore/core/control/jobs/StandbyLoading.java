@@ -25,6 +25,7 @@ final class StandbyLoading {
             StandbyPlans.RECOVERED + ", and its rebuilt buckets have yet to catch up with the source";
 
     private final Layout layout;
+    private final TableCatalog tables;
     private final StandbyProgress progress = new StandbyProgress();
 
     /** The buckets whose leaders have spoken since the promotion was ordered. */
@@ -42,7 +43,8 @@ final class StandbyLoading {
     private boolean released;
     private @Nullable StandbyRounds rounds;
 
-    StandbyLoading(Layout layout) {
+    StandbyLoading(Layout layout, TableCatalog tables) {
+        this.tables = tables;
         this.layout = layout;
     }
 
@@ -104,6 +106,8 @@ final class StandbyLoading {
                 job.clearTrouble();
                 isRecovered = false;
             }
+            tables.replace(plan.getNext().getTablesList());
+            plan.getNextBuilder().clearTables();
             rounds.complete();
         }
         String spoiled = isRecovered && RecoveryPlans.isRunning(layout.recovery()) ? null : rounds.review();

@@ -3,7 +3,10 @@ package io.lhstore.core.control.jobs;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.TableIds;
+import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.ExpiryRules;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -162,6 +165,8 @@ final class StandbyRounds {
         job.clearTrouble();
         if (Restorations.running(source.getJobsList()) != null) {
             job.setTrouble("the source is being restored, or is a standby itself");
+        } else if (source.getTables().getEntriesCount() > 0 && layout.featureLevel() < TableIds.LEVEL) {
+            job.setTrouble("the source has tables, and " + FeatureLevel.advice(TableIds.LEVEL));
         } else if (!Set.copyOf(layout.parameters().getRevokedList())
                 .containsAll(source.getParameters().getRevokedList())) {
             revoke(source.getParameters().getRevokedList());
@@ -250,7 +255,7 @@ final class StandbyRounds {
     }
 
     private void confirm(StandbyPlan.Snapshot.Builder snapshot, Table later) {
-        snapshot.clearPresumed();
+        snapshot.clearPresumed().addAllTables(new Catalog(later.getTables()).at(snapshot.getTimestamp()));
         OwedBackfills.confirm(snapshot, later);
     }
 

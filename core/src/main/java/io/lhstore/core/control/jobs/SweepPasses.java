@@ -196,6 +196,8 @@ public final class SweepPasses implements JobKind {
         if (job.getSweep().getTask().getAgain() && failure.isEmpty()) {
             return "sweep " + job.getId() + " can't be stopped: it removes keys that were deleted before a recovery,"
                     + " and that would otherwise stay on the disks, hidden";
+        } else if (job.getSweep().getTask().getDropsTable() && failure.isEmpty()) {
+            return "sweep " + job.getId() + " can't be stopped: it removes the keys of a table that was dropped";
         } else if (job.getSweep().getStage() != Stage.STOPPING || job.getSweep().getPaused()) {
             job.setFailure(failure).getSweepBuilder().setStage(Stage.STOPPING).clearPaused();
         }

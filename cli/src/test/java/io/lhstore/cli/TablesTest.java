@@ -1,0 +1,314 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.client.Change;
+import io.lhstore.client.Cursor;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Isolation;
+import io.lhstore.client.Key;
+import io.lhstore.client.Observers;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Scan;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.SnapshotTooOldException;
+import io.lhstore.client.Store;
+import io.lhstore.client.Table;
+import io.lhstore.client.admin.Sweep;
+import io.lhstore.client.admin.Sweeps;
+import io.lhstore.client.admin.Tables;
+import io.lhstore.client.feed.Feed;
+import io.lhstore.client.recipes.Combiner;
+import io.lhstore.protocol.rights.Rights;
+import io.lhstore.protocol.rights.Scopes;
+import io.lhstore.server.Certificates;
+import io.lhstore.server.LocalCluster;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Tables through the Java client, on real nodes with TLS. The tests share a cluster, and each has tables of its own. */
+@NullMarked
+@SuppressWarnings("NullAway.Init")
+class TablesTest {
+    private static final Duration PATIENCE = Duration.ofMinutes(2);
+
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Store store;
+    private static Tables tables;
+
+    @BeforeAll
+    static void up() {
+        cluster = LocalCluster.at(folder.resolve("cluster")).up(small().tls());
+        store = builder(admin()).connect();
+        tables = store.admin().tables();
+    }
+
+    @AfterAll
+    static void down() {
+        store.close();
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneTransactionUsesSeveralTablesAndEachShowsOnlyItsOwn(boolean coordinated) {
+        String row = "apart-" + coordinated;
+        Table pages = tables.create("pages-" + coordinated);
+        Table links = tables.create("links-" + coordinated);
+        try (Store client = builder(admin()).coordinated(coordinated).connect()) {
+            long before = client.timestamp();
+            client.transact(Isolation.SERIALIZABLE, tx -> {
+                assertThat(tx.list(client.table(pages.name()), row, "")).isEmpty();
+                Stream.of(pages, links, Table.DEFAULT)
+                        .forEach(table -> tx.put(table.key(row, "c"), bytes(table.name())));
+                return true;
+            });
+
+            try (Snapshot now = client.snapshot()) {
+                for (Table table : List.of(pages, links, Table.DEFAULT)) {
+                    Scan scan = table.scan().rowPrefix(row);
+                    assertThat(now.get(table.key(row, "c"))).contains(bytes(table.name()));
+                    assertThat(now.list(table, row, "")).map(Entry::key).containsExactly(table.key(row, "c"));
+                    assertThat(now.scan(scan)).map(Entry::key).containsExactly(table.key(row, "c"));
+                    assertThat(now.changes(before, scan)).map(Change::key).containsExactly(table.key(row, "c"));
+                }
+                assertThat(now.scan()).map(Entry::key).allMatch(Table.DEFAULT::contains);
+            }
+        }
+    }
+
+    @Test
+    void aMistypedTableIsAnError() {
+        tables.create("taken");
+
+        assertRefused("no table named tacken", () -> store.table("tacken"));
+        assertRefused("no table named tacken", () -> tables.drop("tacken"));
+        assertRefused("already", () -> tables.create("taken"));
+        for (String name : List.of("", "two words", "default", "x".repeat(65))) {
+            assertThatThrownBy(() -> tables.create(name)).isInstanceOf(IllegalArgumentException.class);
+        }
+        assertThat(tables.list()).map(Table::name).contains("taken").doesNotContain("tacken");
+    }
+
+    @Test
+    void aTableThatIsMadeAgainIsANewOne() {
+        Table old = tables.create("again");
+        store.observers().define("again-watch", old, "");
+        store.admin()
+                .sweeps()
+                .run(Sweep.Task.expire("again-rule", Duration.ofDays(1)).table(old));
+        Path certificate = issue("again-team", old);
+        put(store, old.key("row"));
+        store.admin().feeds().create("again-feed", Cursor.EMPTY, Duration.ofHours(1));
+        Cursor cursor;
+        try (Feed.Batch batch = store.feed("again-feed").table(old).read()) {
+            assertThat(batch.changes()).hasSize(1);
+            batch.acknowledge();
+            cursor = batch.cursor();
+        }
+
+        tables.drop("again");
+        Table fresh = tables.create("again");
+
+        assertThat(store.table("again")).isEqualTo(fresh).isNotEqualTo(old);
+        assertThat(keys(store, fresh.scan())).isEmpty();
+        assertRefused("again has been dropped", () -> put(store, old.key("row")));
+        assertRefused("again has been dropped", () -> store.transact(tx -> tx.get(old.key("row"))));
+        assertRefused("again has been dropped", () -> keys(store, old.scan()));
+        assertRefused("again has been dropped", () -> store.observers().define("late", old, ""));
+        assertRefused(
+                "again has been dropped",
+                () -> store.admin().sweeps().run(Sweep.Task.delete().table(old)));
+        assertRefused(
+                "another table", () -> store.feed("again-feed").table(fresh).read());
+        try (Snapshot now = store.snapshot()) {
+            assertThatThrownBy(() -> now.changes(cursor, fresh.scan()).toList())
+                    .isInstanceOf(SnapshotTooOldException.class)
+                    .hasMessageContaining("created again");
+        }
+        try (Store team = builder(certificate).connect()) {
+            assertRefused("forbidden", () -> put(team, team.table("again").key("row")));
+        }
+        assertThat(store.observers().definitions())
+                .map(Observers.Definition::name)
+                .doesNotContain("again-watch");
+        await().atMost(PATIENCE).untilAsserted(() -> {
+            assertThat(keys(store, Scan.all().allTables())).noneMatch(old::contains);
+            assertThat(store.admin().sweeps().expiryRules())
+                    .map(Sweeps.Rule::name)
+                    .doesNotContain("again-rule");
+        });
+    }
+
+    @Test
+    void observersAndSweepsKeepToTheirTables() {
+        Table own = tables.create("own");
+        Table other = tables.create("other");
+        List<Key> keys = Stream.of(own, other, Table.DEFAULT)
+                .map(table -> table.key("kept", "watched"))
+                .toList();
+        long empty = store.admin().holds().create("empty", Duration.ofHours(1)).timestamp();
+        store.observers().define("in-own", own, "watched");
+        store.observers().define("in-default", "watched");
+        keys.forEach(key -> put(store, key));
+        Sweeps sweeps = store.admin().sweeps();
+
+        try (Snapshot now = store.snapshot()) {
+            assertThat(store.observers()
+                            .pending(now)
+                            .filter(pending -> pending.observer().startsWith("in-")))
+                    .containsExactlyInAnyOrder(
+                            new Observers.Notification("in-own", keys.get(0)),
+                            new Observers.Notification("in-default", keys.get(2)));
+        }
+        assertRefused(
+                "another table",
+                () -> store.transact(tx -> {
+                    tx.trigger("in-default", keys.get(0));
+                    return true;
+                }));
+        assertThat(sweeps.run(Sweep.Task.backfill("in-own")).keys()).isOne();
+        assertThat(sweeps.run(Sweep.Task.delete().rowPrefix("kept")).keys()).isOne();
+        assertThat(sweeps.run(Sweep.Task.rewind(empty).table(own)).keys()).isOne();
+        assertThat(keys(store, Scan.all().allTables().rowPrefix("kept"))).containsExactly(keys.get(1));
+    }
+
+    @Test
+    void aCertificateReachesOneTable() {
+        Table own = tables.create("granted");
+        Table other = tables.create("withheld");
+        try (Store team = builder(issue("team", own)).connect()) {
+            put(team, team.table("granted").key("row"));
+
+            assertThat(keys(team, own.scan())).containsExactly(own.key("row"));
+            assertRefused("forbidden", () -> put(team, other.key("row")));
+            assertRefused("forbidden", () -> put(team, Key.of("row")));
+            assertRefused("forbidden", () -> keys(team, other.scan()));
+            assertRefused("forbidden", () -> keys(team, Scan.all().allTables()));
+            assertRefused("admin", () -> team.admin().tables().drop("granted"));
+        }
+    }
+
+    @Test
+    void aCombinerAddsInTablesAndPassesOverADroppedOne() {
+        Table kept = tables.create("sums");
+        Table dropped = tables.create("lost-sums");
+        Combiner combiner = new Combiner(store, "sums");
+        combiner.define();
+        store.transact(tx -> {
+            combiner.add(tx, Map.of(kept.key("n"), 1L, dropped.key("n"), 2L, Key.of("n"), 3L));
+            return true;
+        });
+        tables.drop("lost-sums");
+
+        try (var _ = combiner.run(1)) {
+            await().atMost(PATIENCE).until(() -> store.transact(tx -> combiner.get(tx, kept.key("n"))) == 1);
+        }
+        assertThat(store.<Long>transact(tx -> combiner.get(tx, Key.of("n")))).isEqualTo(3);
+    }
+
+    @Test
+    void aStandbyAndABackupCarryTheTablesOfTheirSnapshots() {
+        Table kept = tables.create("copied");
+        Table gone = tables.create("rescued");
+        store.observers().define("copied-watch", kept, "c");
+        store.admin()
+                .sweeps()
+                .run(Sweep.Task.expire("copied-rule", Duration.ofDays(1)).table(kept));
+        put(store, kept.key("row", "c"));
+        put(store, gone.key("row"));
+        long held =
+                store.admin().holds().create("before-drop", Duration.ofHours(1)).timestamp();
+        String backup = folder.resolve("backup").toUri().toString();
+
+        try (LocalCluster west = LocalCluster.at(folder.resolve("west")).up(small());
+                Store copy = west.builder().timeout(PATIENCE).connect()) {
+            copy.admin().standby().start(cluster.addresses(), admin());
+            awaitCopy(copy);
+            assertThat(keys(copy, copy.table("rescued").scan())).containsExactly(gone.key("row"));
+            assertRefused("standby", () -> copy.admin().tables().create("own"));
+            tables.drop("rescued");
+            awaitCopy(copy);
+            assertThat(copy.admin().tables().list()).contains(kept).doesNotContain(gone);
+            copy.admin().standby().abandon();
+
+            store.admin().backups().save(backup, held);
+            copy.admin().tables().create("copied");
+            assertRefused(
+                    "drop this cluster's first", () -> copy.admin().backups().restore(backup));
+            copy.admin().tables().drop("copied");
+            copy.admin().backups().restore(backup);
+
+            assertThat(copy.admin().tables().list()).contains(kept, gone);
+            assertThat(keys(copy, kept.scan())).containsExactly(kept.key("row", "c"));
+            assertThat(keys(copy, gone.scan())).containsExactly(gone.key("row"));
+            assertThat(copy.observers().backlog("copied-watch")).isOne();
+            assertThat(copy.observers().definitions())
+                    .map(Observers.Definition::table)
+                    .contains(kept);
+            assertThat(copy.admin().sweeps().expiryRules())
+                    .map(Sweeps.Rule::table)
+                    .contains(kept);
+        }
+    }
+
+    private static void awaitCopy(Store standby) {
+        long now = store.timestamp();
+        await().atMost(PATIENCE)
+                .until(() -> standby.admin().standby().status().orElseThrow().timestamp() > now);
+    }
+
+    private static LocalCluster.Options small() {
+        return LocalCluster.Options.forTests().nodes(1).replicas(1).buckets(4);
+    }
+
+    private static Path admin() {
+        return cluster.tlsFolder("admin").orElseThrow();
+    }
+
+    private static Store.Builder builder(Path certificate) {
+        return cluster.builder().tls(certificate).timeout(PATIENCE);
+    }
+
+    private static Path issue(String name, Table table) {
+        Rights rights = new Rights(name, List.of(), List.of(Scopes.of(table.id(), ByteString.EMPTY)));
+        return Certificates.createClient(admin().resolveSibling(""), rights, Duration.ofDays(1));
+    }
+
+    private static void put(Store client, Key key) {
+        client.transact(tx -> {
+            tx.put(key, bytes("value"));
+            return true;
+        });
+    }
+
+    private static List<Key> keys(Store client, Scan scan) {
+        return client.transact(tx -> tx.scan(scan).map(Entry::key).toList());
+    }
+
+    private static byte[] bytes(String text) {
+        return text.getBytes(UTF_8);
+    }
+
+    private static void assertRefused(String reason, ThrowingCallable call) {
+        assertThatThrownBy(call).isInstanceOf(RefusedException.class).hasMessageContaining(reason);
+    }
+}

@@ -1,0 +1,85 @@
+package io.lhstore.client.admin;
+
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Store;
+import io.lhstore.client.Table;
+import io.lhstore.client.admin.survey.Cluster;
+import io.lhstore.protocol.TableIds;
+import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.TableEntry;
+import io.lhstore.protocol.wire.TableOrder;
+import java.util.List;
+import java.util.function.LongFunction;
+
+/** Creates, finds and drops {@linkplain Table tables}. Under TLS, creating and dropping need the admin certificate. */
+public final class Tables {
+    private final Cluster cluster;
+
+    Tables(Cluster cluster) {
+        this.cluster = cluster;
+    }
+
+    /**
+     * Creates an empty table.
+     *
+     * @param name a letter or digit, and up to 63 more of those or of {@code . _ -}
+     * @throws RefusedException if the name is taken
+     */
+    public Table create(String name) {
+        order(TableOrder.newBuilder().setName(name).setCreate(true));
+        return found(catalog(true), name);
+    }
+
+    /**
+     * Drops the table, with its observers, sweeps and expiry rules. From then on its keys are refused, in earlier snapshots
+     * too. The cluster goes on to delete them, which {@link Sweeps#list} shows.
+     *
+     * @throws RefusedException if there is no such table
+     */
+    public void drop(String name) {
+        order(TableOrder.newBuilder().setName(name).setDrop(true));
+    }
+
+    /** All but the default one, by name. */
+    public List<Table> list() {
+        return catalog(true).existing().stream().map(Tables::of).toList();
+    }
+
+    /** See {@link Store#table}. Only a name that the nearest node lacks needs the control group. */
+    public Table get(String name) {
+        return name.equals(TableIds.DEFAULT_NAME)
+                ? Table.DEFAULT
+                : catalog(false).named(checked(name)).map(Tables::of).orElseGet(() -> found(catalog(true), name));
+    }
+
+    /** For people: the names of the tables by their ids, with those that were dropped lately. It asks once. */
+    public LongFunction<String> names() {
+        return catalog(false)::nameOf;
+    }
+
+    private void order(TableOrder.Builder order) {
+        checked(order.getName());
+        cluster.order(AdminRequest.newBuilder().setTable(order.setNow(cluster.timestamp())));
+    }
+
+    private Catalog catalog(boolean confirmed) {
+        return new Catalog(cluster.header(confirmed).getTables());
+    }
+
+    private static Table found(Catalog catalog, String name) {
+        return of(catalog.named(name).orElseThrow(() -> new RefusedException(Catalog.lack(name))));
+    }
+
+    static Table of(TableEntry table) {
+        return new Table(table.getName(), table.getId());
+    }
+
+    private static String checked(String name) {
+        String problem = TableIds.problem(name);
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        return name;
+    }
+}

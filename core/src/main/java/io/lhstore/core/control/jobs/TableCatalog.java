@@ -1,0 +1,129 @@
+package io.lhstore.core.control.jobs;
+
+import io.lhstore.protocol.TableIds;
+import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.SweepPlans;
+import io.lhstore.protocol.table.TableCheck;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.TableEntry;
+import io.lhstore.protocol.wire.TableOrder;
+import io.lhstore.protocol.wire.TableRef;
+import io.lhstore.protocol.wire.TableSet;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Users' tables as they will be in the next change of the placement table. */
+public final class TableCatalog {
+    /** Every delta of the placement table carries them, and as many dropped ones. */
+    static final int MOST = 256;
+
+    private final RandomGenerator random;
+    private Catalog catalog;
+
+    public TableCatalog(Layout layout, RandomGenerator random) {
+        this.random = random;
+        catalog = layout.catalog();
+    }
+
+    public Catalog catalog() {
+        return catalog;
+    }
+
+    /** Returns why not, or null. */
+    public @Nullable String grant(TableOrder order) {
+        return switch (order.getActionCase()) {
+            case CREATE -> create(order.getName(), order.getNow());
+            case DROP -> drop(order.getName(), order.getNow());
+            case ACTION_NOT_SET -> "this node does not know that order about a table";
+        };
+    }
+
+    private @Nullable String create(String name, long now) {
+        if (catalog.named(name).isPresent()) {
+            return "there is a table named " + name + " already";
+        } else if (catalog.existing().size() >= MOST) {
+            return "a cluster has at most " + MOST + " tables";
+        } else if (catalog.set().getEntriesCount() >= 2 * MOST) {
+            return "too many tables were dropped lately: wait until their keys have left all snapshots, holds and feeds";
+        }
+        // No snapshot may have two tables of one name.
+        long created = catalog.set().getEntriesList().stream()
+                .filter(table -> table.getName().equals(name))
+                .mapToLong(TableEntry::getDropped)
+                .reduce(now, Math::max);
+        long id = TableIds.next(catalog.set().getLastSerial(), now, random);
+        put(TableEntry.newBuilder().setId(id).setName(name).setCreated(created).build());
+        return null;
+    }
+
+    private @Nullable String drop(String name, long now) {
+        TableEntry table = catalog.named(name).orElse(null);
+        if (table == null) {
+            return Catalog.lack(name);
+        }
+        put(table.toBuilder().setDropped(Math.max(now, table.getCreated())).build());
+        return null;
+    }
+
+    /** Why nothing new may be set up for that table, or null. */
+    public @Nullable String objection(TableRef table) {
+        return catalog.exists(table.getId()) ? null : TableCheck.gone(table.getId(), catalog);
+    }
+
+    /** Those of a backup's that would change the catalog. */
+    List<TableEntry> lacking(List<TableEntry> tables) {
+        return tables.stream()
+                .filter(table -> !Catalog.exists(table) || !catalog.exists(table.getId()))
+                .toList();
+    }
+
+    /** Why a restore can't bring these, or null. */
+    @Nullable
+    String objection(List<TableEntry> lacking, List<ClusterJob> jobs) {
+        List<TableEntry> existing = lacking.stream().filter(Catalog::exists).toList();
+        for (TableEntry table : existing) {
+            if (catalog.named(table.getName()).isPresent()) {
+                return "the backup brings its own table " + table.getName() + ": drop this cluster's first";
+            } else if (jobs.stream()
+                    .anyMatch(job -> SweepPlans.isRunning(job)
+                            && job.getSweep().getTask().getTable().getId() == table.getId())) {
+                return "the keys of the dropped table " + table.getName()
+                        + " are still being deleted: see `lhstore sweeps`";
+            }
+        }
+        return catalog.existing().size() + existing.size() > MOST
+                ? "a cluster has at most " + MOST + " tables: drop some to make room for the backup's"
+                : null;
+    }
+
+    /** For a standby, which has its source's tables and no others. */
+    void replace(List<TableEntry> tables) {
+        set(tables);
+    }
+
+    /** In place of any with its id. */
+    void put(TableEntry table) {
+        set(Stream.concat(without(table.getId()), Stream.of(table)).toList());
+    }
+
+    void remove(long id) {
+        set(without(id).toList());
+    }
+
+    private Stream<TableEntry> without(long id) {
+        return catalog.set().getEntriesList().stream().filter(table -> table.getId() != id);
+    }
+
+    private void set(List<TableEntry> tables) {
+        long lastSerial = tables.stream()
+                .mapToLong(table -> TableIds.serial(table.getId()))
+                .reduce(catalog.set().getLastSerial(), Math::max);
+        catalog = new Catalog(TableSet.newBuilder()
+                .addAllEntries(tables)
+                .setLastSerial(lastSerial)
+                .build());
+    }
+}
