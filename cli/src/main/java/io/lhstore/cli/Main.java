@@ -27,6 +27,7 @@ import io.lhstore.cli.data.BulkCommands;
 import io.lhstore.cli.data.ChangesCommand;
 import io.lhstore.cli.data.KeyCommands;
 import io.lhstore.cli.data.ListingCommand;
+import io.lhstore.cli.data.PackCommand;
 import io.lhstore.cli.data.TxnCommand;
 import io.lhstore.cli.demo.DemoCommand;
 import io.lhstore.cli.shared.Exit;
@@ -173,6 +174,7 @@ public final class Main {
                 UpkeepCommands.Configure.class,
                 BulkCommands.Export.class,
                 BulkCommands.Import.class,
+                PackCommand.class,
                 HoldCommands.class,
                 FeedCommands.class,
                 StandbyCommands.class,

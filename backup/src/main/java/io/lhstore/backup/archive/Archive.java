@@ -34,6 +34,18 @@ public interface Archive {
 
     InputStream read(String name) throws IOException;
 
+    /** The offset must lie within the file. */
+    default InputStream read(String name, long offset) throws IOException {
+        InputStream in = read(name);
+        try {
+            in.skipNBytes(offset);
+            return in;
+        } catch (IOException e) {
+            in.close();
+            throw e;
+        }
+    }
+
     /** The file appears whole and durable, or not at all. */
     void write(String name, Durable.Content content) throws IOException;
 

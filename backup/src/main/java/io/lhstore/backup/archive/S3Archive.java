@@ -87,7 +87,12 @@ final class S3Archive implements Archive {
 
     @Override
     public InputStream read(String name) throws IOException {
-        return new Download(prefix + name);
+        return read(name, 0);
+    }
+
+    @Override
+    public InputStream read(String name, long offset) throws IOException {
+        return new Download(prefix + name, offset);
     }
 
     @Override
@@ -242,11 +247,17 @@ final class S3Archive implements Archive {
         private ResponseInputStream<GetObjectResponse> body;
         private long offset;
 
-        Download(String key) throws IOException {
+        Download(String key, long from) throws IOException {
             this.key = key;
-            body = ask(s3 -> s3.getObject(get -> get.bucket(bucket).key(key)));
+            offset = from;
+            body = rest();
             Long length = body.response().contentLength();
-            size = length == null ? Long.MAX_VALUE : length;
+            size = length == null ? Long.MAX_VALUE : from + length;
+        }
+
+        private ResponseInputStream<GetObjectResponse> rest() throws IOException {
+            String range = offset == 0 ? null : "bytes=" + offset + "-";
+            return ask(s3 -> s3.getObject(get -> get.bucket(bucket).key(key).range(range)));
         }
 
         @Override
@@ -270,8 +281,7 @@ final class S3Archive implements Archive {
                         throw new IOException(url + ": " + e.getMessage());
                     }
                     LockSupport.parkNanos(Math.min(waited, Duration.ofSeconds(1).toNanos()));
-                    body = ask(s3 ->
-                            s3.getObject(get -> get.bucket(bucket).key(key).range("bytes=" + offset + "-")));
+                    body = rest();
                 }
             }
         }

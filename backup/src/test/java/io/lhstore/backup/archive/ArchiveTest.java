@@ -40,6 +40,16 @@ class ArchiveTest {
     }
 
     @Test
+    void aFileIsReadFromAnOffset() throws IOException {
+        for (Archive archive : List.of(s3(Map.of()), new FolderArchive(folder))) {
+            archive.write("file", out -> out.write(new byte[] {1, 2, 3, 4}));
+            try (var in = archive.read("file", 1)) {
+                assertThat(in.readAllBytes()).containsExactly(2, 3, 4);
+            }
+        }
+    }
+
+    @Test
     void onlyInASharedFolderMayTheGroupReadAndWrite() throws IOException {
         assertThat(modesOfANewPlace("private")).endsWith(" rw-------");
         Files.setAttribute(folder, "unix:mode", Integer.parseInt("2770", 8));

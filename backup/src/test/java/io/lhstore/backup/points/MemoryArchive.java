@@ -13,13 +13,13 @@ import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /** Files by their URLs. Anything may happen before each step, which is one file's change or one look. */
-record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before, IntPredicate fits)
+public record MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before, IntPredicate fits)
         implements Archive {
-    interface Step {
+    public interface Step {
         void comes(boolean changes) throws IOException;
     }
 
-    MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before) {
+    public MemoryArchive(NavigableMap<String, byte[]> files, String url, Step before) {
         this(files, url, before, _ -> true);
     }
 

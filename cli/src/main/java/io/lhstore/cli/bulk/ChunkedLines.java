@@ -3,35 +3,51 @@ package io.lhstore.cli.bulk;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.cli.text.JsonLinesReader;
+import io.lhstore.protocol.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Parses JSON Lines on several cores, and hands them over in order. Every part of an import reads the whole input, so
- * this bounds them all. From the first line that is longer than a chunk, or the first wait for input, one thread goes on.
+ * Parses JSON Lines on several cores, and hands them over in order.
+ *
+ * @param <T> what those cores make of each cell
  */
-final class ChunkedLines {
-    interface Sink {
+final class ChunkedLines<T> {
+    interface Sink<T> {
         /** Null stands for a follower's "complete" line. */
-        void accept(@Nullable Cell cell, long line) throws IOException;
+        void accept(@Nullable T cell, long line) throws IOException;
+
+        /** All cells of these next bytes of the input have come, and so many lines have ended. */
+        default void passed(ByteBuffer bytes, long lines) throws IOException {}
     }
 
-    private record Line(@Nullable Cell cell, long number) {}
+    private record Line<T>(@Nullable T cell, long number) {}
 
     private static final int CHUNK_BYTES = 256 << 10;
-    private static final int MOST_AT_ONCE = 8;
 
-    private final Sink sink;
+    /** No good line is as long, even if every byte is escaped. So a chunk of that size has the reason why it is bad. */
+    private static final int LONGEST_CHUNK_BYTES = 7 * Limits.VALUE_BYTES;
+
+    private static final int MOST_AT_ONCE = 8;
+    private static final int MOST_BYTES_AT_ONCE = 8 << 20;
+
+    private final Function<Cell, T> prepare;
+    private final Sink<T> sink;
+    private byte[] rest = {};
+    private int width = 1;
     private long linesBefore;
     private long line;
 
-    ChunkedLines(Sink sink) {
+    ChunkedLines(Function<Cell, T> prepare, Sink<T> sink) {
+        this.prepare = prepare;
         this.sink = sink;
     }
 
@@ -40,35 +56,62 @@ final class ChunkedLines {
         return line;
     }
 
+    /** From the first wait for input on, one thread hands over each line as it comes. */
     void read(InputStream in) throws IOException {
-        byte[] rest = {};
-        int width = Math.min(MOST_AT_ONCE, Runtime.getRuntime().availableProcessors());
-        try (Pipeline<Chunk> chunks = new Pipeline<>(() -> width, this::handOver)) {
-            for (int end = -1; end != 0 && hasChunkReady(in); ) {
-                byte[] bytes = Arrays.copyOf(rest, rest.length + CHUNK_BYTES);
-                int length = rest.length + in.readNBytes(bytes, rest.length, CHUNK_BYTES);
-                end = afterLastObject(bytes, length);
-                rest = Arrays.copyOfRange(bytes, end, length);
-                chunks.submit(new Chunk(bytes, end)::parse);
-            }
-            chunks.drain();
-        }
+        readChunks(in, false);
         parse(new SequenceInputStream(new ByteArrayInputStream(rest), in));
     }
 
-    private static boolean hasChunkReady(InputStream in) {
+    /** Waits for each chunk to fill. The input begins after so many lines. */
+    void readInChunks(InputStream in, long skippedLines) throws IOException {
+        linesBefore = skippedLines;
+        readChunks(in, true);
+    }
+
+    private void readChunks(InputStream in, boolean waits) throws IOException {
+        int cores = Math.min(MOST_AT_ONCE, Runtime.getRuntime().availableProcessors());
+        try (Pipeline<Chunk> chunks = new Pipeline<>(() -> width, this::handOver)) {
+            for (boolean ended = false; !ended; ) {
+                int wanted = Math.min(Math.max(CHUNK_BYTES, rest.length), LONGEST_CHUNK_BYTES - rest.length);
+                if (!waits && !hasReady(in, wanted)) {
+                    break;
+                }
+                byte[] bytes = Arrays.copyOf(rest, rest.length + wanted);
+                int length = rest.length + in.readNBytes(bytes, rest.length, wanted);
+                ended = length < bytes.length;
+                int end = ended ? length : afterLastObject(bytes);
+                end = end == 0 && length == LONGEST_CHUNK_BYTES ? length : end;
+                rest = end == 0 && !ended ? bytes : Arrays.copyOfRange(bytes, end, length);
+                if (end > 0) {
+                    width = Math.clamp(MOST_BYTES_AT_ONCE / end, 1, cores);
+                    chunks.submit(new Chunk(bytes, end)::parse);
+                }
+            }
+            chunks.drain();
+        }
+    }
+
+    private static boolean hasReady(InputStream in, int bytes) {
         try {
-            return in.available() >= CHUNK_BYTES;
+            return in.available() >= bytes;
         } catch (IOException notKnown) {
             return false;
         }
     }
 
-    /** No string holds a line break, and no good object holds another, so a line that ends in a brace ends an object. */
-    private static int afterLastObject(byte[] bytes, int length) {
-        for (int end = length; end > 2; end--) {
-            if (bytes[end - 1] == '\n' && bytes[end - (bytes[end - 2] == '\r' ? 3 : 2)] == '}') {
-                return end;
+    /**
+     * No string holds a line break, and no good object holds another, so a line that ends in a brace ends an object.
+     * Gives 0 if there is none. It never cuts between a carriage return and its line feed.
+     */
+    private static int afterLastObject(byte[] bytes) {
+        int afterBreak = 0;
+        for (int at = bytes.length - 2; at >= 0; at--) {
+            if (bytes[at] == '\n' || (bytes[at] == '\r' && bytes[at + 1] != '\n')) {
+                afterBreak = at + 1;
+            } else if (bytes[at] == '}' && afterBreak > 0) {
+                return afterBreak;
+            } else if (bytes[at] != ' ' && bytes[at] != '\t' && bytes[at] != '\r') {
+                afterBreak = 0;
             }
         }
         return 0;
@@ -78,7 +121,7 @@ final class ChunkedLines {
         try (JsonLinesReader reader = new JsonLinesReader(in, () -> sink.accept(null, line))) {
             try {
                 for (Cell cell; (cell = reader.next()) != null; ) {
-                    accept(cell, reader.line());
+                    accept(prepare.apply(cell), reader.line());
                 }
             } finally {
                 line = linesBefore + reader.line();
@@ -88,7 +131,7 @@ final class ChunkedLines {
     }
 
     private void handOver(Chunk chunk) throws IOException {
-        for (Line parsed : chunk.lines) {
+        for (Line<T> parsed : chunk.lines) {
             accept(parsed.cell, parsed.number);
         }
         if (chunk.bad != null) {
@@ -96,28 +139,32 @@ final class ChunkedLines {
             throw chunk.bad;
         }
         linesBefore += chunk.parser.linesBefore;
+        sink.passed(ByteBuffer.wrap(chunk.bytes, 0, chunk.length), linesBefore);
     }
 
-    private void accept(@Nullable Cell cell, long number) throws IOException {
+    private void accept(@Nullable T cell, long number) throws IOException {
         line = linesBefore + number;
         sink.accept(cell, line);
     }
 
-    private static final class Chunk {
-        final List<Line> lines = new ArrayList<>();
-        final ChunkedLines parser = new ChunkedLines((cell, number) -> lines.add(new Line(cell, number)));
-        private final InputStream bytes;
+    private final class Chunk {
+        final List<Line<T>> lines = new ArrayList<>();
+        final ChunkedLines<T> parser =
+                new ChunkedLines<>(prepare, (cell, number) -> lines.add(new Line<>(cell, number)));
+        final byte[] bytes;
+        final int length;
 
         @Nullable
         BadInputException bad;
 
         Chunk(byte[] bytes, int length) {
-            this.bytes = new ByteArrayInputStream(bytes, 0, length);
+            this.bytes = bytes;
+            this.length = length;
         }
 
         Chunk parse() throws IOException {
             try {
-                parser.parse(bytes);
+                parser.parse(new ByteArrayInputStream(bytes, 0, length));
             } catch (BadInputException e) {
                 bad = e;
             }

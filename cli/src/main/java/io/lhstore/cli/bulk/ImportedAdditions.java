@@ -26,6 +26,11 @@ public final class ImportedAdditions {
 
     private ImportedAdditions() {}
 
+    /** The value as a pack keeps it. Whoever defines the combiner finds its queues, so it needs no notification. */
+    static byte[] parkedIfRecord(Key key, byte[] value) {
+        return CombinerQueues.isRecord(key.encoded()) ? CombinerQueues.parked(value) : value;
+    }
+
     /** Writes an imported key, parked if it is such a record. Null deletes it. */
     static void write(Transaction transaction, Key key, byte @Nullable [] value) {
         if (value == null) {

@@ -59,7 +59,7 @@ public final class JsonLines {
             throws IOException {
         try (Loader loader = new Loader(store, progress, bookmark)) {
             AtomicBoolean hasAdditions = new AtomicBoolean();
-            ChunkedLines reader = new ChunkedLines((cell, line) -> {
+            ChunkedLines<Cell> reader = new ChunkedLines<>(cell -> cell, (cell, line) -> {
                 if (cell == null) {
                     loader.finish();
                     return;

@@ -1,11 +1,10 @@
 package io.lhstore.cli.bulk;
 
+import io.lhstore.backup.archive.Tasks;
 import java.io.IOException;
-import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -47,16 +46,6 @@ final class Pipeline<T> implements AutoCloseable {
     }
 
     private void awaitOldest() throws IOException {
-        try {
-            finished.accept(running.remove().get());
-        } catch (InterruptedException e) {
-            throw new InterruptedIOException();
-        } catch (ExecutionException e) {
-            switch (e.getCause()) {
-                case IOException cause -> throw cause;
-                case RuntimeException cause -> throw cause;
-                case null, default -> throw new IllegalStateException(e);
-            }
-        }
+        finished.accept(Tasks.join(running.remove()));
     }
 }

@@ -38,12 +38,24 @@ public final class Progress {
         return describe(outcome);
     }
 
+    /** For a stage that counts no keys. */
+    public void note(String doing) {
+        if (isDue()) {
+            out.println(doing + " ...");
+        }
+    }
+
     private void report(String more) {
-        long now = System.nanoTime();
-        if (now - reported >= PERIOD_NANOS) {
-            reported = now;
+        if (isDue()) {
             out.println(this + more + " ...");
         }
+    }
+
+    private boolean isDue() {
+        long now = System.nanoTime();
+        boolean due = now - reported >= PERIOD_NANOS;
+        reported = due ? now : reported;
+        return due;
     }
 
     public long keys() {

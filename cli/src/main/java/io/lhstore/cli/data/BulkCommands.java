@@ -37,15 +37,19 @@ import picocli.CommandLine.Parameters;
 
 /** {@code export} and {@code import}. They report on standard error, apart from the data. */
 public final class BulkCommands {
-    private static final Path STANDARD_STREAM = Path.of("-");
+    static final Path STANDARD_STREAM = Path.of("-");
 
     private BulkCommands() {}
 
     static InputStream open(Path file) throws IOException {
+        refuseFolder(file);
+        return file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file);
+    }
+
+    static void refuseFolder(Path file) {
         if (Files.isDirectory(file)) {
             throw new BadInputException(file + " is a folder, not a file");
         }
-        return file.equals(STANDARD_STREAM) ? System.in : Files.newInputStream(file);
     }
 
     /** Whether it leads through /proc, as /dev/stdout and /dev/fd/3 do. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.cli.text.Cell;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,8 +35,10 @@ class ChunkedLinesTest {
         text.append("{\"row\":\"bad}\n").append("{\"row\":\"late\",\"value\":\"\"}\n".repeat(3 * (30_000 - good)));
 
         List<String> seen = new ArrayList<>();
-        ChunkedLines lines = new ChunkedLines((cell, at) ->
-                seen.add(cell == null ? "round" : new String(cell.key().row(), UTF_8) + " at " + at));
+        ChunkedLines<Cell> lines = new ChunkedLines<>(
+                cell -> cell,
+                (cell, at) ->
+                        seen.add(cell == null ? "round" : new String(cell.key().row(), UTF_8) + " at " + at));
 
         assertThatThrownBy(() ->
                         lines.read(new ByteArrayInputStream(text.toString().getBytes(UTF_8))))

@@ -1,0 +1,124 @@
+package io.lhstore.backup.pack;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.archive.Tasks;
+import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.Range;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Turns one machine's input into sorted runs. One is written while the next fills. */
+public final class Sorter implements AutoCloseable {
+    /**
+     * A point of the input, between two lines.
+     *
+     * @param file the index among the machine's files
+     * @param bytes of that file, as are the lines
+     * @param checksum of all files so far
+     */
+    public record Mark(int file, long bytes, long lines, long checksum) {
+        public static final Mark START = new Mark(0, 0, 0, 0);
+    }
+
+    /** @param additions whether a combiner's were in the input so far */
+    record Receipt(Mark end, boolean additions, List<RunFile> runs) {}
+
+    private final Workplace place;
+    private final Archive folder;
+    private final ExecutorService writer = Executors.newSingleThreadExecutor();
+    private final List<RunFile> runs = new ArrayList<>();
+    private final boolean ended;
+    private Mark earlier = Mark.START;
+    private RunBuffer filling;
+
+    /** It and the runs are the writer's until it has ended. */
+    private RunBuffer other;
+
+    private Future<?> writing = CompletableFuture.completedFuture(true);
+    private boolean additions;
+
+    Sorter(Workplace place, int runBytes) throws IOException {
+        this.place = place;
+        folder = place.folder(place.ownFolder(0));
+        filling = new RunBuffer(runBytes);
+        other = new RunBuffer(runBytes);
+        String last = Workplace.lastReceipt(0, place.machine());
+        ended = place.shared().list().contains(last);
+        if (ended) {
+            adopt(Workplace.read(place.shared(), last, Receipt.class));
+        } else {
+            folder.create();
+            for (Set<String> names = folder.list(); names.contains(nextReceipt()); ) {
+                adopt(Workplace.read(folder, nextReceipt(), Receipt.class));
+            }
+        }
+    }
+
+    private void adopt(Receipt receipt) {
+        earlier = receipt.end;
+        additions = receipt.additions;
+        runs.addAll(receipt.runs);
+    }
+
+    private String nextReceipt() {
+        return runs.size() + ".done";
+    }
+
+    /** How far earlier commands have come. The caller must check that it has the same input, and go on from there. */
+    public Mark earlier() {
+        return earlier;
+    }
+
+    /** Whether the input ended at {@link #earlier}, so that nothing may be added. */
+    public boolean hasEnded() {
+        return ended;
+    }
+
+    /** The value is as nodes store it, and empty for a deletion. Of two for one key, the later stays. */
+    public void add(ByteString key, ByteString value) {
+        additions = additions || (!value.isEmpty() && CombinerQueues.isRecord(key));
+        filling.add(key, value);
+    }
+
+    /** All keys before the mark have been added. Only here is a run written, so it must be called every few MiB. */
+    public void reach(Mark mark) throws IOException {
+        if (filling.isFull()) {
+            Tasks.join(writing);
+            RunBuffer full = filling;
+            filling = other;
+            other = full;
+            boolean anyAdditions = additions;
+            writing = writer.submit(() -> {
+                RunFile run = write(full);
+                place.record(folder, nextReceipt(), new Receipt(mark, anyAdditions, List.of(run)));
+                return runs.add(run);
+            });
+        }
+    }
+
+    public void end(Mark mark) throws IOException {
+        Tasks.join(writing);
+        if (!filling.isEmpty()) {
+            runs.add(write(filling));
+        }
+        place.record(place.shared(), Workplace.lastReceipt(0, place.machine()), new Receipt(mark, additions, runs));
+    }
+
+    private RunFile write(RunBuffer keys) throws IOException {
+        return RunWriter.write(place, place.ownFolder(0), Range.ALL, keys);
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+        filling = new RunBuffer(0);
+        other = filling;
+    }
+}
