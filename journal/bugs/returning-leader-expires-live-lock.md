@@ -8,4 +8,7 @@
 
 **Fix.** A past tenure counts for at most a third of the expiry. So a replica must fail to hear the worker in three tenures running before the next gives it no time, and short tenures still end a dead worker's locks.
 
-**Test.** `ReturningLeaderTest`, which failed before. `TakeOverFaultsTest` is unchanged.
+**That only moved the limit.** A replica that was cut off in three tenures still rolled the worker back in its fourth. Now a past tenure counts only up to a moment at which a quorum confirmed it, and only if that was two renewals or more after its start.
+It asks in rounds that take no frames of their own, and only while it awaits an owner. Tenures that are all shorter than 0.6 s no longer end a dead worker's locks.
+
+**Test.** `ReturningLeaderTest`, which failed before each fix, and the plant `cut-off-tenure-counts`. `TakeOverFaultsTest` is unchanged.

@@ -8,33 +8,37 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With the default expiry, which is about as long as a new leader that is cut off goes on leading. */
 class ReturningLeaderTest extends Script {
     private static final int MOST_TENURES = 30;
 
-    @Test
-    void itDoesNotBlameALiveOwnerForTheTimeThatItWasCutOff() {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 5})
+    void itDoesNotBlameALiveOwnerForTheTimeThatItWasCutOff(int times) {
         start(3, 1);
         long start = timestamp();
         send(prewrite("a/", start, "a/", "v"));
         send(prewrite("bb/", start, "a/", "v"));
         replaceLeader();
-        world.run(150 * MILLI);
         Host cutOff = leader(0);
         List<Host> others = followers(0);
-        Runnable repair = isolate(cutOff.port());
-        renew(start, others, 14);
-        repair.run();
+        for (int time = 0; time < times; time++) {
+            world.run(150 * MILLI);
+            Runnable repair = isolate(cutOff.port());
+            renew(start, others, 14);
+            repair.run();
 
-        for (int tenure = 0; tenure < MOST_TENURES && !leader(0).equals(cutOff); tenure++) {
-            renew(start, cluster.hosts(), 4);
-            replaceLeader();
+            for (int tenure = 0; tenure < MOST_TENURES && !leader(0).equals(cutOff); tenure++) {
+                renew(start, cluster.hosts(), 4);
+                replaceLeader();
+            }
+            assertThat(leader(0)).isEqualTo(cutOff);
         }
         world.run(500 * MILLI);
 
-        assertThat(leader(0)).isEqualTo(cutOff);
         assertThat(send(commit("a/", start, timestamp())).getCode()).isEqualTo(Code.OK);
     }
 

@@ -31,17 +31,19 @@ import java.util.Map;
  * applied, so a deposed leader tells none that is not true.
  */
 final class Primaries {
+    private final Tenure tenure;
     private final Context context;
     private final Cells cells;
     private final Recall recall;
 
     /** An owner may be heard before its primary lock arrives. */
-    private final Object2LongMap<Owner> renewedAt = new Object2LongOpenHashMap<>();
+    private final Object2LongMap<Owner> renewedAt = new Object2LongOpenHashMap<>(0);
 
     /** Checks that wait for a decision, by start timestamp. Each sweep looks at them again. */
     private Map<Long, Waiters> undecided = new LinkedHashMap<>();
 
     Primaries(Tenure tenure, Cells cells, Recall recall) {
+        this.tenure = tenure;
         this.recall = recall;
         this.cells = cells;
         context = tenure.context();
@@ -62,7 +64,7 @@ final class Primaries {
         Map<Long, Waiters> waited = undecided;
         undecided = new LinkedHashMap<>();
         waited.values().forEach(Waiters::release);
-        cells.silences.tick(context.now(), expiryMillis());
+        cells.silences.tick(tenure, expiryMillis());
         renewedAt.values().removeIf((long at) -> context.now() - at > expiryMillis());
     }
 

@@ -1,22 +1,28 @@
 package io.lhstore.core.txn.view;
 
+import io.lhstore.core.replica.Tenure;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Plants;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
  * How long one replica has waited to hear from the transactions that it inherited, over all its tenures. Renewals are not
  * logged, so a new leader must give their owners time. If each tenure gave all of it anew, short ones would keep a dead
- * owner's locks for ever. Only time in which the replica led counts, since it could hear nobody in between.
+ * owner's locks for ever. Of a past tenure, only the time until a quorum last confirmed it counts: after that it may have
+ * been cut off, while the owners renewed with another leader.
  */
 public final class Silences {
     /** After this many expiries of leading, all that it has waited for has been ended or heard. */
     private static final int EXPIRIES_REMEMBERED = 4;
 
-    /** A leader that was cut off from its start has heard nobody either, so it takes this many past tenures to fill an expiry. */
+    /** An owner may be slow to find a new leader, so it takes this many past tenures to fill an expiry. */
     private static final int LEAST_TENURES = 3;
 
+    /** In a shorter tenure, a live owner may not have sent anything. */
+    private static final int SHORTEST_TENURE_MILLIS = 2 * Limits.LOCK_RENEWAL_MILLIS;
+
     /** On the clock that runs only while this replica leads. */
-    private final Object2LongOpenHashMap<Owner> awaitedFrom = new Object2LongOpenHashMap<>();
+    private final Object2LongOpenHashMap<Owner> awaitedFrom = new Object2LongOpenHashMap<>(0);
 
     private long led;
     private long ledBeforeTenure;
@@ -28,6 +34,7 @@ public final class Silences {
         tenureBegan = now;
         led = Math.min(led, ledBeforeTenure + mostCarriedOver);
         ledBeforeTenure = led;
+        mostCarriedOver = 0;
         forgottenAt = Math.min(forgottenAt, led);
         if (Plants.isOn("tenure-renews-locks")) {
             awaitedFrom.clear();
@@ -48,12 +55,20 @@ public final class Silences {
         }
     }
 
-    public void tick(long now, long expiryMillis) {
-        led = ledBeforeTenure + now - tenureBegan;
-        mostCarriedOver = expiryMillis / LEAST_TENURES;
-        if (!awaitedFrom.isEmpty() && led - forgottenAt > EXPIRIES_REMEMBERED * expiryMillis) {
+    public void tick(Tenure tenure, long expiryMillis) {
+        long lasted = tenure.context().now() - tenureBegan;
+        led = ledBeforeTenure + lasted;
+        if (awaitedFrom.isEmpty()) {
+            return;
+        }
+        Runnable count = () -> mostCarriedOver = Math.min(lasted, expiryMillis / LEAST_TENURES);
+        if (led - forgottenAt > EXPIRIES_REMEMBERED * expiryMillis) {
             awaitedFrom.clear();
             awaitedFrom.trim();
+        } else if (Plants.isOn("cut-off-tenure-counts")) {
+            count.run();
+        } else if (lasted >= SHORTEST_TENURE_MILLIS && mostCarriedOver < expiryMillis / LEAST_TENURES) {
+            tenure.confirmUnhurried(count);
         }
     }
 }
