@@ -25,6 +25,7 @@ public final class DiskLoss {
     private final Cluster cluster;
     private final Dice dice;
     private final Rotting rotting;
+    private final OutdatedMarks marks;
     private final Map<String, List<List<Disk>>> copies = new HashMap<>();
     private final List<Host> suspects;
     private @Nullable Host forgetful;
@@ -35,13 +36,15 @@ public final class DiskLoss {
         this.cluster = cluster;
         this.dice = cluster.world.newDice();
         this.rotting = new Rotting(cluster);
+        this.marks = new OutdatedMarks(cluster);
         this.suspects = new ArrayList<>(cluster.hosts());
     }
 
     /** In half of the runs no node can tell a copy's age, so that the restart rule alone must hold. */
     public void beginCopying() {
+        cluster.wires.tap((from, _, frame) -> marks.hear(from, frame));
         if (dice.nextBoolean()) {
-            cluster.wires.tap((_, _, frame) -> withoutEvidence(frame));
+            cluster.wires.tap((_, to, frame) -> to.equals(cluster.probe.port()) ? frame : withoutEvidence(frame));
         }
         keepCopying();
     }
@@ -65,6 +68,7 @@ public final class DiskLoss {
 
     private void keepCopying() {
         copy(dice.pick(cluster.hosts()));
+        marks.review();
         cluster.world.after(dice.scaled(50 * MILLI, 1000 * MILLI), this::keepCopying);
     }
 
@@ -78,9 +82,9 @@ public final class DiskLoss {
     /** Returns false if the guarantee or the size of the cluster does not allow it now. */
     public boolean strike(Fault fault, Host host) {
         if (fault == Fault.ROT) {
-            return ((forgetful != null && forgetful.isDestroyed()) || hasRecovered()) && rotting.strike(host);
+            return ((forgetful != null && forgetful.isDestroyed()) || isOver()) && rotting.strike(host);
         } else if (rotting.isAnyLeft()
-                || ((forgetful == null || !host.loops().contains(forgetful)) && !hasRecovered())) {
+                || ((forgetful == null || !host.loops().contains(forgetful)) && !isOver())) {
             return false;
         }
         if ((fault == Fault.OLD_DISK && copiesOf(host).isEmpty())
@@ -114,6 +118,7 @@ public final class DiskLoss {
 
     private void rollBack(Host host) {
         host.loops().forEach(loop -> loop.accusations().expectOne());
+        host.loops().forEach(marks::add);
         List<List<Disk>> old = copiesOf(host);
         Iterator<Disk> disks = (dice.nextBoolean() ? old.getLast() : dice.pick(old)).iterator();
         host.loops().forEach(loop -> loop.replaceDisk(disks.next().copy()));
@@ -124,7 +129,7 @@ public final class DiskLoss {
      * still being made good.
      */
     public List<Host> emptySeveral() {
-        if (rotting.isAnyLeft() || !hasRecovered() || cluster.hosts().stream().anyMatch(Host::isDestroyed)) {
+        if (rotting.isAnyLeft() || !isOver() || cluster.hosts().stream().anyMatch(Host::isDestroyed)) {
             return List.of();
         }
         int group = dice.between(Groups.ORACLE, cluster.layout.buckets() - 1);
@@ -179,6 +184,10 @@ public final class DiskLoss {
             Advice.trustBesideEmptied(
                     cluster, host -> forgetful == null || !forgetful.loops().contains(host));
         }
+    }
+
+    private boolean isOver() {
+        return hasRecovered() && marks.areGone();
     }
 
     /** A new cluster's disks are all empty, so at first every node must be proven. */

@@ -35,6 +35,10 @@ public final class Probe implements Wires.Endpoint {
                         .build());
     }
 
+    Port port() {
+        return port;
+    }
+
     @Override
     public String name() {
         return "probe";
