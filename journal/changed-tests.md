@@ -597,3 +597,22 @@ Their assertions are the same. Each passed under six seeds, and failed under all
 ## Terms that a sweep of 0.6.0 took
 
 `OlderDeletionsTest` was expected to fail, and demanded that a refill leave those terms out. Nothing tells which of them that sweep took, so `KeysInDoubtTest` and `RevivedKeysTest` now demand a refusal and a doubt. A second model read them. Nobody saw them fail without the fix, and no plant covers it.
+
+## A second reading of eight tests, from 0.6.0 to 6d6db948
+
+A model that had written none of them read these changes.
+
+| test | verdict |
+|---|---|
+| `StandbyFaultsTest` | As strict. Its two expected failures and the case with a torn transaction became `RecoveredStandbyTest`, which demands the whole transaction or a refusal. The others now cut the source off, from which the standby would otherwise catch up. The case at feature level 5 went with the code for 0.5.0's peers. |
+| `TimeOfDayTest`, a fast clock | Stricter: `ExpiryClocksTest` times the expiry itself, where the old test read a timestamp. |
+| `TimeOfDayTest`, three fast clocks | **It asks for less** than the expected failure did: a timestamp that covers the loss, and not a time of day. Kept, since no clock was right. It also demands that the doubt begins no earlier than it must. |
+| `DiskIssuesTest` | **It asks for less,** rightly: a replica that missed the commit may have the last copy of a confirmed value. Its successor also looks in the log, the spill and the checkpoint. |
+| `KeptDeletionsTest` | Stricter: the same limits in both directions. |
+| `ScrubTest` | As strict. Each count is still exact, and the calls end before the next case's hour. |
+| `FailingDeviceTest` | **It asks for less** than the expected failure did, which wanted the dead value gone while its page was unreadable. That would destroy the live one. It now demands the report, the later erasure and the live value. |
+| `FullHeapTest` | Stricter. Its helpers moved unchanged. |
+| `SlowClusterFaultsTest.aSweepEnds` | Weaker, as noted above. The old form still fails, so it can't be put back, and is a known issue. |
+| `SlowClusterFaultsTest`, the first commit | Its expected failure went from syncs of 2 s to 3 s, with no note. The old case was tried as an ordinary test, and passed under only 3 of 8 seeds. So the change hid no fix, but the README's "over 2 s" was too kind, and is corrected. |
+
+It also read 05de14a9, and found no fault. A bucket's decoder copies what it keeps, so nothing points into a checkpoint's buffer afterwards. The sharing encoder wraps only arrays that are longer than its own buffer. A batch of marks has no keys or values, and the two ways to compare keys meet at 128 bytes.
