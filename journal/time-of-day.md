@@ -55,7 +55,7 @@ Their clocks were right: fast ones were only read for, beside the simulator's te
 
 ## What is left
 
-- While the oracle hears only one other clock, a fast one still moves the timestamps, and a feed that is being read then shows too small a lag: 2 s for 20 in `FeedFaultsTest`, which expects that failure.
+- While the oracle hears only one other clock, a fast one still moves the timestamps. [A feed's lag](bugs/feed-lag-while-timestamps-are-ahead.md) may then be a few seconds too small.
 - Time that no oracle has counted is lost to a key whose timestamp is ahead: while the cluster is down, before feature level 7, before a promotion, and since the last entry that a rebuilt oracle has.
   Such a key is late by that time, or by its timestamp's lead if that is less. Only a time of day could fill the gap, and it is the thing in doubt.
 - If two nodes start at once with different clocks and hear no third, each believes its own. Snapshots by the times of that period are refused, and [so are leases](bugs/leases-go-by-one-clock.md), but lags go by the leader's clock.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
@@ -106,7 +105,6 @@ class FeedFaultsTest extends Script {
     }
 
     @Test
-    @KnownIssue("the lag of a reader that is 20 s behind")
     void theLagIsRightWhileTimestampsAreAhead() {
         start(3, 1);
         long ahead = timestamp() + Timestamps.ofMillis(HOUR);
@@ -118,9 +116,44 @@ class FeedFaultsTest extends Script {
         assertThat(acknowledge(Range.ALL, since, later).getCode()).isEqualTo(Code.OK);
         seconds(2);
 
-        assertThat(leader(Groups.CONTROL).inspect().getCondition().getFeeds(0).getLagMillis())
-                .as("the lag of a reader that is 20 s behind")
-                .isGreaterThan(15_000);
+        assertThat(lag()).as("the lag of a reader that is 20 s behind").isBetween(15_001L, 23_000L);
+
+        acknowledge(Range.ALL, later, timestamp());
+        seconds(1);
+        assertThat(lag()).as("once it has caught up").isLessThan(2000);
+    }
+
+    @Test
+    void soItIsOnceTheTimeHasPassedThemAndAllNodesHaveRestarted() {
+        start(3, 1);
+        long since = timestamp();
+        create(since, HOUR, false);
+        send(Request.newBuilder()
+                .setAdmin(AdminRequest.newBuilder().setAdvanceOracle(since + Timestamps.ofMillis(30_000))));
+        long later = timestamp();
+        seconds(40);
+        cluster.running().forEach(Host::crash);
+        cluster.hosts().forEach(Host::start);
+
+        assertThat(acknowledge(Range.ALL, since, later).getCode()).isEqualTo(Code.OK);
+        assertThat(lag()).isBetween(30_000L, 45_000L);
+    }
+
+    @Test
+    void andForAFeedThatIsCreatedAtAnEarlierSnapshot() {
+        retentionMillis = HOUR;
+        start(3, 1);
+        long ahead = timestamp() + Timestamps.ofMillis(HOUR / 2);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(ahead)));
+        long since = timestamp();
+        seconds(20);
+
+        assertThat(create(since, HOUR, false).getCode()).isEqualTo(Code.OK);
+        assertThat(lag()).isBetween(14_000L, 21_000L);
+    }
+
+    private long lag() {
+        return leader(Groups.CONTROL).inspect().getCondition().getFeeds(0).getLagMillis();
     }
 
     @Test

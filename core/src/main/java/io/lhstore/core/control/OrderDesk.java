@@ -13,6 +13,7 @@ import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.HoldOrder;
 import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Moment;
@@ -36,6 +37,7 @@ final class OrderDesk {
     private final long tenureId;
     private final Receipts receipts;
     private final OrderAnswers answers;
+    private final KnownAges ages;
     private final List<Waiting> undrafted = new ArrayList<>();
     private final List<Waiting> drafted = new ArrayList<>();
     private final List<Call> acknowledgements = new ArrayList<>();
@@ -49,6 +51,7 @@ final class OrderDesk {
         this.tenure = tenure;
         receipts = new Receipts(layout, archives);
         answers = new OrderAnswers(controller.roster, tenure::confirm);
+        ages = new KnownAges(layout, tenure);
     }
 
     Moment moment() {
@@ -65,7 +68,9 @@ final class OrderDesk {
             addHoldsOrJobs(question);
             reply(question);
         } else if (order.getFeed().hasAcknowledge()) {
-            acknowledgements.add(call);
+            ages.whenKnown(call, () -> acknowledgements.add(call));
+        } else if (order.getFeed().hasCreate()) {
+            ages.whenKnown(call, () -> admit(call));
         } else if (order.hasFeed() && !FeedStates.defines(order.getFeed())) {
             reply(new Waiting(call, controller.feeds.answer(order.getFeed())));
         } else if (order.hasDefineObserver() && controller.isDefined(order.getDefineObserver())) {
@@ -75,8 +80,13 @@ final class OrderDesk {
         } else if (order.hasDefineObserver() && controller.catalog.observers().getLastDrop() != 0) {
             defineAfterDrop(call);
         } else {
-            undrafted.add(new Waiting(call, receipts.admit(order, moment(), () -> carryOut(order))));
+            admit(call);
         }
+    }
+
+    private void admit(Call call) {
+        AdminRequest order = call.request().getAdmin();
+        undrafted.add(new Waiting(call, receipts.admit(order, moment(), () -> carryOut(order))));
     }
 
     /** Transactions that committed before the drop may still have locks. */
@@ -123,10 +133,14 @@ final class OrderDesk {
                 && now - acknowledgedAt
                         >= ACKNOWLEDGE_MILLIS_PER_NODE * layout.members().size()) {
             acknowledgedAt = now;
-            acknowledgements.forEach(call -> undrafted.add(new Waiting(
-                    call, controller.feeds.grant(call.request().getAdmin().getFeed()))));
+            acknowledgements.forEach(call -> undrafted.add(
+                    new Waiting(call, grant(call.request().getAdmin().getFeed()))));
             acknowledgements.clear();
         }
+    }
+
+    private Response.Builder grant(FeedOrder order) {
+        return controller.feeds.grant(order, controller.feeds.dates(controller.clock.steadyMillis(), ages::leastAge));
     }
 
     private static boolean onlyAsks(AdminRequest order) {
@@ -141,7 +155,7 @@ final class OrderDesk {
         } else if (order.getFeed().hasCreate() && controller.jobs.isStandby()) {
             return Receipts.answer("this cluster is a standby: create the feed at its source");
         } else if (order.hasFeed()) {
-            return controller.feeds.grant(order.getFeed());
+            return grant(order.getFeed());
         } else if (order.hasHold()) {
             long timestamp = order.getHold().getTimestamp();
             StandbyPlan standby = StandbyPlans.showing(layout.jobs());

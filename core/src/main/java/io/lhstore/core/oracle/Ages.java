@@ -69,6 +69,16 @@ public final class Ages {
         return millis > counted ? 0 : timeline.reachedBy(counted - millis - SLACK_MILLIS);
     }
 
+    /** How many milliseconds ago that timestamp was issued at least, when an oracle had those {@link #marks}. */
+    public static long leastAge(long timestamp, List<Mark> marks) {
+        if (marks.isEmpty()) {
+            return 0;
+        }
+        Mark issued = new Timeline(marks, MOST_MARKS, PRECISION_MILLIS).of(timestamp);
+        long latest = issued.getMillis() + issued.getDoubtMillis() + PRECISION_MILLIS + SLACK_MILLIS;
+        return Math.max(0, marks.getLast().getMillis() - latest);
+    }
+
     List<Mark> marks() {
         return timeline.from(0);
     }

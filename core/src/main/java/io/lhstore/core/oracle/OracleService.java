@@ -254,6 +254,8 @@ public final class OracleService implements Service {
     private Response.Builder tell(Request.TellTime asked) {
         if (asked.getSurely()) {
             return Response.newBuilder().setTimestamp(ages.olderThan(asked.getAgoMillis()));
+        } else if (asked.getAges()) {
+            return Response.newBuilder().addAllAges(ages.marks());
         } else if (asked.hasTimestamp()) {
             // Without a time the caller takes the timestamp's, which follows the later clock and so is never too early.
             Ceiling.Mark mark = timeline.of(asked.getTimestamp());

@@ -119,7 +119,10 @@ public final class Validation {
         if (asked.getSurely()) {
             return asked.getAgoMillis() > 0 ? null : "not an age";
         }
-        return asked.getAt() > 0 || asked.getAgoMillis() > 0 || Timestamps.isValid(asked.getTimestamp())
+        return asked.getAges()
+                        || asked.getAt() > 0
+                        || asked.getAgoMillis() > 0
+                        || Timestamps.isValid(asked.getTimestamp())
                 ? null
                 : "not a time after 1970, an age or a timestamp";
     }

@@ -83,8 +83,7 @@ public final class DiskLoss {
     public boolean strike(Fault fault, Host host) {
         if (fault == Fault.ROT) {
             return ((forgetful != null && forgetful.isDestroyed()) || isOver()) && rotting.strike(host);
-        } else if (rotting.isAnyLeft()
-                || ((forgetful == null || !host.loops().contains(forgetful)) && !isOver())) {
+        } else if (rotting.isAnyLeft() || ((forgetful == null || !host.loops().contains(forgetful)) && !isOver())) {
             return false;
         }
         if ((fault == Fault.OLD_DISK && copiesOf(host).isEmpty())

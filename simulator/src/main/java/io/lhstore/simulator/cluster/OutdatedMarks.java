@@ -41,9 +41,12 @@ final class OutdatedMarks {
     }
 
     void review() {
-        rolledBack.keySet().removeIf(host -> host.isDestroyed() || cluster.member(host).isEmpty());
+        rolledBack
+                .keySet()
+                .removeIf(host -> host.isDestroyed() || cluster.member(host).isEmpty());
         if (!areGone()) {
-            cluster.leader(Groups.CONTROL).ifPresent(leader -> rolledBack.forEach((host, start) -> ask(leader, host, start)));
+            cluster.leader(Groups.CONTROL)
+                    .ifPresent(leader -> rolledBack.forEach((host, start) -> ask(leader, host, start)));
         }
     }
 
@@ -56,7 +59,8 @@ final class OutdatedMarks {
                 .setMarksOf(cluster.member(host).orElseThrow().getId());
         cluster.probe.ask(leader, question, answer -> {
             List<Footprint> marks = answer.getTable().getMarks().getMarksList();
-            if (answer.getCode() == Response.Code.OK && (marks.isEmpty() || marks.getFirst().getStart() > start)) {
+            if (answer.getCode() == Response.Code.OK
+                    && (marks.isEmpty() || marks.getFirst().getStart() > start)) {
                 rolledBack.remove(host, start);
             }
         });

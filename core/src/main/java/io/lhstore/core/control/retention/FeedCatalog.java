@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -127,16 +128,31 @@ public final class FeedCatalog {
         return feed.toBuilder().setEnded(why).clearParts().build();
     }
 
+    /**
+     * The time from which a reader at that timestamp is behind. The timestamp's own is too late if it was ahead.
+     *
+     * @param passedMillis as for {@link #review}
+     * @param leastAge of a timestamp, or 0 if nothing is known
+     */
+    public LongUnaryOperator dates(long passedMillis, LongUnaryOperator leastAge) {
+        return timestamp -> {
+            long age = origin == 0 ? 0 : leastAge.applyAsLong(timestamp);
+            return Math.min(Timestamps.millis(timestamp), age == 0 ? Long.MAX_VALUE : origin + passedMillis - age);
+        };
+    }
+
     /** Carries out an order that changes a feed. The answer holds once the next change of the table is durable. */
-    public Response.Builder grant(FeedOrder order) {
+    public Response.Builder grant(FeedOrder order, LongUnaryOperator dates) {
         FeedState feed = feeds.get(order.getName());
         if (order.hasDrop()) {
             feeds.remove(order.getName());
             return Response.newBuilder();
         } else if (order.hasCreate()) {
-            return feed == null ? create(order) : refusal("there is a feed named " + order.getName() + " already");
+            return feed == null
+                    ? create(order, dates)
+                    : refusal("there is a feed named " + order.getName() + " already");
         }
-        return ifLive(feed, order, live -> acknowledge(live, order));
+        return ifLive(feed, order, live -> acknowledge(live, order, dates));
     }
 
     /** Answers a question from what is durable. */
@@ -200,7 +216,7 @@ public final class FeedCatalog {
                         + ". Drop it, create it again from 0, and start with an empty copy");
     }
 
-    private Response.Builder create(FeedOrder order) {
+    private Response.Builder create(FeedOrder order, LongUnaryOperator dates) {
         FeedOrder.Create create = order.getCreate();
         long kept = Math.min(holds.oldestToHold(true), FeedStates.keptFrom(feeds.values()));
         long oldest = Math.max(kept, horizon.getAsLong());
@@ -222,14 +238,14 @@ public final class FeedCatalog {
                         .setGeneration(order.getGeneration())
                         .setCreated(create.getNow())
                         .setKeptFrom(create.getTimestamp())
-                        .setKeptMillis(Timestamps.millis(create.getTimestamp()))
+                        .setKeptMillis(dates.applyAsLong(create.getTimestamp()))
                         .setLimitMillis(create.getLimitMillis())
                         .addParts(whole)
                         .build());
         return Response.newBuilder();
     }
 
-    private Response.Builder acknowledge(FeedState feed, FeedOrder order) {
+    private Response.Builder acknowledge(FeedState feed, FeedOrder order, LongUnaryOperator dates) {
         FeedPart done = order.getAcknowledge();
         FeedReading reading = readingOf(order);
         long number = knowsReaders() ? FeedStates.lastAcknowledgement(feed.getPartsList()) + 1 : 0;
@@ -269,7 +285,7 @@ public final class FeedCatalog {
         if (oldest > FeedParts.oldest(feed.getPartsList())) {
             long wayBack = reading.getReader() != 0 || hasReaders(feed) ? WAY_BACK : 0;
             next.setKeptFrom(Math.max(feed.getKeptFrom(), oldest - wayBack))
-                    .setKeptMillis(Math.max(feed.getKeptMillis(), Timestamps.millis(oldest)));
+                    .setKeptMillis(Math.max(feed.getKeptMillis(), dates.applyAsLong(oldest)));
         }
         feeds.put(feed.getName(), next.build());
         return Response.newBuilder();
