@@ -7,4 +7,4 @@
 **Fix,** in [a patch](../laggards-hand-back.patch). A fit leader hands nothing back to a node that some leader calls far behind. That alone changed nothing, since only voters' debts were guessed. With learners' too, the run passes.
 It changes when groups are handed back after any return, and has not had the whole suite yet.
 
-**Test.** `RestartBesideLaggardTest.soItDoesIfTheOraclePrefersTheLaggard` is expected to fail.
+**Test.** `LaggardTest.theOracleIsNotHandedBackToANodeThatReturnsFarBehind` is expected to fail.

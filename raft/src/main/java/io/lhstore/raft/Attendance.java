@@ -119,9 +119,9 @@ final class Attendance {
         return voters.stream().map(voter -> voter.node).filter(this::isHealthy);
     }
 
-    /** Whether it has yet to be sent committed entries that were not held back from it. */
+    /** Whether it has yet to be sent committed entries. */
     boolean lags(Progress follower) {
-        return follower.sent < Math.min(raft.commit(), follower.overdue);
+        return follower.sent < raft.commit();
     }
 
     /** Whether it has missed more than one append holds. */

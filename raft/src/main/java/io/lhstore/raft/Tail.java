@@ -24,7 +24,7 @@ public final class Tail {
     }
 
     public long memoryBytes() {
-        return log.bytes(log.base(), end()) + (end() - log.base()) * ENTRY_OBJECTS_BYTES;
+        return log.bytes(log.base(), raft.applied()) + (raft.applied() - log.base()) * ENTRY_OBJECTS_BYTES;
     }
 
     public long diskBytes() {
@@ -34,7 +34,7 @@ public final class Tail {
 
     /** Moves the oldest entries in memory, as many as one append takes, to where {@code store} puts them. Overdue ones go. */
     public void spill(Function<List<LogEntry>, SpilledEntries> store) {
-        long through = log.endOfBatch(log.base(), end(), raft.tuning().appendBytes());
+        long through = log.endOfBatch(log.base(), raft.applied(), raft.tuning().appendBytes());
         if (log.base() < overdueThrough) {
             log.dropThrough(Math.min(through, overdueThrough));
         } else {
@@ -54,18 +54,12 @@ public final class Tail {
 
     /** Drops what had been applied at the last call, unless it shares a run on disk with later entries. */
     public void expire() {
-        log.dropThrough(Math.min(appliedAtLastExpiry, end()));
+        log.dropThrough(Math.min(appliedAtLastExpiry, raft.applied()));
         appliedAtLastExpiry = raft.applied();
     }
 
     /** Keeps only the newer half of what is in memory. */
     public void halve() {
-        log.dropThrough(Math.ceilDiv(log.base() + end(), 2));
-    }
-
-    /** Entries that only wait for the heartbeat are not part of it. */
-    private long end() {
-        Leader leader = raft.leading();
-        return leader == null ? raft.applied() : Math.clamp(leader.heldAfter(), log.base(), raft.applied());
+        log.dropThrough(Math.ceilDiv(log.base() + raft.applied(), 2));
     }
 }

@@ -259,7 +259,7 @@ final class RaftSimulation {
 
     private void tick(SimulatedReplica replica) {
         replica.clock += SimulatedReplica.TUNING.heartbeatMillis();
-        if (benches) {
+        if (benches || replica.clock % SimulatedReplica.TUNING.restMillis() == 0) {
             replica.raft.repeatHeartbeat();
         }
         replica.raft.tick();

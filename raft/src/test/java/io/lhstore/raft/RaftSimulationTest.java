@@ -27,7 +27,6 @@ class RaftSimulationTest {
                         "MARKER",
                         "reads",
                         "snapshots",
-                        "fell back true",
                         "spilled entries read",
                         "spilled entries lost",
                         "hand-overs",

@@ -273,16 +273,6 @@ final class SimulatedReplica implements RaftHost {
     }
 
     @Override
-    public boolean isPrompt(int node) {
-        return simulation.random.nextInt(8) > 0;
-    }
-
-    @Override
-    public void heldBack(Leader leader, long index) {
-        simulation.later(this, () -> simulation.count("fell back " + leader.fallBack(index, _ -> {})));
-    }
-
-    @Override
     public boolean fitToLead() {
         return fit;
     }

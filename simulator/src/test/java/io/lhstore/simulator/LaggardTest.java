@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +64,24 @@ class LaggardTest extends LaggardScript {
 
         assertEveryBucketServesWithin(5);
         limitLinksTo(far, FAST_BYTES_PER_SECOND);
+    }
+
+    /** It is soon current in the oracle's small group, but requests would queue behind what its buckets send it. */
+    @KnownIssue("it leads the oracle")
+    void theOracleIsNotHandedBackToANodeThatReturnsFarBehind() {
+        settings = settings.with(Setting.REPAIR_MILLIS, 1000);
+        start(5);
+        Host far = leader(Groups.ORACLE);
+        far.kill();
+        writeFor(20);
+        limitLinksTo(far, SLOW_BYTES_PER_SECOND);
+        far.start();
+
+        boolean leads = world.runUntil(() -> cluster.leader(Groups.ORACLE).equals(Optional.of(far)), 15 * SECOND);
+        limitLinksTo(far, FAST_BYTES_PER_SECOND);
+
+        assertThat(leads).as("it leads the oracle").isFalse();
+        eventually("it has the oracle back", () -> cluster.leader(Groups.ORACLE).equals(Optional.of(far)));
     }
 
     @Test

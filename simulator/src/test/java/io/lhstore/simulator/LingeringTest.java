@@ -65,8 +65,14 @@ class LingeringTest extends Script {
 
     @Test
     void aLargeValueDoesNotLinger() {
+        Hold<Request> commit =
+                hold(Request.class, request -> request.getCommit().getSecondary());
         await(write(owner, ".".repeat(20_000), PRIMARY, SECONDARY));
-        world.run(150 * MILLI);
+        world.run(10 * MILLI);
+        assertThat(commit.hasCaught()).isTrue();
+        commit.release();
+        // The next heartbeat logs it, and the one after brings the acknowledgement.
+        world.run(250 * MILLI);
         assertThat(locks()).isZero();
     }
 

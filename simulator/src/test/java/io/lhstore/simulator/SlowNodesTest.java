@@ -168,7 +168,10 @@ class SlowNodesTest extends Script {
 
         world.run(800 * MILLI);
 
-        assertThat(impaired()).containsExactly(id(starved));
+        // By their own tables, since the operator's is fetched at just this moment.
+        assertThat(cluster.hosts())
+                .filteredOn(host -> host.inspect().getCondition().getImpairment() != Impairment.UNIMPAIRED)
+                .containsExactly(starved);
         cures.forEach(Runnable::run);
     }
 

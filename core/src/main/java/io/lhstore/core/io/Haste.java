@@ -56,13 +56,9 @@ public final class Haste {
         }
     }
 
-    public boolean awaitsRound(int group) {
-        return !groups.isEmpty() && groups.containsKey(group);
-    }
-
-    /** The same as the round is sent, after which it holds only until the end of this turn. */
+    /** Whether the group's round, which is being sent, is awaited. From then on that holds only until the end of this turn. */
     public boolean coversRound(int group) {
-        if (!awaitsRound(group)) {
+        if (groups.isEmpty() || !groups.containsKey(group)) {
             return false;
         }
         groups.put(group, Long.MIN_VALUE);

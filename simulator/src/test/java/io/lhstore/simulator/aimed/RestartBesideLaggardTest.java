@@ -25,14 +25,6 @@ class RestartBesideLaggardTest {
                 .doesNotThrowAnyException();
     }
 
-    /** About one run in 400, so this seed may need renewing. */
-    @KnownIssue("every bucket serves")
-    void soItDoesIfTheOraclePrefersTheLaggard() {
-        assertThatCode(() -> RestartBesideLaggard.play(stage(240)))
-                .as("every bucket serves")
-                .doesNotThrowAnyException();
-    }
-
     private static Stage stage(long seed) {
         return new Stage(new World(AimedRuns.FIRST_SEED + seed, null));
     }
