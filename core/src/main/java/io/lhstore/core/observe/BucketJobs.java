@@ -51,7 +51,7 @@ public final class BucketJobs implements Pending.Watcher {
     private final List<Listing> listings = new ArrayList<>();
 
     /** One for each order about the shelf that is not yet applied. */
-    private final Queue<Runnable> afterOrders = new ArrayDeque<>();
+    private final Queue<Runnable> afterOrders = new ArrayDeque<>(0);
 
     private final Map<ByteString, Job> jobs = new HashMap<>();
     private final Map<String, JobQueue> queues = new TreeMap<>();

@@ -59,7 +59,7 @@ public final class Settler {
     private final CopySlots.Taker taker;
     private final BucketAdmission admission;
     private final int bytes;
-    private final Queue<Wish> wishes = new ArrayDeque<>();
+    private final Queue<Wish> wishes = new ArrayDeque<>(0);
     private @Nullable Call passing;
 
     /** As far as the rows show it. */
