@@ -20,6 +20,7 @@ import io.lhstore.bench.workload.Stamps;
 import io.lhstore.bench.workload.Verdict;
 import io.lhstore.bench.workload.Workload;
 import io.lhstore.client.Isolation;
+import io.lhstore.client.Table;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -193,9 +194,12 @@ abstract class WorkloadCommand extends ReportingCommand {
         @Mixin
         private final IsolationOption isolation = new IsolationOption();
 
+        @Option(names = "--table", paramLabel = "NAME", description = "The table. Default: the default one.")
+        private String table = Table.DEFAULT.name();
+
         @Override
         Workload workload(Clients clients) {
-            Dataset data = Dataset.crawl(pages);
+            Dataset data = Dataset.crawl(pages).in(clients.store(0).table(table));
             return new Crawl(
                     new Clients(clients.stores(), begins, isolation.get()),
                     scores == null ? data : data.withScores(scores));

@@ -16,6 +16,7 @@ import io.lhstore.cli.admin.ObserversCommand;
 import io.lhstore.cli.admin.StandbyCommands;
 import io.lhstore.cli.admin.StatusCommand;
 import io.lhstore.cli.admin.SweepCommands;
+import io.lhstore.cli.admin.TableCommands;
 import io.lhstore.cli.admin.TopCommand;
 import io.lhstore.cli.admin.UpkeepCommands;
 import io.lhstore.cli.backup.BackupCommands;
@@ -175,6 +176,7 @@ public final class Main {
                 BulkCommands.Export.class,
                 BulkCommands.Import.class,
                 PackCommand.class,
+                TableCommands.class,
                 HoldCommands.class,
                 FeedCommands.class,
                 StandbyCommands.class,

@@ -23,10 +23,14 @@ import io.lhstore.client.admin.Sweeps;
 import io.lhstore.client.admin.Tables;
 import io.lhstore.client.feed.Feed;
 import io.lhstore.client.recipes.Combiner;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.rights.Rights;
 import io.lhstore.protocol.rights.Scopes;
 import io.lhstore.server.Certificates;
 import io.lhstore.server.LocalCluster;
+import io.lhstore.transport.Tls;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -41,7 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Tables through the Java client, on real nodes with TLS. The tests share a cluster, and each has tables of its own. */
+/** Tables through the Java client and the command, on real nodes with TLS. The tests share a cluster, and each has tables of its own. */
 @NullMarked
 @SuppressWarnings("NullAway.Init")
 class TablesTest {
@@ -268,6 +272,49 @@ class TablesTest {
                     .map(Sweeps.Rule::table)
                     .contains(kept);
         }
+    }
+
+    @Test
+    void theCommandTakesATableWhereverItTakesKeys() throws IOException {
+        command("table", "create", "typed").ok();
+        cli().piped(
+                        "put row c default\ntable typed\nput row c typed\nput old c typed\ncommit\n",
+                        "txn",
+                        "--tls=" + admin())
+                .ok();
+        Table copy = tables.create("imported");
+        Path file = folder.resolve("typed.jsonl");
+
+        assertThat(command("delete", "--table=typed", "old", "c").ok()).isEmpty();
+        assertThat(command("get", "--table=typed", "row", "c").ok()).isEqualTo("typed\n");
+        command("get", "--table=tpyed", "row", "c").fails(2, "no table named tpyed");
+        command("delete", "--table=typed").fails(2, "--row-prefix");
+        command("export", "--table=typed", file.toString()).ok();
+        command("import", "--table=imported", file.toString()).ok();
+        assertThat(keys(store, copy.scan())).containsExactly(copy.key("row", "c"));
+        assertThat(command("changes", "--table=imported", "--from=0").ok()).isEqualTo(Files.readString(file));
+        assertThat(command("status", "--table=typed").ok())
+                .contains("typed: 1 keys")
+                .containsPattern("tables .*imported");
+        assertThat(command("table", "list", "--json").ok())
+                .contains("{\"name\":\"imported\",\"id\":\"" + TableIds.text(copy.id()));
+
+        command("certs", "--dir=" + admin().resolveSibling(""), "--client=typist", "--read-table=typed:ro")
+                .ok();
+        assertThat(Tls.load(admin().resolveSibling("client-typist"))
+                        .rights()
+                        .orElseThrow()
+                        .read())
+                .containsExactly(Scopes.of(store.table("typed").id(), ByteString.copyFromUtf8("ro")));
+    }
+
+    private static Cli cli() {
+        return new Cli(folder, cluster.addresses());
+    }
+
+    private static Cli.Result command(String... arguments) {
+        return cli().run(Stream.concat(Stream.of(arguments), Stream.of("--tls=" + admin()))
+                .toArray(String[]::new));
     }
 
     private static void awaitCopy(Store standby) {

@@ -6,7 +6,9 @@ import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.FileOptions;
 import io.lhstore.cli.shared.Table;
+import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.Key;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Location;
@@ -16,6 +18,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,14 +98,15 @@ public final class AdminCommands {
                 return Exit.DONE;
             }
             Table table = new Table("AGE", "START", "BUCKET", "NODE", "ROW", "COLUMN", "PRIMARY ROW", "OWNER", "HOST");
+            Function<Key, byte[]> row = TableOption.rows(admin);
             locks.forEach(lock -> table.add(
                     lock.ageMillis() + " ms",
                     lock.start(),
                     lock.bucket(),
                     lock.node(),
-                    lock.key().row(),
+                    row.apply(lock.key()),
                     lock.key().column(),
-                    lock.primary().row(),
+                    row.apply(lock.primary()),
                     lock.owner(),
                     lock.host()));
             table.print();

@@ -1,12 +1,16 @@
 package io.lhstore.cli.admin;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.Store;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.rights.Rights;
+import io.lhstore.protocol.rights.Scopes;
 import io.lhstore.server.Certificates;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -14,8 +18,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -32,7 +38,8 @@ import picocli.CommandLine.Parameters;
         },
         footer = {
             "  lhstore certs --dir certs --hosts db1.example.com,db2.example.com,db3.example.com",
-            "  lhstore certs --client ranker --read page: --write score:"
+            "  lhstore certs --client ranker --read page: --write score:",
+            "  lhstore certs --client indexer --read-table pages --write-table links"
         })
 public final class CertsCommand implements Runnable {
     /** A certificate's year has four digits. */
@@ -55,18 +62,40 @@ public final class CertsCommand implements Runnable {
     @Nullable
     String client;
 
-    @Option(names = "--read", paramLabel = "PREFIX", description = "It may read the rows that start so. '' is all.")
+    @Option(
+            names = "--read",
+            paramLabel = "PREFIX",
+            description = "It may read the rows that start so. '' is all rows of all tables.")
     List<String> read = new ArrayList<>();
 
     @Option(names = "--write", paramLabel = "PREFIX", description = "It may read and write the rows that start so.")
     List<String> write = new ArrayList<>();
 
+    @Option(names = "--table", paramLabel = "NAME", description = "The table of --read and --write.")
+    @Nullable
+    String table;
+
+    @Option(
+            names = "--read-table",
+            paramLabel = "NAME[:PREFIX]",
+            description = "It may read this table, or these of its rows. The cluster is asked for the table's id.")
+    List<String> readTables = new ArrayList<>();
+
+    @Option(names = "--write-table", paramLabel = "NAME[:PREFIX]", description = "It may read and write those.")
+    List<String> writeTables = new ArrayList<>();
+
+    @Mixin
+    final ClusterOptions cluster = new ClusterOptions();
+
     @Override
     public void run() {
-        if (client == null && read.size() + write.size() > 0) {
-            throw new BadInputException("--read and --write need --client NAME");
+        if (client == null && read.size() + write.size() + readTables.size() + writeTables.size() > 0) {
+            throw new BadInputException("rights need --client NAME");
+        } else if (table != null && read.isEmpty() && write.isEmpty()) {
+            throw new BadInputException("--table needs --read or --write, which may be ''");
         }
-        Rights rights = client == null ? null : new Rights(client, prefixes(read), prefixes(write));
+        Rights rights =
+                client == null ? null : new Rights(client, scopes(read, readTables), scopes(write, writeTables));
         if (days < 1 || days > MOST_DAYS) {
             throw new BadInputException("--days must be at least 1, and at most " + MOST_DAYS);
         }
@@ -86,11 +115,28 @@ public final class CertsCommand implements Runnable {
         }
     }
 
-    private static List<ByteString> prefixes(List<String> texts) {
-        return texts.stream()
+    private List<ByteString> scopes(List<String> prefixes, List<String> tables) {
+        return Stream.concat(
+                        prefixes.stream().map(prefix -> scope(table, prefix)),
+                        tables.stream()
+                                .map(right -> right.split(":", 2))
+                                .map(right -> scope(right[0], right.length == 1 ? "" : right[1])))
                 .distinct()
-                .map(text -> ByteString.copyFrom(Keys.utf8(text)))
                 .toList();
+    }
+
+    private ByteString scope(@Nullable String name, String prefix) {
+        ByteString rows = ByteString.copyFrom(Keys.utf8(prefix));
+        if (TableIds.DEFAULT_NAME.equals(name) && prefix.isEmpty()) {
+            throw new BadInputException("a right in the default table needs a prefix. --read '' is for all tables");
+        } else if (name == null || name.equals(TableIds.DEFAULT_NAME)) {
+            return Scopes.of(TableIds.DEFAULT, rows);
+        }
+        try (Store store = cluster.builder()
+                .tls(cluster.tls().orElse(folder.resolve("admin")))
+                .connect()) {
+            return Scopes.of(store.table(name).id(), rows);
+        }
     }
 
     /** {@code lhstore revoke}. */

@@ -5,6 +5,7 @@ import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.SweepOptions;
 import io.lhstore.cli.text.Escapes;
+import io.lhstore.client.Table;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.Sweeps;
@@ -58,7 +59,7 @@ public final class ExpireCommands {
             if (keys.dryRun) {
                 return keys.run(admin, rule, "expire", "expired");
             }
-            admin.sweeps().start(keys.narrow(rule));
+            admin.sweeps().start(keys.narrow(rule, admin));
             return Exit.DONE;
         }
     }
@@ -66,7 +67,7 @@ public final class ExpireCommands {
     @Command(
             name = "list",
             description =
-                    "Print the rules, with tabs between name, time, column prefix, row prefix, and `paused` if it is.",
+                    "Print the rules, with tabs between name, time, column prefix, row prefix, `table=NAME` if it has one, and `paused` if it is.",
             footer = "  lhstore expire list")
     static final class Show extends AdminCommand {
         @Override
@@ -78,6 +79,7 @@ public final class ExpireCommands {
                                 Sweep.format(rule.after()),
                                 Escapes.escape(rule.columnPrefix()),
                                 Escapes.escape(rule.rowPrefix()))
+                        + (rule.table().equals(Table.DEFAULT) ? "" : "\ttable=" + rule.table())
                         + (isPaused(rule) ? "\tpaused" : ""));
                 SweepOptions.recipesLeft(rule.sweep()).ifPresent(System.err::println);
             }

@@ -77,10 +77,12 @@ public final class ObserversCommand implements Callable<Integer> {
     }
 
     private static Object columns(Observers.Definition observer) {
-        ByteString rest = ByteString.copyFromUtf8(observer.withRecipes() ? "* (with recipes)" : "*");
+        String in =
+                observer.table().wire().map(table -> " in " + table.getName()).orElse("");
+        ByteString rest = ByteString.copyFromUtf8(observer.withRecipes() ? "* (with recipes)" : "*" + in);
         return observer.columnPrefix()
                 .<Object>map(prefix -> ByteString.copyFrom(prefix).concat(rest).toByteArray())
-                .orElse("(triggers only)");
+                .orElse("(triggers only)" + in);
     }
 
     private static void printFailures(List<Observers.Status> observers) {

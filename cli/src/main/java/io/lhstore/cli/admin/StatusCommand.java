@@ -3,6 +3,7 @@ package io.lhstore.cli.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
@@ -11,6 +12,7 @@ import io.lhstore.cli.text.Escapes;
 import io.lhstore.client.admin.Admin;
 import io.lhstore.client.admin.ObserverHealth;
 import io.lhstore.client.admin.Status;
+import io.lhstore.client.admin.TableSize;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -48,14 +51,29 @@ public final class StatusCommand extends AdminCommand {
             description = "An observer with an older change pending is behind, which is not healthy. Default: 2m.")
     Duration observerLag = Admin.DEFAULT_OBSERVER_LAG;
 
+    @Option(names = "--table", paramLabel = "NAME", description = "Also show the size of this table, or of `default`.")
+    @Nullable
+    String table;
+
     @Override
     public int run(Admin admin) throws IOException {
         Status status = admin.patientStatus(observerLag);
+        TableSize size =
+                table == null ? null : admin.tables().size(admin.tables().get(table));
         if (json) {
-            System.out.println(
-                    new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(status));
+            ObjectNode all = new ObjectMapper().valueToTree(status);
+            System.out.println((size == null ? all : all.putPOJO("table", size)).toPrettyString());
         } else {
             printSummary(status);
+            if (size != null) {
+                System.out.printf(
+                        "table     %s: %s%,d keys, %s in each replica%s%n%n",
+                        table,
+                        size.share() < 1 ? "about " : "",
+                        size.keys(),
+                        Table.size(size.bytes()),
+                        size.share() < 1 ? ", by a sample of %.2g%% of the rows".formatted(100 * size.share()) : "");
+            }
             if (status.standby() != null) {
                 System.out.printf("standby   %s%n%n", status.standby());
             }
@@ -126,6 +144,7 @@ public final class StatusCommand extends AdminCommand {
                 versions(status),
                 status.featureLevel(),
                 links(status)
+                        + (status.tables().isEmpty() ? "" : "tables    " + String.join(", ", status.tables()) + "\n")
                         + (status.settings().isEmpty()
                                 ? ""
                                 : "settings  " + UpkeepCommands.format(status.settings()) + "\n"));

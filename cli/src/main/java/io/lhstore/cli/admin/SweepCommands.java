@@ -92,12 +92,15 @@ public final class SweepCommands {
                 Sweep.Task task = Sweep.Task.rewind(timestamp);
                 // An age names a later snapshot at each run, so this may be meant to wait for an earlier rewind.
                 if (timestamp != to.limit()) {
-                    store.admin().sweeps().unawaitedBefore(keys.narrow(task)).ifPresent(done -> {
-                        throw new RefusedException(
-                                ("nothing was started, since sweep %d (%s) has ended without its command, and rewound %d keys."
-                                                + " To begin another rewind, which may undo that one, give --to %d")
-                                        .formatted(done.id(), done.task(), done.keys(), timestamp));
-                    });
+                    store.admin()
+                            .sweeps()
+                            .unawaitedBefore(keys.narrow(task, store.admin()))
+                            .ifPresent(done -> {
+                                throw new RefusedException(
+                                        ("nothing was started, since sweep %d (%s) has ended without its command, and rewound %d keys."
+                                                        + " To begin another rewind, which may undo that one, give --to %d")
+                                                .formatted(done.id(), done.task(), done.keys(), timestamp));
+                            });
                 }
                 return keys.run(store.admin(), task, "rewind", "rewound");
             }

@@ -3,7 +3,9 @@ package io.lhstore.cli.admin;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Table;
+import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Times;
 import io.lhstore.client.UnavailableException;
@@ -57,9 +59,10 @@ public final class TopCommand extends AdminCommand {
                             rate(client.waiting())));
             return Exit.DONE;
         }
-        printRows("rows with the most conflicts", "CONFLICTS/S", top.conflicts());
-        printRows("rows written most", "WRITES/S", top.writes());
-        printRows("rows read most", "READS/S", top.reads());
+        Function<Key, byte[]> names = TableOption.rows(admin);
+        printRows("rows with the most conflicts", "CONFLICTS/S", top.conflicts(), names);
+        printRows("rows written most", "WRITES/S", top.writes(), names);
+        printRows("rows read most", "READS/S", top.reads(), names);
         print(
                 "busiest nodes",
                 new Table("NODE", "ADDRESS", "BUSY", "READS/S", "WRITES/S", "CONFLICTS/S"),
@@ -98,12 +101,12 @@ public final class TopCommand extends AdminCommand {
         return taken;
     }
 
-    private void printRows(String title, String unit, List<Top.Row> rows) {
+    private void printRows(String title, String unit, List<Top.Row> rows, Function<Key, byte[]> names) {
         print(
                 title,
                 new Table(unit, "NODE", "ROW"),
                 rows,
-                row -> List.of(rate(row.perSecond()), row.node(), row.key().row()));
+                row -> List.of(rate(row.perSecond()), row.node(), names.apply(row.key())));
     }
 
     private <T> void print(String title, Table table, List<T> items, Function<T, List<Object>> cells) {

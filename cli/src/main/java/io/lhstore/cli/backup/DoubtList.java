@@ -4,7 +4,9 @@ import io.lhstore.cli.text.JsonLinesWriter;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.Table;
 import io.lhstore.client.admin.KeyInDoubt;
+import io.lhstore.client.admin.Tables;
 import io.lhstore.protocol.Range;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -14,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,11 +27,16 @@ final class DoubtList {
     private final Map<KeyInDoubt.Cause, Long> counts = new EnumMap<>(KeyInDoubt.Cause.class);
     private final List<Range> ranges = new ArrayList<>();
 
-    private DoubtList() {}
+    private final Map<Long, String> tableNames = new HashMap<>();
+    private final Tables tables;
+
+    private DoubtList(Tables tables) {
+        this.tables = tables;
+    }
 
     /** It closes the stream. */
     static DoubtList write(Store store, OutputStream out) throws IOException {
-        DoubtList list = new DoubtList();
+        DoubtList list = new DoubtList(store.admin().tables());
         try (JsonLinesWriter writer = new JsonLinesWriter(out);
                 Snapshot now = store.snapshot()) {
             store.admin().recovery().doubts().list(now.timestamp(), key -> list.add(key, writer), list.ranges::add);
@@ -52,7 +60,11 @@ final class DoubtList {
     private void add(KeyInDoubt key, JsonLinesWriter writer) {
         counts.merge(key.cause(), 1L, Long::sum);
         try {
-            writer.writeDoubt(key);
+            writer.writeDoubt(
+                    key,
+                    Table.DEFAULT.contains(key.key())
+                            ? null
+                            : tableNames.computeIfAbsent(key.key().tableId(), tables::nameOf));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

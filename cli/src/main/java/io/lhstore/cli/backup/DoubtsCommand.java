@@ -3,6 +3,7 @@ package io.lhstore.cli.backup;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Stdout;
+import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
@@ -69,6 +70,9 @@ public final class DoubtsCommand implements Callable<Integer> {
     KeyInDoubt.@Nullable Cause cause;
 
     @Mixin
+    final TableOption table = new TableOption();
+
+    @Mixin
     final ClusterOptions cluster = new ClusterOptions();
 
     private final List<Key> batch = new ArrayList<>();
@@ -80,6 +84,8 @@ public final class DoubtsCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         if (choice == null ? all : all == (row != null)) {
             throw new BadInputException("to settle keys, name keep, delete or apply, and then either a row or --all");
+        } else if (table.isGiven() && row == null) {
+            throw new BadInputException("--table needs a row: the list and --all are for all tables");
         } else if (cause != null && !all) {
             throw new BadInputException("--cause needs --all");
         } else if (choice == Choice.APPLY && cause != null && cause != KeyInDoubt.Cause.UNDECIDED) {
@@ -98,7 +104,8 @@ public final class DoubtsCommand implements Callable<Integer> {
 
     private int settle(Store store, Choice choice, String row) {
         DoubtfulKeys doubts = store.admin().recovery().doubts();
-        return doubts.newest() != 0 && store.transact(tx -> doubts.settle(tx, Key.of(row, column), choice))
+        Key key = table.in(store).key(row, column);
+        return doubts.newest() != 0 && store.transact(tx -> doubts.settle(tx, key, choice))
                 ? Exit.DONE
                 : new Exit(Exit.NOT_FOUND, "nothing was changed, since that key is not in doubt").report();
     }

@@ -8,6 +8,7 @@ import io.lhstore.client.admin.Loss;
 import io.lhstore.client.admin.Recovery;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.TableIds;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -115,7 +116,8 @@ public final class RecoveryReports {
     }
 
     static String text(Key key) {
-        return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(key.column()) + ")";
+        return "(" + Escapes.escape(key.row()) + ", " + Escapes.escape(key.column()) + ")"
+                + (key.tableId() == TableIds.DEFAULT ? "" : " in table " + TableIds.text(key.tableId()));
     }
 
     /** A rebuilt bucket has no history from before the recovery, so no rewind can be run again. */

@@ -3,6 +3,7 @@ package io.lhstore.cli.bulk;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.cli.text.JsonLinesReader;
+import io.lhstore.client.Table;
 import io.lhstore.protocol.Limits;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -39,6 +40,7 @@ final class ChunkedLines<T> {
     private static final int MOST_AT_ONCE = 8;
     private static final int MOST_BYTES_AT_ONCE = 8 << 20;
 
+    private final Table table;
     private final Function<Cell, T> prepare;
     private final Sink<T> sink;
     private byte[] rest = {};
@@ -46,7 +48,8 @@ final class ChunkedLines<T> {
     private long linesBefore;
     private long line;
 
-    ChunkedLines(Function<Cell, T> prepare, Sink<T> sink) {
+    ChunkedLines(Table table, Function<Cell, T> prepare, Sink<T> sink) {
+        this.table = table;
         this.prepare = prepare;
         this.sink = sink;
     }
@@ -118,7 +121,7 @@ final class ChunkedLines<T> {
     }
 
     private void parse(InputStream in) throws IOException {
-        try (JsonLinesReader reader = new JsonLinesReader(in, () -> sink.accept(null, line))) {
+        try (JsonLinesReader reader = new JsonLinesReader(in, table, () -> sink.accept(null, line))) {
             try {
                 for (Cell cell; (cell = reader.next()) != null; ) {
                     accept(prepare.apply(cell), reader.line());
@@ -150,7 +153,7 @@ final class ChunkedLines<T> {
     private final class Chunk {
         final List<Line<T>> lines = new ArrayList<>();
         final ChunkedLines<T> parser =
-                new ChunkedLines<>(prepare, (cell, number) -> lines.add(new Line<>(cell, number)));
+                new ChunkedLines<>(table, prepare, (cell, number) -> lines.add(new Line<>(cell, number)));
         final byte[] bytes;
         final int length;
 

@@ -11,6 +11,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
@@ -55,11 +56,12 @@ public final class JsonLines {
      *
      * @return whether it brought {@linkplain ImportedAdditions additions for a combiner}
      */
-    public static boolean load(InputStream in, Scan part, Bookmark bookmark, Store store, Progress progress)
+    public static boolean load(
+            InputStream in, Table table, Scan part, Bookmark bookmark, Store store, Progress progress)
             throws IOException {
         try (Loader loader = new Loader(store, progress, bookmark)) {
             AtomicBoolean hasAdditions = new AtomicBoolean();
-            ChunkedLines<Cell> reader = new ChunkedLines<>(cell -> cell, (cell, line) -> {
+            ChunkedLines<Cell> reader = new ChunkedLines<>(table, cell -> cell, (cell, line) -> {
                 if (cell == null) {
                     loader.finish();
                     return;

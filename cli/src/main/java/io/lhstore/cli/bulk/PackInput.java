@@ -6,6 +6,7 @@ import io.lhstore.backup.pack.Sorter;
 import io.lhstore.backup.pack.Sorter.Mark;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
+import io.lhstore.client.Table;
 import io.lhstore.client.driver.ValueCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,7 +78,7 @@ public final class PackInput {
     }
 
     private void sort(String name, InputStream in) throws IOException {
-        ChunkedLines<Stored> reader = new ChunkedLines<>(PackInput::stored, new ChunkedLines.Sink<>() {
+        ChunkedLines<Stored> reader = new ChunkedLines<>(Table.DEFAULT, PackInput::stored, new ChunkedLines.Sink<>() {
             @Override
             public void accept(@Nullable Stored cell, long line) {
                 if (cell != null) {

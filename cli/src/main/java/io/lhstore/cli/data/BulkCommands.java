@@ -2,6 +2,7 @@ package io.lhstore.cli.data;
 
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.archive.Durable;
+import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.Tally;
 import io.lhstore.backup.points.Reading;
 import io.lhstore.bench.ClusterOptions;
@@ -14,11 +15,14 @@ import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.ScanOptions;
 import io.lhstore.cli.shared.SnapshotOptions;
 import io.lhstore.cli.shared.Stdout;
+import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.rights.Rights;
+import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.wire.TableEntry;
 import io.lhstore.transport.Tls;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -85,34 +90,46 @@ public final class BulkCommands {
 
         @Override
         public Integer call() throws IOException {
-            Scan scan = which.scan();
+            which.check();
             if (backup != null) {
-                fromBackup(Archive.at(BackupCommands.urlOf(backup)), scan);
+                fromBackup(Archive.at(BackupCommands.urlOf(backup)));
             } else {
                 try (Store store = source.connect();
                         Snapshot snapshot = source.open(store)) {
+                    Scan scan = which.scan(which.table.in(store));
                     Progress progress = new Progress(System.err, "exported");
                     write(out -> JsonLines.export(snapshot, scan, out, progress), progress, snapshot.timestamp());
+                    nameOthers(store.admin().tables().names());
                 }
             }
             which.reportGaps();
             return Exit.DONE;
         }
 
-        private void fromBackup(Archive place, Scan scan) throws IOException {
+        private void fromBackup(Archive place) throws IOException {
             Tally tally = new Tally();
             Instant time = source.at == null ? null : source.at.time();
             long limit = source.at == null ? Reading.NEWEST : source.at.limit();
             Reading point = new Reading(place, time == null ? limit : Reading.timestampAt(place, time), tally);
             try (point) {
+                Contents contents = point.chain().newest();
+                Scan scan = which.scan(which.table.in(contents));
                 tally.state().getWarningsList().forEach(warning -> System.err.println("warning: " + warning));
                 Progress progress = new Progress(System.err, "exported");
-                write(
-                        out -> JsonLines.export(point.chain(), scan, out, progress),
-                        progress,
-                        point.chain().newest().timestamp());
+                write(out -> JsonLines.export(point.chain(), scan, out, progress), progress, contents.timestamp());
+                nameOthers(contents.tableEntries().stream()
+                        .filter(Catalog::exists)
+                        .map(TableEntry::getName)
+                        .toList());
             } finally {
                 point.release();
+            }
+        }
+
+        /** Nobody should take an export for all of the data. */
+        private void nameOthers(List<String> tables) {
+            if (!which.table.isGiven() && !tables.isEmpty()) {
+                System.err.println("that was the default table. Give --table for " + String.join(", ", tables));
             }
         }
 
@@ -167,6 +184,9 @@ public final class BulkCommands {
         Path state = Path.of("");
 
         @Mixin
+        final TableOption table = new TableOption();
+
+        @Mixin
         final ClusterOptions cluster = new ClusterOptions();
 
         @Override
@@ -201,7 +221,7 @@ public final class BulkCommands {
 
         private void load(InputStream in, Scan rows, Bookmark bookmark, Store store) throws IOException {
             Progress progress = new Progress(System.err, "imported");
-            boolean hasAdditions = JsonLines.load(in, rows, bookmark, store, progress);
+            boolean hasAdditions = JsonLines.load(in, table.in(store), rows, bookmark, store, progress);
             System.err.println(progress);
             if (hasAdditions && !finish) {
                 System.err.println("a combiner's additions were among them, and wait: run `lhstore import --finish`"

@@ -14,6 +14,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.feed.Feed;
 import io.lhstore.client.feed.PartLostException;
@@ -103,7 +104,7 @@ public final class ChangesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Scan scan = which.scan();
+        which.check();
         if ((follow || feed != null) && (to != null || which.skipUnavailable || which.afterRow != null)) {
             throw new BadInputException((follow ? "--follow" : "--feed")
                     + " reads up to now and leaves nothing out, so it can't go with --to,"
@@ -119,9 +120,11 @@ public final class ChangesCommand implements Callable<Integer> {
         }
         try (Store store = cluster.connect();
                 JsonLinesWriter out = new JsonLinesWriter(new Stdout())) {
+            Table table = which.table.in(store);
+            Scan scan = which.scan(table);
             AppendedFile.endUnreadableLine();
             if (feed != null) {
-                read(which.of(store.feed(feed)), out);
+                read(which.of(store.feed(feed), table), out);
                 return Exit.DONE;
             }
             long since = from.since(store);

@@ -7,6 +7,7 @@ import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.SnapshotOptions;
 import io.lhstore.cli.shared.Stdout;
 import io.lhstore.cli.shared.SweepOptions;
+import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Key;
 import io.lhstore.client.Snapshot;
@@ -37,8 +38,11 @@ public final class KeyCommands {
         @Parameters(index = "1", arity = "0..1", paramLabel = "COLUMN", description = "The column. Default: empty.")
         String column = "";
 
-        Key key() {
-            return Key.of(row, column);
+        @Mixin
+        final TableOption table = new TableOption();
+
+        Key key(Store store) {
+            return table.in(store).key(row, column);
         }
     }
 
@@ -58,11 +62,10 @@ public final class KeyCommands {
 
         @Override
         public Integer call() throws IOException {
-            Key key = arguments.key();
             try (Store store = source.connect();
                     Snapshot snapshot = source.open(store);
                     Stdout out = new Stdout()) {
-                Optional<byte[]> value = snapshot.get(key);
+                Optional<byte[]> value = snapshot.get(arguments.key(store));
                 if (value.isEmpty()) {
                     return new Exit(Exit.NOT_FOUND, "not found").report();
                 }
@@ -100,6 +103,9 @@ public final class KeyCommands {
         Path file;
 
         @Mixin
+        final TableOption table = new TableOption();
+
+        @Mixin
         final ClusterOptions cluster = new ClusterOptions();
 
         @Override
@@ -108,9 +114,9 @@ public final class KeyCommands {
             if (keyWords < 1 || keyWords > 2) {
                 throw new BadInputException("put takes ROW [COLUMN], and then either VALUE or --file FILE");
             }
-            Key key = Key.of(words.get(0), keyWords == 2 ? words.get(1) : "");
             byte[] value = file == null ? words.getLast().getBytes(UTF_8) : read(file);
             try (Store store = cluster.connect()) {
+                Key key = table.in(store).key(words.get(0), keyWords == 2 ? words.get(1) : "");
                 return store.transact(tx -> {
                     tx.put(key, value);
                     return Exit.DONE;
@@ -162,8 +168,9 @@ public final class KeyCommands {
                 if (words.isEmpty()) {
                     return keys.run(store.admin(), Sweep.Task.delete(), "delete", "deleted");
                 }
+                Key key = keys.table.in(store).key(words.get(0), words.size() == 2 ? words.get(1) : "");
                 return store.transact(tx -> {
-                    tx.delete(Key.of(words.get(0), words.size() == 2 ? words.get(1) : ""));
+                    tx.delete(key);
                     return Exit.DONE;
                 });
             }

@@ -4,6 +4,7 @@ import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.ScanOptions;
 import io.lhstore.cli.shared.SnapshotOptions;
 import io.lhstore.cli.shared.Stdout;
+import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.JsonLinesWriter;
 import io.lhstore.client.Columns;
 import io.lhstore.client.Entry;
@@ -30,7 +31,7 @@ public abstract class ListingCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print JSON Lines, as export does.")
     boolean json;
 
-    abstract Stream<Entry> entries(Snapshot snapshot);
+    abstract Stream<Entry> entries(Store store, Snapshot snapshot);
 
     abstract void print(Entry entry, Stdout out) throws IOException;
 
@@ -41,7 +42,7 @@ public abstract class ListingCommand implements Callable<Integer> {
         }
         try (Store store = source.connect();
                 Snapshot snapshot = source.open(store);
-                Stream<Entry> stream = entries(snapshot);
+                Stream<Entry> stream = entries(store, snapshot);
                 Stdout out = new Stdout();
                 JsonLinesWriter lines = json ? new JsonLinesWriter(out) : null) {
             for (Iterator<Entry> entries = stream.limit(limit).iterator(); entries.hasNext(); ) {
@@ -82,12 +83,15 @@ public abstract class ListingCommand implements Callable<Integer> {
         @Option(names = "--backwards", description = "Print the highest column first. --from is still the lowest.")
         boolean backwards;
 
+        @Mixin
+        final TableOption table = new TableOption();
+
         @Override
-        Stream<Entry> entries(Snapshot snapshot) {
+        Stream<Entry> entries(Store store, Snapshot snapshot) {
             Columns columns = Columns.startingWith(prefix).limit(limit);
             columns = from == null ? columns : columns.from(from);
             columns = to == null ? columns : columns.to(to);
-            return snapshot.list(row, backwards ? columns.backwards() : columns);
+            return snapshot.list(table.in(store), row, backwards ? columns.backwards() : columns);
         }
 
         @Override
@@ -109,8 +113,8 @@ public abstract class ListingCommand implements Callable<Integer> {
         final ScanOptions which = new ScanOptions();
 
         @Override
-        Stream<Entry> entries(Snapshot snapshot) {
-            return snapshot.scan(which.scan());
+        Stream<Entry> entries(Store store, Snapshot snapshot) {
+            return snapshot.scan(which.scan(which.table.in(store)));
         }
 
         @Override

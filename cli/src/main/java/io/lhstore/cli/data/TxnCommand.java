@@ -7,13 +7,17 @@ import com.google.protobuf.ByteString;
 import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Stdout;
+import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Escapes;
+import io.lhstore.client.Columns;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Limits;
 import java.io.BufferedReader;
@@ -38,13 +42,13 @@ import picocli.CommandLine.Option;
             "",
             TxnCommand.STATEMENTS,
             "",
-            "Nothing is written before commit. Quote words that hold spaces. Double quotes understand \\t, \\n and"
+            "Nothing is written before commit. `table` names the table of the statements after it. Quote words that hold spaces. Double quotes understand \\t, \\n and"
                     + " \\xNN. A line that starts with # is a comment."
         },
         footer = "  printf 'put alice 90\\nput bob 110\\ncommit\\n' | lhstore txn")
 public final class TxnCommand implements Callable<Integer> {
     static final String STATEMENTS =
-            "get ROW [COLUMN], put ROW [COLUMN] VALUE, delete ROW [COLUMN], list ROW [PREFIX], commit, rollback";
+            "get ROW [COLUMN], put ROW [COLUMN] VALUE, delete ROW [COLUMN], list ROW [PREFIX], table NAME, commit, rollback";
     private static final Pattern BLANK_OR_COMMENT = Pattern.compile("\\s*+(#|\\z)");
     private static final byte[] EMPTY = new byte[0];
 
@@ -59,9 +63,13 @@ public final class TxnCommand implements Callable<Integer> {
             description = "Commit only if nothing that the transaction got or listed has changed.")
     boolean serializable;
 
+    @Mixin
+    final TableOption firstTable = new TableOption();
+
     private final Stdout out = new Stdout();
     private @Nullable Transaction open;
     private boolean hasWrites;
+    private Table table = Table.DEFAULT;
     private String lastCommit = "";
 
     @Override
@@ -83,6 +91,7 @@ public final class TxnCommand implements Callable<Integer> {
         BufferedReader in = new BufferedReader(new InputStreamReader(System.in, ISO_8859_1));
         try (Store store = cluster.connect();
                 out) {
+            table = firstTable.in(store);
             for (long number = 1; ; number++) {
                 if (typed) {
                     out.write((open == null ? "lhstore> " : "lhstore*> ").getBytes(UTF_8));
@@ -165,6 +174,7 @@ public final class TxnCommand implements Callable<Integer> {
                 hasWrites = true;
             }
             case "list/1", "list/2" -> list(store, key(arguments));
+            case "table/1" -> use(store, new String(arguments.getFirst(), UTF_8));
             case "commit/0" -> {
                 String committed = "committed at " + finish(store).commit();
                 lastCommit = "line " + number + " " + committed;
@@ -179,8 +189,17 @@ public final class TxnCommand implements Callable<Integer> {
         }
     }
 
+    private void use(Store store, String name) {
+        try {
+            table = store.table(name);
+        } catch (RefusedException | IllegalArgumentException e) {
+            throw new BadInputException(String.valueOf(e.getMessage()));
+        }
+    }
+
     private void list(Store store, Key prefix) throws IOException {
-        try (Stream<Entry> stream = transaction(store).list(prefix.row(), prefix.column())) {
+        try (Stream<Entry> stream =
+                transaction(store).list(table, prefix.row(), Columns.startingWith(prefix.column()))) {
             for (Iterator<Entry> entries = stream.iterator(); entries.hasNext(); ) {
                 Entry entry = entries.next();
                 out.fields(entry.key().column(), entry.value());
@@ -202,7 +221,7 @@ public final class TxnCommand implements Callable<Integer> {
         return transaction;
     }
 
-    private static Key key(List<byte[]> words) {
-        return Key.of(words.getFirst(), words.size() == 2 ? words.get(1) : EMPTY);
+    private Key key(List<byte[]> words) {
+        return table.key(words.getFirst(), words.size() == 2 ? words.get(1) : EMPTY);
     }
 }

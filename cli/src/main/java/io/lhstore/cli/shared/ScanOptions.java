@@ -4,12 +4,13 @@ import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Escapes;
 import io.lhstore.client.Gap;
 import io.lhstore.client.Gaps;
-import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
+import io.lhstore.client.Table;
 import io.lhstore.client.feed.Feed;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Which keys {@code scan}, {@code export} and {@code changes} read. */
@@ -19,6 +20,9 @@ public final class ScanOptions {
             paramLabel = "I/N",
             description = "Only part I of N, from 1. The parts of one --at add up to the whole.")
     String part = "1/1";
+
+    @Mixin
+    public final TableOption table = new TableOption();
 
     @Option(names = "--row-prefix", paramLabel = "P", description = "Only rows that start so.")
     String rowPrefix = "";
@@ -49,8 +53,8 @@ public final class ScanOptions {
     private final Gaps gaps = new Gaps();
 
     /** The reader of that part and those prefixes. */
-    public Feed of(Feed feed) {
-        return inPart(part, feed::part).rowPrefix(rowPrefix).columnPrefix(columnPrefix);
+    public Feed of(Feed feed, Table in) {
+        return inPart(part, feed::part).table(in).rowPrefix(rowPrefix).columnPrefix(columnPrefix);
     }
 
     /** Passes on the two numbers of a {@code --part}. */
@@ -62,16 +66,21 @@ public final class ScanOptions {
         return narrow.apply(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1]));
     }
 
-    public Scan scan() {
+    public Scan scan(Table in) {
         if (afterRow == null && afterColumn != null) {
             throw new BadInputException("--after-column needs --after-row");
         }
-        Scan scan = inPart(part, Scan.all()::part).rowPrefix(rowPrefix).columnPrefix(columnPrefix);
+        Scan scan = inPart(part, in.scan()::part).rowPrefix(rowPrefix).columnPrefix(columnPrefix);
         if (afterRow != null) {
             scan = scan.after(
-                    Key.of(Escapes.unescape(afterRow), Escapes.unescape(afterColumn == null ? "" : afterColumn)));
+                    in.key(Escapes.unescape(afterRow), Escapes.unescape(afterColumn == null ? "" : afterColumn)));
         }
         return skipUnavailable ? scan.skipUnavailable(gaps) : scan;
+    }
+
+    /** For bad options to fail before the cluster is asked. */
+    public void check() {
+        var _ = scan(Table.DEFAULT);
     }
 
     public boolean hasGaps() {

@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 
@@ -33,6 +34,9 @@ public final class SweepOptions {
             description = "Only columns that start so.")
     String columnPrefix = "";
 
+    @Mixin
+    public final TableOption table = new TableOption();
+
     @Option(names = "--with-recipes", description = "Also the keys of indexes, queues and combiners.")
     boolean withRecipes;
 
@@ -52,11 +56,13 @@ public final class SweepOptions {
         }
     }
 
+    /** A table alone does not count, since a ROW in a shell variable that is not set must not empty it. */
     public boolean isGiven() {
         return dryRun || withRecipes || !rowPrefix.isEmpty() || !columnPrefix.isEmpty();
     }
 
-    public Sweep.Task narrow(Sweep.Task task) {
+    public Sweep.Task narrow(Sweep.Task all, Admin admin) {
+        Sweep.Task task = all.table(table.in(admin));
         Sweep.Task ofRows = rowPrefix.isEmpty() ? task : task.rowPrefix(rowPrefix);
         Sweep.Task narrowed = columnPrefix.isEmpty() ? ofRows : ofRows.columnPrefix(columnPrefix);
         Sweep.Task chosen = withRecipes ? narrowed.withRecipes() : narrowed;
@@ -85,7 +91,7 @@ public final class SweepOptions {
         reportedAt = began;
         Sweeps sweeps = admin.sweeps();
         List<Sweep> earlier = sweeps.list();
-        Sweep started = sweeps.start(narrow(task));
+        Sweep started = sweeps.start(narrow(task, admin));
         if (started.timestamp() != 0 && earlier.stream().anyMatch(sweep -> sweep.id() == started.id())) {
             System.err.printf(
                     "joined sweep %d, which leaves the keys that were written after %s%n",

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import io.lhstore.client.Key;
+import io.lhstore.client.Table;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.ReservedRows;
 import java.io.Closeable;
@@ -39,6 +40,7 @@ public final class JsonLinesReader implements Closeable {
     private static final String ONE_OBJECT = "expected one object a line, such as {\"row\":\"a\",\"value\":\"1\"}";
 
     private final JsonParser json;
+    private final Table table;
     private final Flushable round;
     private final CharsetEncoder utf8 = UTF_8.newEncoder();
     private long line;
@@ -50,11 +52,12 @@ public final class JsonLinesReader implements Closeable {
     private boolean started;
 
     public JsonLinesReader(InputStream in) throws IOException {
-        this(in, () -> {});
+        this(in, Table.DEFAULT, () -> {});
     }
 
     /** @param round is flushed at each "complete" line of a follower, before the next line is waited for */
-    public JsonLinesReader(InputStream in, Flushable round) throws IOException {
+    public JsonLinesReader(InputStream in, Table table, Flushable round) throws IOException {
+        this.table = table;
         this.round = round;
         // JSON has no place for a NUL, so the parser stops exactly there. A decoder that throws drops the lines before.
         CharsetDecoder strict =
@@ -175,7 +178,7 @@ public final class JsonLinesReader implements Closeable {
         } else if (deleted && fields.containsKey(Field.VALUE)) {
             throw new BadInputException("a deleted key has no value");
         }
-        Key key = Key.of(required(fields, Field.ROW), fields.getOrDefault(Field.COLUMN, new byte[0]));
+        Key key = table.key(required(fields, Field.ROW), fields.getOrDefault(Field.COLUMN, new byte[0]));
         try {
             ReservedRows.refuse(key.encoded());
         } catch (IllegalArgumentException e) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Writes one JSON object a key. Text stays text; other bytes go into a field whose name ends in "Base64". */
 public final class JsonLinesWriter implements Closeable {
@@ -31,9 +32,12 @@ public final class JsonLinesWriter implements Closeable {
         end();
     }
 
-    /** The timestamp is a string, as below. */
-    public void writeDoubt(KeyInDoubt doubt) throws IOException {
+    /** The timestamp is a string, as below. The table's name is null for the default one. */
+    public void writeDoubt(KeyInDoubt doubt, @Nullable String table) throws IOException {
         begin(doubt.key());
+        if (table != null) {
+            json.writeStringField("table", table);
+        }
         json.writeStringField("cause", doubt.cause().name().toLowerCase(Locale.ROOT));
         if (doubt.transaction() != 0) {
             json.writeStringField("transaction", Long.toString(doubt.transaction()));

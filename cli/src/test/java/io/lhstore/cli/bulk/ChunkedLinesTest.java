@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
+import io.lhstore.client.Table;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,6 +37,7 @@ class ChunkedLinesTest {
 
         List<String> seen = new ArrayList<>();
         ChunkedLines<Cell> lines = new ChunkedLines<>(
+                Table.DEFAULT,
                 cell -> cell,
                 (cell, at) ->
                         seen.add(cell == null ? "round" : new String(cell.key().row(), UTF_8) + " at " + at));

@@ -195,7 +195,7 @@ public final class Admin {
     }
 
     public Tables tables() {
-        return new Tables(cluster);
+        return new Tables(cluster, copying());
     }
 
     public Sweeps sweeps() {

@@ -22,6 +22,7 @@ import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.TableEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -164,6 +165,7 @@ final class Diagnosis {
                         counters.getOrDefault("forwards_two", 0L),
                         counters.getOrDefault("forwards_refused_third", 0L)),
                 nodes,
+                layout.catalog().existing().stream().map(TableEntry::getName).toList(),
                 observers,
                 layout.jobs().stream()
                         .filter(SweepPlans::isRunning)

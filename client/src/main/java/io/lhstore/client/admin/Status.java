@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param zonesMayFail the same for whole zones
  * @param oracleLeader a node id, or 0
  * @param controlLeader a node id, or 0
+ * @param tables the names of all but the default one
  * @param sweeps those that run, expiry rules included
  * @param standby null unless the cluster is one
  * @param backup null unless a continuous backup runs
@@ -60,6 +61,7 @@ public record Status(
         int controlLeader,
         Forwards forwards,
         List<Node> nodes,
+        List<String> tables,
         List<ObserverHealth> observers,
         List<Sweep> sweeps,
         List<FeedHealth> feeds,

@@ -1,5 +1,6 @@
 package io.lhstore.client.admin;
 
+import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
@@ -10,13 +11,14 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.TableEntry;
 import io.lhstore.protocol.wire.TableOrder;
 import java.util.List;
-import java.util.function.LongFunction;
 
 /** Creates, finds and drops {@linkplain Table tables}. Under TLS, creating and dropping need the admin certificate. */
 public final class Tables {
     private final Cluster cluster;
+    private final Copying copying;
 
-    Tables(Cluster cluster) {
+    Tables(Cluster cluster, Copying copying) {
+        this.copying = copying;
         this.cluster = cluster;
     }
 
@@ -53,9 +55,19 @@ public final class Tables {
                 : catalog(false).named(checked(name)).map(Tables::of).orElseGet(() -> found(catalog(true), name));
     }
 
-    /** For people: the names of the tables by their ids, with those that were dropped lately. It asks once. */
-    public LongFunction<String> names() {
-        return catalog(false)::nameOf;
+    /** For people: those of {@link #list}, as any node knows them, so it needs no control group. */
+    public List<String> names() {
+        return catalog(false).existing().stream().map(TableEntry::getName).toList();
+    }
+
+    /** For people: the name of the table with that {@linkplain Key#tableId id}, or the id if it has long been dropped. */
+    public String nameOf(long id) {
+        return catalog(false).nameOf(id);
+    }
+
+    /** Estimates the table's size from up to 100,000 of its keys, or 16 MiB. It ends early if the nodes take seconds to find them. */
+    public TableSize size(Table table) {
+        return TableSize.sample(table, cluster.timestamp(), copying);
     }
 
     private void order(TableOrder.Builder order) {

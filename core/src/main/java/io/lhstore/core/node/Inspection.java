@@ -84,6 +84,7 @@ final class Inspection {
                 .setTableVersion(context.layout.version())
                 .setCopyLimit(context.copyPace.isLimited() ? context.copyPace.bytesPerSecond() : 0)
                 .setRefilling(membership.isRefilling())
+                .setTables(context.layout.catalog().existing().size())
                 .setLinkAgents(context.surroundings.linkAgents())
                 .setDiskFull(context.disk.isFull())
                 .setScrub(context.disk.scrub())

@@ -79,6 +79,7 @@ final class LoopFigures {
                     Unit.millisToSeconds(node.getCondition().getStandbyLagMillis()));
         }
         figures.put("expiry_rules_paused", node.getCondition().getPausedRules());
+        figures.put("tables", node.getTables());
         figures.put("table_version", node.getTableVersion());
         return figures;
     }
