@@ -101,7 +101,7 @@ build_lab() {
 
 # Sets $python. The first call installs it with its tools: from conda-forge if there is micromamba, and else from PyPI.
 require_python() {
-  local tools=$root/build/python packages=(protobuf lz4 google-crc32c grpcio-tools setuptools pip pytest pytest-xdist gevent)
+  local tools=$root/build/python packages=(protobuf lz4 zstandard google-crc32c grpcio-tools setuptools pip pytest pytest-xdist gevent)
   python=$tools/bin/python
   mkdir -p "$root/build"
   (

@@ -283,7 +283,7 @@ class Attempt:
             else:
                 name.row, name.column = key
             if (value := values.get(key)) is not None:
-                write.value = stored = pack(value)
+                write.value = stored = pack(value, self._cluster.zstd)
                 last_put = name
                 size += len(stored)
                 if len(stored) >= LARGE_BYTES and not room:

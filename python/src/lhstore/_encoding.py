@@ -8,6 +8,7 @@ from typing import TypeAlias
 
 import google_crc32c
 import lz4.block
+import zstandard
 
 from lhstore._errors import Error, LimitError
 
@@ -19,7 +20,10 @@ VALUE_BYTES = 8 << 20
 
 _PLAIN = b"\0"
 _LZ4 = b"\1"
+_ZSTD = b"\2"
 _SMALLEST_COMPRESSED = 256
+_SMALLEST_ZSTD = 8 << 10
+_ZSTD_LEVEL = 3
 
 
 def encode(name: Name) -> bytes:
@@ -53,9 +57,13 @@ def millis_of(timestamp: int) -> int:
     return timestamp >> 20
 
 
-def pack(value: bytes) -> bytes:
+def pack(value: bytes, zstd: bool) -> bytes:
     size = len(value)
-    if size >= _SMALLEST_COMPRESSED:
+    if zstd and size >= _SMALLEST_ZSTD:
+        frame: bytes = zstandard.compress(value, _ZSTD_LEVEL)
+        if 1 + len(frame) < size - size // 16:
+            return _ZSTD + frame
+    elif size >= _SMALLEST_COMPRESSED:
         block: bytes = lz4.block.compress(value, store_size=False)
         if 5 + len(block) < size - size // 16:
             return b"".join((_LZ4, size.to_bytes(4), block))
@@ -70,6 +78,13 @@ def unpack(stored: bytes) -> bytes:
         with contextlib.suppress(lz4.block.LZ4BlockError):
             value: bytes = lz4.block.decompress(stored[5:], uncompressed_size=size)
             if len(value) == size:
+                return value
+    elif stored[:1] == _ZSTD:
+        with contextlib.suppress(zstandard.ZstdError):
+            frame = memoryview(stored)[1:]
+            # No more is produced than the frame states.
+            if 0 < zstandard.frame_content_size(frame) <= VALUE_BYTES:
+                value = zstandard.ZstdDecompressor().decompress(frame, allow_extra_data=False)
                 return value
     raise Error("a stored value is in a form that this client does not know")
 

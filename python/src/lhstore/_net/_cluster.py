@@ -90,6 +90,7 @@ class Cluster:
         #: How many the file had at least, by the last frame that said so.
         self.buckets = 1
         self.level = 0
+        self.zstd = False
         self.earlier_generations: set[int] = set()
         #: Of the timestamps that the store was issued: the lowest of this generation, the highest of all, and the
         #: highest from earlier generations, whose oracle may have been ahead of this one's.
@@ -341,6 +342,8 @@ class Cluster:
         if believed := self._is_of_this_history(frame):
             self.buckets = frame.buckets or self.buckets
             self.level = max(self.level, frame.cluster_level)
+            if frame.table_version:
+                self.zstd = frame.zstd
         return believed
 
     def _believe_agent(self, frame: Message) -> bool:

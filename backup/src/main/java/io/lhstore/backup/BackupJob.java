@@ -192,7 +192,8 @@ final class BackupJob {
                 toRecord(observers),
                 earlier == null ? null : Parent.of(earlier.links().getFirst(), archive),
                 backfills(layout, snapshot),
-                observers.getBirthsMap());
+                observers.getBirthsMap(),
+                layout.parameters().getZstd());
     }
 
     private List<Backfill> backfills(Layout layout, Snapshot snapshot) {
@@ -365,6 +366,7 @@ final class BackupJob {
                                 .map(backfill -> backfill.order(range))
                                 .toList())
                         .putAllBirths(Objects.requireNonNullElse(plan.births(), Map.of()))
+                        .setZstd(plan.zstd())
                         .setObserved(!plan.observers().isEmpty())
                         .setFirst(range.first())
                         .setLast(range.last()));

@@ -97,7 +97,8 @@ final class PartSaver {
                 ? PartFile.name(save.getLabel(), ThreadLocalRandom.current().nextInt())
                 : save.getFile();
         archive.write(name, out -> {
-            PartFile file = new PartFile(new DigestOutputStream(out, digest), save.hasLabel() ? save.getLabel() : null);
+            PartFile file = new PartFile(
+                    new DigestOutputStream(out, digest), save.hasLabel() ? save.getLabel() : null, save.getZstd());
             for (List<Response.Entry> entries; (entries = pages.next(PAGES_AHEAD)) != null; ) {
                 fresh.take().forEach(gaps::add);
                 long bytes = 0;

@@ -11,6 +11,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
+import io.lhstore.client.admin.Compression;
 import io.lhstore.client.admin.Restores;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Layout;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class RestoreErrand {
     /** After so many failed tries the command gives up. The cluster does not. */
     private static final int TRIES = 3;
+
+    private static final String USE_ZSTD = "`lhstore configure --compression zstd`";
 
     private final Store store;
     private final Restores restores;
@@ -176,6 +179,7 @@ final class RestoreErrand {
             }
         }
         if (Restorations.isWhole(plan) && !isRunning(last)) {
+            matchCompression();
             store.admin().copying().revoke(point.revoked(tally));
         }
         return restores.submit(
@@ -185,6 +189,19 @@ final class RestoreErrand {
                         .setRestore(plan)
                         .build(),
                 firstJob);
+    }
+
+    /** The programs of the backup's cluster must be able to use this one, and no restore may cut off this one's own. */
+    private void matchCompression() {
+        boolean zstd = store.admin().configuration().compression() == Compression.ZSTD;
+        if (contents.zstd() && !zstd) {
+            throw new IllegalArgumentException("nothing was loaded, since " + errand.getUrl() + " uses zstd and this"
+                    + " cluster does not. Once no program of 0.6.0 is left, run " + USE_ZSTD);
+        } else if (zstd && !contents.zstd()) {
+            store.admin().configure(Compression.LZ4);
+            tally.update(state -> state.addWarnings("the cluster now uses lz4, as the backup's did, so that programs"
+                    + " of 0.6.0 can read what is written. If there are none, run " + USE_ZSTD));
+        }
     }
 
     private static boolean isRunning(@Nullable ClusterJob job) {

@@ -42,7 +42,7 @@ final class GeneratedBackup {
 
     private GeneratedBackup(Archive archive, int pages, int files) {
         this.archive = archive;
-        plan = new Plan(pages, files, 0, 1L << 60, files, List.of(), null, null, null);
+        plan = new Plan(pages, files, 0, 1L << 60, files, List.of(), null, null, null, true);
         positions = IntStream.range(0, 2 * pages)
                 .mapToLong(row -> Keys.position(key(row, "")))
                 .toArray();
@@ -73,7 +73,7 @@ final class GeneratedBackup {
         MessageDigest digest = Digests.of("SHA-256");
         try {
             archive.write(PartFile.name(label, 0), out -> {
-                PartFile file = new PartFile(new DigestOutputStream(out, digest), label);
+                PartFile file = new PartFile(new DigestOutputStream(out, digest), label, true);
                 for (Response.Entry entry : entries) {
                     file.write(entry);
                 }
@@ -101,7 +101,7 @@ final class GeneratedBackup {
         random.nextBytes(value);
         return Response.Entry.newBuilder()
                 .setKey(key)
-                .setValue(ValueCodec.pack(ByteString.copyFrom(value)))
+                .setValue(ValueCodec.packWithZstd(ByteString.copyFrom(value)))
                 .build();
     }
 

@@ -43,11 +43,10 @@ record LoopFolders(Path root) {
     DataFolder open(int loop, int loops, long memoryBytes, long reserveBytes) {
         try {
             DataFolder folder = DataFolder.open(of(loop), memoryBytes / loops, reserveBytes, loops);
-            // Netty unpacks its library for a moment too, and would go on without epoll if that failed.
-            System.getProperties()
-                    .putIfAbsent(
-                            "io.netty.native.workdir",
-                            NativeLibrary.folderForLibraries(root).toString());
+            // Netty and zstd unpack their libraries for a moment too. Netty would go on without epoll if that failed.
+            String libraries = NativeLibrary.folderForLibraries(root).toString();
+            System.getProperties().putIfAbsent("io.netty.native.workdir", libraries);
+            System.getProperties().putIfAbsent("ZstdTempFolder", libraries);
             return folder;
         } catch (IOException e) {
             throw unusable(e);

@@ -50,6 +50,7 @@ import org.jspecify.annotations.Nullable;
  * @param revoked the serial numbers of the certificates that the cluster refused when the backup ended
  * @param rules the cluster's expiry rules when the backup ended; none before release 0.7.0
  * @param tables those of its snapshot; null if its writer knew no tables, and so has left out the keys of any
+ * @param zstd whether its cluster used zstd
  * @param parts in the order of their names; from format 2 on, their ranges follow one another and cover all positions
  */
 public record Contents(
@@ -66,6 +67,7 @@ public record Contents(
         List<String> revoked,
         List<ExpiryRule> rules,
         @Nullable List<SavedTable> tables,
+        boolean zstd,
         List<Part> parts) {
     /** Its column prefix is in hexadecimal, and null if only triggers notify it. */
     public record Observer(
@@ -113,8 +115,8 @@ public record Contents(
     /** A link that was merged from others. It has no notifications, so no chain ends with it. */
     private static final int MERGED_FORMAT = 4;
 
-    /** A manifest with tables adds this to its format, so that releases without tables refuse it. */
-    private static final int WITH_TABLES = 2;
+    /** A manifest with tables or zstd adds this to its format, so that releases without them refuse it. */
+    private static final int BEYOND_0_6 = 2;
 
     private static final String MANIFEST = "manifest.json";
     private static final String LATER_MANIFEST = "manifest\\.\\p{XDigit}{16}\\.json";
@@ -146,6 +148,7 @@ public record Contents(
                 revoked,
                 rules,
                 tables,
+                plan.zstd(),
                 parts.stream().sorted(Comparator.comparing(Part::file)).toList());
     }
 
@@ -166,6 +169,7 @@ public record Contents(
                 newest.revoked,
                 List.of(),
                 newest.tables,
+                newest.zstd,
                 parts);
     }
 
@@ -240,10 +244,10 @@ public record Contents(
         try {
             JsonNode manifest = JSON.readTree(text);
             int written = manifest.path("format").asInt();
-            int format = written > MERGED_FORMAT ? written - WITH_TABLES : written;
+            int format = written > MERGED_FORMAT ? written - BEYOND_0_6 : written;
             if (format < 1 || format > MERGED_FORMAT) {
                 throw new IllegalArgumentException(archive + " has backup format " + manifest.path("format")
-                        + ", and this version reads up to " + (MERGED_FORMAT + WITH_TABLES));
+                        + ", and this version reads up to " + (MERGED_FORMAT + BEYOND_0_6));
             }
             List<KeyGap> gaps = new ArrayList<>();
             manifest.path("leftOut")
@@ -272,6 +276,7 @@ public record Contents(
                     list(manifest.path("revoked"), String.class),
                     list(manifest.path("expiryRules"), ExpiryRule.class),
                     manifest.has("tables") ? list(manifest.path("tables"), SavedTable.class) : null,
+                    manifest.path("zstd").asBoolean(),
                     parts);
         } catch (JsonProcessingException e) {
             throw new DamagedBackupException(archive, MANIFEST, "is not a manifest");
@@ -377,7 +382,7 @@ public record Contents(
 
     private byte[] manifest() throws JsonProcessingException {
         ObjectNode manifest = JSON.createObjectNode()
-                .put("format", tableEntries().isEmpty() ? format : format + WITH_TABLES)
+                .put("format", tableEntries().isEmpty() && !zstd ? format : format + BEYOND_0_6)
                 .put("cluster", HEX.toHexDigits(cluster))
                 .put("backup", HEX.toHexDigits(backup))
                 .put("generation", HEX.toHexDigits(generation))
@@ -396,6 +401,9 @@ public record Contents(
         }
         if (!rules.isEmpty()) {
             manifest.putPOJO("expiryRules", rules);
+        }
+        if (zstd) {
+            manifest.put("zstd", true);
         }
         if (tables != null) {
             manifest.putPOJO("tables", tables);

@@ -2,13 +2,17 @@ package io.lhstore.backup.format;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
+import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.ZstdFrames;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.Response;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.OptionalLong;
@@ -29,6 +33,17 @@ public final class PartFile {
     static final int GAP = 41;
     static final int COUNT = 2;
 
+    /** A zstd frame that stands for a run of entries and notices. */
+    static final int BLOCK = 130;
+
+    /** Of a block's fields. A restore has hundreds of files open, and keeps a block of each. */
+    static final int BLOCK_BYTES = 32 << 10;
+
+    private static final int BLOCK_LEVEL = 1;
+
+    /** A shorter run, between two large values, gains too little for a call of zstd. */
+    private static final int LEAST_BLOCK_BYTES = 512;
+
     /** The CRC-32C of every byte before its own four. It shows damage to a file whose SHA-256 was never recorded. */
     static final int CRC = 3;
 
@@ -41,10 +56,16 @@ public final class PartFile {
     private final CRC32C crc = new CRC32C();
     private final CodedOutputStream out;
     private final boolean labelled;
+    private final byte[] block;
+    private final ByteBuffer frame;
+    private CodedOutputStream run;
     private long keys;
 
     /** @param label null for format 2 */
-    public PartFile(OutputStream file, @Nullable PartLabel label) throws IOException {
+    public PartFile(OutputStream file, @Nullable PartLabel label, boolean zstd) throws IOException {
+        block = new byte[zstd ? BLOCK_BYTES : 0];
+        frame = ByteBuffer.allocate(block.length);
+        run = CodedOutputStream.newInstance(block);
         out = CodedOutputStream.newInstance(new CheckedOutputStream(file, crc), BUFFER_BYTES);
         labelled = label != null;
         if (label != null) {
@@ -95,15 +116,42 @@ public final class PartFile {
     }
 
     public void write(Response.Entry entry) throws IOException {
-        out.writeMessage(ENTRY, entry);
+        // A larger value has been through zstd.
+        boolean small = entry.getValue().size() < ValueCodec.SMALLEST_ZSTD;
+        streamFor(small ? CodedOutputStream.computeMessageSize(ENTRY, entry) : Integer.MAX_VALUE)
+                .writeMessage(ENTRY, entry);
         keys++;
     }
 
     public void writeNotice(ByteString notice) throws IOException {
-        out.writeBytes(NOTICE, notice);
+        streamFor(CodedOutputStream.computeBytesSize(NOTICE, notice)).writeBytes(NOTICE, notice);
+    }
+
+    /** A field that no block can hold goes straight to the file. */
+    private CodedOutputStream streamFor(int fieldBytes) throws IOException {
+        if (fieldBytes > run.spaceLeft()) {
+            endRun();
+        }
+        return fieldBytes > run.spaceLeft() ? out : run;
+    }
+
+    private void endRun() throws IOException {
+        int size = run.getTotalBytesWritten();
+        if (size == 0) {
+            return;
+        }
+        ByteString fields = UnsafeByteOperations.unsafeWrap(block, 0, size);
+        if (size >= LEAST_BLOCK_BYTES
+                && ZstdFrames.compress(fields, BLOCK_LEVEL, frame.clear().limit(size - size / 16))) {
+            out.writeByteArray(BLOCK, frame.array(), 0, frame.position());
+        } else {
+            out.writeRawBytes(block, 0, size);
+        }
+        run = CodedOutputStream.newInstance(block);
     }
 
     public void finish(List<KeyGap> gaps) throws IOException {
+        endRun();
         for (KeyGap gap : gaps) {
             out.writeMessage(GAP, gap);
         }

@@ -13,6 +13,7 @@ import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.archive.Digests;
 import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.ZstdFrames;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.KeyGap;
 import io.lhstore.protocol.wire.PartLabel;
@@ -30,9 +31,11 @@ import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
+import java.util.zip.DataFormatException;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +61,10 @@ public final class PartReader implements Closeable {
     private final List<KeyGap> gaps = new ArrayList<>();
     private final CRC32C crc = new CRC32C();
     private @Nullable CodedInputStream fields;
+
+    /** The file's, while {@link #fields} are those of a block. */
+    private @Nullable CodedInputStream aroundBlock;
+
     private @Nullable MappingIterator<Map<String, String>> lines;
 
     /** The entry whose key has been read. */
@@ -171,9 +178,16 @@ public final class PartReader implements Closeable {
                 throw damaged("is empty, or of another backup or hash range");
             }
         }
-        for (int tag; (tag = in.readTag()) != 0; ) {
-            in.resetSizeCounter();
+        for (int tag; (tag = in.readTag()) != 0 || aroundBlock != null; fields = in) {
+            if (tag == 0) {
+                in = Objects.requireNonNull(aroundBlock);
+                aroundBlock = null;
+                continue;
+            } else if (aroundBlock == null) {
+                in.resetSizeCounter();
+            }
             switch (WireFormat.getTagFieldNumber(tag)) {
+                case PartFile.BLOCK -> in = enterBlock(in);
                 case PartFile.ENTRY -> {
                     outerLimit = in.pushLimit(in.readRawVarint32());
                     if (WireFormat.getTagFieldNumber(in.readTag()) != Response.Entry.KEY_FIELD_NUMBER) {
@@ -193,6 +207,18 @@ public final class PartReader implements Closeable {
             throw damaged("is not as it was written");
         }
         return false;
+    }
+
+    private CodedInputStream enterBlock(CodedInputStream in) throws IOException {
+        if (aroundBlock != null) {
+            throw damaged(GARBLED);
+        }
+        aroundBlock = in;
+        try {
+            return CodedInputStream.newInstance(ZstdFrames.expand(in.readBytes(), PartFile.BLOCK_BYTES));
+        } catch (DataFormatException e) {
+            throw damaged(GARBLED);
+        }
     }
 
     private boolean nextLine() throws IOException {

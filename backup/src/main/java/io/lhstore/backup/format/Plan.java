@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param parent null for a full backup
  * @param backfills null if there are none
  * @param births tell the observers from others of their names. Null if every bucket has vouched for them
+ * @param zstd whether its cluster uses zstd. Its files then do too
  */
 public record Plan(
         long job,
@@ -31,7 +32,9 @@ public record Plan(
         List<Backfill> backfills,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
-        Map<String, Long> births) {
+        Map<String, Long> births,
+
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean zstd) {
     public static final String FILE = "plan.json";
 
     public long since() {

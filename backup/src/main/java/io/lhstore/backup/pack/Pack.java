@@ -160,7 +160,7 @@ public final class Pack {
         MessageDigest digest = Digests.of("SHA-256");
         AtomicLong keys = new AtomicLong();
         place.backup().write(name, out -> {
-            PartFile part = new PartFile(new DigestOutputStream(out, digest), label);
+            PartFile part = new PartFile(new DigestOutputStream(out, digest), label, false);
             new Merge(place, task).giveTo((key, value) -> {
                 if (!value.isEmpty()) {
                     part.write(Response.Entry.newBuilder()

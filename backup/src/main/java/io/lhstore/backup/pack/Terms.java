@@ -25,6 +25,6 @@ record Terms(long backup, long cluster, long millis, int machines, Sizes sizes) 
     }
 
     Plan plan() {
-        return new Plan(backup, cluster, 0, TIMESTAMP, 1, List.of(), null, null, null);
+        return new Plan(backup, cluster, 0, TIMESTAMP, 1, List.of(), null, null, null, false);
     }
 }

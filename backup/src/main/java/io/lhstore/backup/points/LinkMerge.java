@@ -70,6 +70,7 @@ public final class LinkMerge {
                                 chain.newest().timestamp(),
                                 part.range()))
                         .setHalvings(halvings)
+                        .setZstd(chain.newest().zstd())
                         .addAllLinks(chain.filesFor(part, List.of(part.range())))
                         .build())
                 .toList();

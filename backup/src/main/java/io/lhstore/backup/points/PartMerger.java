@@ -26,14 +26,16 @@ public final class PartMerger {
 
     private final Archive folder;
     private final PartLabel whole;
+    private final boolean zstd;
     private final MergedLinks entries;
     private final Tally tally;
     private Response.@Nullable Entry next;
     private long keys;
 
-    private PartMerger(Archive folder, PartLabel whole, MergedLinks entries, Tally tally) {
+    private PartMerger(Archive folder, Errand.Merge merge, MergedLinks entries, Tally tally) {
         this.folder = folder;
-        this.whole = whole;
+        whole = merge.getLabel();
+        zstd = merge.getZstd();
         this.entries = entries;
         this.tally = tally;
     }
@@ -44,7 +46,7 @@ public final class PartMerger {
         int halvings = Math.clamp(merge.getHalvings(), 0, MOST_HALVINGS);
         long span = (whole.getLast() - whole.getFirst()) >>> halvings;
         try (MergedLinks entries = new MergedLinks(merge.getLinksList(), places, tally, (_, _) -> {})) {
-            PartMerger merger = new PartMerger(folder, whole, entries, tally);
+            PartMerger merger = new PartMerger(folder, merge, entries, tally);
             merger.advance();
             for (int piece = 0; piece < 1 << halvings; piece++) {
                 long first = whole.getFirst() + piece * (span + 1);
@@ -60,7 +62,7 @@ public final class PartMerger {
         MessageDigest digest = Digests.of("SHA-256");
         keys = 0;
         folder.write(name, out -> {
-            PartFile file = new PartFile(new DigestOutputStream(out, digest), label);
+            PartFile file = new PartFile(new DigestOutputStream(out, digest), label, zstd);
             for (Response.Entry entry;
                     (entry = next) != null && range.contains(Keys.position(entry.getKey()));
                     advance()) {

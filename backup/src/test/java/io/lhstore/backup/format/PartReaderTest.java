@@ -20,6 +20,7 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,54 @@ class PartReaderTest {
                 assertThatThrownBy(() -> load(readings)).isInstanceOf(DamagedBackupException.class);
                 assertThat(loaded.equals(entries.subList(0, loaded.size()))).isTrue();
             }
+        }
+    }
+
+    @Test
+    void blocksGiveBackEntriesOfAnySizeAndNoticesAndShowDamage() throws IOException {
+        Random random = new Random(1);
+        List<Response.Entry> mixed = new ArrayList<>();
+        List<ByteString> notices = entries.stream().map(Response.Entry::getKey).toList();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        PartFile file = new PartFile(bytes, LABEL, true);
+        for (Response.Entry entry : entries) {
+            byte[] noise = new byte[random.nextInt(40_000)];
+            random.nextBytes(noise);
+            mixed.add(
+                    random.nextInt(100) > 0
+                            ? entry
+                            : entry.toBuilder()
+                                    .setValue(ByteString.copyFrom(noise))
+                                    .build());
+            file.write(mixed.getLast());
+        }
+        for (ByteString notice : notices) {
+            file.writeNotice(notice);
+        }
+        file.finish(List.of());
+        byte[] sound = bytes.toByteArray();
+        assertThat(sound.length).isLessThan(file(mixed).length / 3);
+
+        Errand.Read unsummed = Errand.Read.newBuilder()
+                .setFile(PartFile.name(LABEL, 0))
+                .setLabel(LABEL)
+                .build();
+        Errand.Read read = unsummed.toBuilder()
+                .setSha256(HexFormat.of().formatHex(Digests.of("SHA-256").digest(sound)))
+                .build();
+        List<ByteString> noticed = new ArrayList<>();
+        try (PartReader reader = PartReader.verified(serving(sound, sound), read, new Tally(), noticed::add)) {
+            for (Response.Entry entry; (entry = reader.next()) != null; ) {
+                loaded.add(entry);
+            }
+        }
+        assertThat(loaded.equals(mixed) && noticed.equals(notices)).isTrue();
+
+        for (int at = 0; at < 300; at++) {
+            byte[] damaged = sound.clone();
+            damaged[at] ^= (byte) (1 << random.nextInt(8));
+            assertThatThrownBy(() -> PartReader.check(serving(damaged), unsummed, new Tally()))
+                    .isInstanceOf(DamagedBackupException.class);
         }
     }
 
@@ -110,7 +159,7 @@ class PartReaderTest {
 
     private static byte[] file(List<Response.Entry> entries) throws IOException {
         ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        PartFile file = new PartFile(bytes, LABEL);
+        PartFile file = new PartFile(bytes, LABEL, false);
         for (Response.Entry entry : entries) {
             file.write(entry);
         }

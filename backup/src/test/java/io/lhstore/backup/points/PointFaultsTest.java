@@ -426,7 +426,8 @@ class PointFaultsTest {
                     List.of(observerOf(timestamp)),
                     parent,
                     null,
-                    null);
+                    null,
+                    true);
             List<Contents.Part> parts = new ArrayList<>();
             for (int bucket = 0; bucket < plan.buckets(); bucket++) {
                 parts.add(save(plan, Range.of(bucket, Lh.bucketLevel(bucket, plan.buckets()))));
@@ -449,7 +450,7 @@ class PointFaultsTest {
         private Contents.Part save(Plan plan, Range range) throws IOException {
             PartLabel label = PartFile.label(CLUSTER, plan.job(), plan.since(), plan.timestamp(), range);
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-            PartFile file = new PartFile(bytes, label);
+            PartFile file = new PartFile(bytes, label, true);
             long keys = 0;
             for (Response.Entry entry : changes(plan.since(), plan.timestamp())) {
                 if (range.contains(Keys.position(entry.getKey()))) {

@@ -115,7 +115,7 @@ public final class StatusCommand extends AdminCommand {
                 locks     %,d
                 forwards  %,d once, %,d twice, %,d refused for needing a third
                 scrub     %s
-                version   %s; feature level %d
+                version   %s; feature level %d; compression %s
                 %s
                 """,
                 health(status),
@@ -143,6 +143,7 @@ public final class StatusCommand extends AdminCommand {
                 scrub(status),
                 versions(status),
                 status.featureLevel(),
+                status.compression(),
                 links(status)
                         + (status.tables().isEmpty() ? "" : "tables    " + String.join(", ", status.tables()) + "\n")
                         + (status.settings().isEmpty()

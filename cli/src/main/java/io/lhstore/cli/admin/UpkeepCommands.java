@@ -7,6 +7,7 @@ import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.Table;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.Compression;
 import io.lhstore.client.admin.Configuration;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.server.Sizes;
@@ -139,11 +140,13 @@ public final class UpkeepCommands {
 
     @Command(
             name = "configure",
-            description = "Show or change the retention time, the bucket size, the replicas and the nodes' settings.",
+            description =
+                    "Show or change the retention time, the bucket size, the replicas, the compression and the nodes' settings.",
             footer = {
                 "  lhstore configure",
                 "  lhstore configure --retention 10m --bucket-size 1GiB",
                 "  lhstore configure --replicas 5",
+                "  lhstore configure --compression zstd",
                 "  lhstore configure --set bulk-percent=40"
             })
     public static final class Configure extends AdminCommand {
@@ -171,6 +174,14 @@ public final class UpkeepCommands {
         Integer replicas;
 
         @Option(
+                names = "--compression",
+                paramLabel = "zstd|lz4",
+                description =
+                        "For new large values and backups. Programs of 0.6.0 can't read zstd: upgrade them first.")
+        @Nullable
+        Compression compression;
+
+        @Option(
                 names = "--set",
                 paramLabel = "NAME=VALUE",
                 description = "Change a setting on all nodes, present and future. It goes before a node's own --set.")
@@ -183,13 +194,17 @@ public final class UpkeepCommands {
         public int run(Admin admin) {
             Map<String, Long> values = new LinkedHashMap<>();
             set.forEach((name, value) -> values.put(name, Sizes.valueOf(Setting.live(name), value)));
-            Configuration now =
-                    retention == null && bucketBytes == null && replicas == null && set.isEmpty() && unset.isEmpty()
-                            ? admin.configuration()
-                            : admin.configure(retention, bucketBytes, replicas, values, unset);
+            Configuration now = retention == null
+                            && bucketBytes == null
+                            && replicas == null
+                            && compression == null
+                            && set.isEmpty()
+                            && unset.isEmpty()
+                    ? admin.configuration()
+                    : admin.configure(retention, bucketBytes, replicas, values, unset, compression);
             System.out.printf(
-                    "retention    %s%nbucket size  %s%nreplicas     %d%n",
-                    format(now.retention()), Table.size(now.bucketBytes()), now.replicas());
+                    "retention    %s%nbucket size  %s%nreplicas     %d%ncompression  %s%n",
+                    format(now.retention()), Table.size(now.bucketBytes()), now.replicas(), now.compression());
             if (!now.settings().isEmpty()) {
                 System.out.println("settings     " + format(now.settings()));
             }

@@ -19,6 +19,7 @@ import io.lhstore.client.feed.Feeds;
 import io.lhstore.client.standby.Standby;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -90,7 +91,9 @@ public final class Admin {
                         .setReplicas(replicas)
                         .setInitialBuckets(buckets)
                         .setBucketBytes(bucketBytes)
-                        .setRetentionMillis(retention.toMillis()));
+                        .setRetentionMillis(retention.toMillis())
+                        .setZstd(nodes.stream()
+                                .allMatch(node -> node.getValue().getMember().getFeatureLevel() >= FeatureLevel.ZSTD)));
         for (Map.Entry<String, NodeInfo> node : nodes) {
             init.addMembers(node.getValue().getMember().toBuilder().setId(init.getMembersCount() + 1));
         }
@@ -388,8 +391,27 @@ public final class Admin {
             @Nullable Integer replicas,
             Map<String, Long> set,
             Collection<String> unset) {
+        return configure(retention, bucketBytes, replicas, set, unset, null);
+    }
+
+    /** Changes how large values are written from now on. Those that are stored stay as they are. */
+    public Configuration configure(Compression compression) {
+        return configure(null, null, null, Map.of(), List.of(), compression);
+    }
+
+    /** All of those in one step. */
+    public Configuration configure(
+            @Nullable Duration retention,
+            @Nullable Long bucketBytes,
+            @Nullable Integer replicas,
+            Map<String, Long> set,
+            Collection<String> unset,
+            @Nullable Compression compression) {
         AdminRequest.Configure.Builder change =
                 AdminRequest.Configure.newBuilder().putAllSet(set).addAllUnset(unset);
+        if (compression != null) {
+            change.setZstd(compression == Compression.ZSTD);
+        }
         if (replicas != null) {
             change.setReplicas(replicas);
         }

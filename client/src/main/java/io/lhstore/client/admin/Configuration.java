@@ -17,13 +17,19 @@ import java.util.TreeMap;
  * @param revoked the serial numbers of the certificates that nodes refuse, in hexadecimal
  */
 public record Configuration(
-        Duration retention, long bucketBytes, int replicas, Map<String, Long> settings, List<String> revoked) {
+        Duration retention,
+        long bucketBytes,
+        int replicas,
+        Map<String, Long> settings,
+        List<String> revoked,
+        Compression compression) {
     static Configuration of(Parameters parameters) {
         return new Configuration(
                 Duration.ofMillis(parameters.getRetentionMillis()),
                 parameters.getBucketBytes(),
                 Layout.replicaCount(parameters),
                 new TreeMap<>(parameters.getSettingsMap()),
-                List.copyOf(parameters.getRevokedList()));
+                List.copyOf(parameters.getRevokedList()),
+                Compression.of(parameters));
     }
 }

@@ -187,6 +187,7 @@ final class Diagnosis {
                 layout.parameters().getMaintenanceMillis(),
                 Configuration.of(layout.parameters()).settings(),
                 layout.featureLevel(),
+                Compression.of(layout.parameters()),
                 counters);
     }
 

@@ -61,6 +61,7 @@ final class LastOrders {
         parameters.getSettingsMap().forEach((name, value) -> orders.put("the setting " + name, value));
         parameters.getRevokedList().forEach(serial -> orders.put("the revocation of " + serial, true));
         orders.put("the retention time", parameters.getRetentionMillis());
+        orders.put("the compression", parameters.getZstd());
         orders.put("the size of buckets", parameters.getBucketBytes());
         orders.put("the number of replicas", Layout.replicaCount(parameters));
         return orders;

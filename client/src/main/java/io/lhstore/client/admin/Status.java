@@ -73,6 +73,7 @@ public record Status(
         long maintenanceMillis,
         Map<String, Long> settings,
         int featureLevel,
+        Compression compression,
         Map<String, Long> counters) {
 
     /** The trouble of a node that the cluster does not call down. The counts of groups assume the worst of it. */

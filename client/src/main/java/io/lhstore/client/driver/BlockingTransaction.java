@@ -22,6 +22,7 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
+import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.client.process.StackRoom;
 import io.lhstore.client.process.Threads;
@@ -33,6 +34,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -394,13 +396,30 @@ public final class BlockingTransaction implements Transaction {
     private void seal() {
         checkOpen();
         StackRoom.require();
+        boolean zstd = usesZstd();
         ended = true;
         try {
-            writes.encode(ValueCodec::pack);
-        } catch (Error failure) {
+            writes.encode(zstd ? ValueCodec::packWithZstd : ValueCodec::pack);
+        } catch (RuntimeException e) {
+            failure = e;
             release();
-            throw failure;
+            throw e;
+        } catch (Error e) {
+            release();
+            throw e;
         }
+    }
+
+    /** A store's first transaction may have only written, so that no node has been heard yet. */
+    private boolean usesZstd() {
+        KnownCluster cluster = session.lane.cluster;
+        if (cluster.usesZstd() == null
+                && writes.view().values().stream()
+                        .flatMap(Optional::stream)
+                        .anyMatch(value -> value.size() >= ValueCodec.SMALLEST_ZSTD)) {
+            timestamp();
+        }
+        return Objects.equals(cluster.usesZstd(), true);
     }
 
     @Override

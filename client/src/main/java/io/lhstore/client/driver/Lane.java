@@ -27,7 +27,7 @@ final class Lane extends Driver {
     final CommitUnknownException unknownWithoutHandle =
             new CommitUnknownException("", new UnavailableException("there was no memory left, even for its handle"));
 
-    private final KnownCluster cluster;
+    final KnownCluster cluster;
     private final @Nullable Tls tls;
     private final @Nullable Address agent;
     private final Options options;

@@ -52,6 +52,11 @@ final class Reconfiguration {
             return FeatureLevel.advice(FeatureLevel.MANY_REVOKED);
         }
         changed.clearRevoked().addAllRevoked(revoked);
+        if (change.getZstd() && featureLevel < FeatureLevel.ZSTD) {
+            return FeatureLevel.advice(FeatureLevel.ZSTD);
+        } else if (change.hasZstd()) {
+            changed.setZstd(change.getZstd());
+        }
         if (change.hasReplicas()) {
             String objection = plan.resize(change.getReplicas());
             if (objection != null) {

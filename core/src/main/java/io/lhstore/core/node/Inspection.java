@@ -93,6 +93,7 @@ final class Inspection {
                 .setQueueMillis(admission.shares.queueMillis())
                 .setLogBytes(checkpoints.logBytes())
                 .setSafePoint(context.safePoint())
+                .setZstd(context.layout.parameters().getZstd())
                 .putAllCounters(context.counters.byName());
         info.getConditionBuilder()
                 .setCaught(oldCopies.isCaught())

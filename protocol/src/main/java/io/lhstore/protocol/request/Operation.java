@@ -55,6 +55,7 @@ public enum Operation {
     CONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
     /** The same with the number of replicas, settings or certificates. */
     RECONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
+    USE_ZSTD(Target.CONTROL, Stage.OTHER, Access.ADMIN, FeatureLevel.ZSTD, Validation::configure),
     CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, Validation::none),
@@ -166,7 +167,10 @@ public enum Operation {
             case DRAIN -> DRAIN;
             case UNDRAIN -> UNDRAIN;
             case REMOVE -> REMOVE;
-            case CONFIGURE -> LiveChanges.areIn(admin.getConfigure()) ? RECONFIGURE : CONFIGURE;
+            case CONFIGURE ->
+                admin.getConfigure().getZstd()
+                        ? USE_ZSTD
+                        : LiveChanges.areIn(admin.getConfigure()) ? RECONFIGURE : CONFIGURE;
             case TRUST -> TRUST;
             case ADOPT -> ADOPT;
             case DEFINE_OBSERVER -> DEFINE_OBSERVER;

@@ -31,6 +31,9 @@ public final class FeatureLevel {
     /** From here on, a long list of revoked certificates is only in the deltas that change it. */
     public static final int MANY_REVOKED = 7;
 
+    /** From here on, the cluster may be told to use zstd. */
+    public static final int ZSTD = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

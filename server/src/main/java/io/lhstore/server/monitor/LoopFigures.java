@@ -53,6 +53,7 @@ final class LoopFigures {
         figures.put("snapshot_limit_bytes", node.getCopyLimit());
         figures.put("data_bytes", node.getBytes());
         figures.put("log_retained_bytes", node.getLogBytes());
+        figures.put("compression_zstd", node.getZstd() ? 1 : 0);
         figures.put("disk_full", node.getDiskFull() ? 1 : 0);
         figures.put("disk_stuck", node.getCondition().getDiskStuck() ? 1 : 0);
         figures.put("erasure_late", node.getCondition().getErasureLate() ? 1 : 0);

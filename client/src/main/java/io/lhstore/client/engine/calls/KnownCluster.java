@@ -4,10 +4,12 @@ import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Lineage;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What all engines of one store share: the cluster that answered first, its newest generation, and its newest list of
- * nodes. Thread-safe.
+ * What all engines of one store share: the cluster that answered first, its newest generation, its compression, and its
+ * newest list of nodes. Thread-safe.
  */
 public final class KnownCluster {
     /** The addresses of the members, and those of removed members, as of a version of the table. */
@@ -16,6 +18,7 @@ public final class KnownCluster {
     private final List<String> seeds;
     private volatile long id;
     private volatile Lineage lineage = Lineage.getDefaultInstance();
+    private volatile @Nullable Boolean zstd;
     private volatile Nodes nodes = new Nodes(0, List.of(), List.of());
 
     /** Of the timestamps that the store was issued: the lowest of this generation, and the highest of all. */
@@ -59,7 +62,19 @@ public final class KnownCluster {
         if (id == 0 || frame.hasLineage()) {
             follow(frame.getCluster(), frame.getLineage());
         }
-        return frame.getCluster() == id;
+        if (frame.getCluster() != id) {
+            return false;
+        }
+        // Written only if it changes, since all engines read it.
+        if (frame.getTableVersion() > 0 && !Objects.equals(zstd, frame.getZstd())) {
+            zstd = frame.getZstd();
+        }
+        return true;
+    }
+
+    /** Whether large values are to be written with zstd, as the last node to answer had it. Null before any has. */
+    public @Nullable Boolean usesZstd() {
+        return zstd;
     }
 
     private synchronized void follow(long generation, Lineage itsLineage) {

@@ -2,6 +2,7 @@ package io.lhstore.core.control.jobs;
 
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.PeerContext;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Catalog;
@@ -169,7 +170,16 @@ final class StandbyRounds {
             job.setTrouble("the source has tables, and " + FeatureLevel.advice(TableIds.LEVEL));
         } else if (!Set.copyOf(layout.parameters().getRevokedList())
                 .containsAll(source.getParameters().getRevokedList())) {
-            revoke(source.getParameters().getRevokedList());
+            // No snapshot is begun or confirmed until this is done, so the source can tell from the feed that it is.
+            inherit(
+                    "revocations",
+                    AdminRequest.Configure.newBuilder()
+                            .addAllRevoke(source.getParameters().getRevokedList()));
+        } else if (compressesUnlike(source)) {
+            inherit(
+                    "compression",
+                    AdminRequest.Configure.newBuilder()
+                            .setZstd(source.getParameters().getZstd()));
         } else if (feed == null && plan.getNewest() == 0) {
             FeedOrder.Builder create = feedOrder();
             create.getCreateBuilder().setTimestamp(timestamp).setLimitMillis(FeedStates.DEFAULT_LIMIT.toMillis());
@@ -209,17 +219,20 @@ final class StandbyRounds {
         return layout.featureLevel() >= ExpiryRules.PAUSE_LEVEL;
     }
 
-    /** No snapshot is begun or confirmed until this is done, so the source can tell from the feed that it is. */
-    private void revoke(List<String> serials) {
-        Request.Builder order = admin(AdminRequest.newBuilder()
-                .setConfigure(AdminRequest.Configure.newBuilder()
-                        .addAllRevoke(serials)
-                        .setInherited(true)));
+    /** After a promotion, the source's programs must be able to read what is written here. */
+    private boolean compressesUnlike(Table source) {
+        return layout.featureLevel() >= FeatureLevel.ZSTD
+                && layout.parameters().getZstd() != source.getParameters().getZstd()
+                && !Plants.isOn("standby-keeps-own-compression");
+    }
+
+    private void inherit(String what, AdminRequest.Configure.Builder change) {
+        Request.Builder order = admin(AdminRequest.newBuilder().setConfigure(change.setInherited(true)));
         context.questions.add(new PeerContext.Question(order.build(), whenReviewed(answer -> {
             if (answer.getCode() == Response.Code.OK) {
                 askAt = Long.MIN_VALUE;
             } else {
-                job.setTrouble("the source's revocations can't be taken over: " + answer.getDetail());
+                job.setTrouble("the source's " + what + " can't be taken over: " + answer.getDetail());
             }
         })));
     }
