@@ -135,8 +135,7 @@ the [spells of the large runs](full-load.md). A trace of such a spell on 24 mach
 ## Limits
 
 - A node that rations alone gives permits for the others' transactions too, and so aims lower than it should. With a simulated standing queue of 8 ms that no permit caused, ten clients' threads fell to 40% of their rate, and to 30% with the old rule.
-  It is a known issue: in `PermitsTest.aRationEndsWithTheOverloadThoughAShortQueueStays`, one such node keeps the rate at 60% after an overload. With that queue on all three, the rate comes back.
-  A ration lasts while its line waits, and its permits shrink while any queue stands. To end it, the node would have to learn that its cut shortens nothing, which is another control law. That was not tried.
+  [That has been mended](ration-for-load.md), as has the last limit below.
 - A queue that no node sees, as in a link agent or at the log's disk, starts no ration.
 - The batch share is a fixed amount of work that shrinks as a queue forms. A light crawl leaves more over than batch work gets.
 - Reruns need no permit. The hottest score can't take its part of twice the peak, so some of its transactions fail at their deadline.

@@ -5,6 +5,7 @@ import contextlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
+from itertools import islice
 from typing import Any, TypeVar
 
 from lhstore._columns import Columns, RowListing
@@ -22,6 +23,9 @@ from lhstore._writes import LARGE_BYTES, LOCK_BYTES, Writes
 
 K = TypeVar("K", bound=tuple[Name, Name])
 T = TypeVar("T")
+
+#: An overloaded node holds back only the transactions that need it, so a start names some of the rows to be written.
+_ROWS_FOR_PERMIT = 16
 
 _READ_KEYS = 1024
 _PARALLEL_READS = 8
@@ -370,6 +374,8 @@ class Attempt:
 
     async def _read_first(self, request: Message, deadline: float) -> Message:
         self._open_writes()
+        written = islice(self._writes.values, _ROWS_FOR_PERMIT)
+        request.coordinate.read.written_rows.extend(row for row, _ in written if row != OBSERVERS_ROW)
         turns = self._turns
         if turns and turns.wanted:
             request.coordinate.ticket = turns.ticket

@@ -9,8 +9,8 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.admin.survey.NodeTrouble;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.request.ClientTag;
+import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -265,7 +265,7 @@ class PermitsTest extends Script {
         flood.stop();
     }
 
-    @KnownIssue("a thin client waits for the leaders")
+    @Test
     void busyLeadersHoldBackAThinClientOfAnIdleCoordinator() {
         relays = 1;
         start(0.15, MILLI);
@@ -290,8 +290,8 @@ class PermitsTest extends Script {
         assertThat(rationed).as("a thin client waits for the leaders").isPositive();
     }
 
-    /** One node's queue of 8 ms starts no ration, but keeps one, though fewer permits don't shorten it. */
-    @KnownIssue("the rate after the overload")
+    /** Fewer permits don't shorten one node's queue of 8 ms. */
+    @Test
     void aRationEndsWithTheOverloadThoughAShortQueueStays() {
         start(1, MILLI);
         cluster.hasSocketQueue = cluster.host(1)::equals;
@@ -307,6 +307,76 @@ class PermitsTest extends Script {
         crowd.stop();
 
         assertThat(later).as("the rate after the overload").isGreaterThan(usual * 8 / 10);
+    }
+
+    @Test
+    void nodesThatArePausedButCatchUpHoldNobodyBack() {
+        start(1, MILLI);
+        options = options.with(Options.Path.DIRECT);
+        keysEach = 5;
+        Crowd crowd = new Crowd(20, 16, 100 * MILLI, IntStream.range(1, BUCKETS));
+        for (int i = 0; i < 30; i++) {
+            for (Host host : cluster.hosts()) {
+                world.after(
+                        (100L * i + 7L * cluster.hosts().indexOf(host)) * MILLI,
+                        () -> world.after(40 * MILLI, host.pause()));
+            }
+        }
+        seconds(2);
+        assertThat(crowd.rate()).as("of 320 at once, each in under 0.2 s").isGreaterThan(1600);
+        crowd.stop();
+
+        assertThat(counted("permits")).isZero();
+    }
+
+    /** As Python's: a start that names its rows, and then a commit. */
+    private void keepWritingThrough(Host coordinator, Client client, int[] commits) {
+        ByteString row = ByteString.copyFromUtf8("row" + ++columns);
+        Request.Builder start = Request.newBuilder().setClient(options.client().pack());
+        Request.Builder commit = start.clone();
+        start.getCoordinateBuilder().getReadBuilder().addWrittenRows(row);
+        Coordinate.Commit.Builder writes = commit.getCoordinateBuilder().getCommitBuilder();
+        for (int i = 0; i < 10; i++) {
+            writes.addWritesBuilder()
+                    .setValue(row)
+                    .getKeyBuilder()
+                    .setRow(row)
+                    .setColumn(ByteString.copyFromUtf8("c" + i));
+        }
+        String address = coordinator.self().getAddress();
+        client.submit(() -> {
+            var _ = client.engine
+                    .call(address, start.build(), 20_000)
+                    .thenCompose(started -> client.engine.call(
+                            address, commit.setTimestamp(started.getTimestamp()).build(), 20_000))
+                    .whenComplete((answer, _) -> {
+                        commits[0] += answer != null && answer.getCode() == Response.Code.OK ? 1 : 0;
+                        if (!over) {
+                            keepWritingThrough(coordinator, client, commits);
+                        }
+                    });
+        });
+    }
+
+    @Test
+    void aFloodOfThinClientsThroughAnIdleCoordinatorWaitsOutsideTheLeaders() {
+        relays = 1;
+        start(0.05, MILLI);
+        Host idle = cluster.hosts().getLast();
+        idle.runOn(new Processor(world.newDice(), 100, 0));
+        Client client = client();
+        int[] commits = {0};
+        IntStream.range(0, 20).forEach(_ -> keepWritingThrough(idle, client, commits));
+        seconds(1);
+        int calm = commits[0];
+
+        IntStream.range(0, 400)
+                .forEach(i -> world.after(5L * i * MILLI, () -> keepWritingThrough(idle, client, commits)));
+        seconds(3);
+        commits[0] = 0;
+        seconds(1);
+        assertThat(commits[0]).isGreaterThan(calm);
+        assertThat(cluster.hosts()).allMatch(host -> host.inspect().getLockCount() < 500);
     }
 
     @Test

@@ -27,7 +27,7 @@ final class Account {
             Comparator.comparingLong(claim -> claim.request().getTimestamp()));
 
     /** Since the last tick. The unit is a small read or prewrite. */
-    private long work;
+    long work;
 
     /** The part of that which fewer permits would lessen. */
     private long permitted;

@@ -14,6 +14,7 @@ import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ public final class Admission {
     public final BulkQueue bulk;
     public final LockIntake intake;
     public final Shares shares;
+    public final ThinPermits thin;
     final LockMemory locks;
     final ValueRoom values;
 
@@ -39,6 +41,7 @@ public final class Admission {
     private final long backlogLimit;
     private final long tickMillis;
     private long tickedAt;
+    private long ranMillis;
     private boolean isStandby;
 
     public Admission(Context context, Replicas replicas, Environment environment) {
@@ -48,6 +51,7 @@ public final class Admission {
         backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
         tickMillis = context.settings.get(Setting.TICK_MILLIS);
         shares = new Shares(context.settings, context.counters, context::now);
+        thin = new ThinPermits(context, shares);
         requests = new RequestRoom(context, shares);
         reserve = new Reserve(context, environment.rows());
         bulk = new BulkQueue(context, shares);
@@ -67,15 +71,28 @@ public final class Admission {
 
     /** Serves a client's request for permits. */
     public void givePermits(long connection, Request request) {
+        givePermits(request, answer -> context.outbox.reply(connection, answer, answer, () -> {}));
+    }
+
+    /** The same for a coordinator, which asks for a thin client. */
+    public void givePeerPermits(int node, Request request) {
+        givePermits(request, answer -> context.outbox.send(node, answer, answer, () -> {}));
+    }
+
+    private void givePermits(Request request, Consumer<Response> reply) {
         Request.AskPermits wish = request.getAskPermits();
+        int patience = wish.getPatienceMillis() > 0
+                ? Math.min(wish.getPatienceMillis(), Limits.PERMIT_WAIT_MILLIS)
+                : Limits.PERMIT_WAIT_MILLIS;
         shares.ask(
-                request, Math.max(1, wish.getCount()), wish.getWaitedMillis(), Limits.PERMIT_WAIT_MILLIS, granted -> {
-                    Response answer = Response.newBuilder()
-                            .setId(request.getId())
-                            .setPermits(granted)
-                            .build();
-                    context.outbox.reply(connection, answer, answer, () -> {});
-                });
+                request,
+                Math.max(1, wish.getCount()),
+                wish.getWaitedMillis(),
+                patience,
+                granted -> reply.accept(Response.newBuilder()
+                        .setId(request.getId())
+                        .setPermits(granted)
+                        .build()));
     }
 
     public void leave(Claim call) {
@@ -105,9 +122,12 @@ public final class Admission {
     public void tick() {
         long millis = context.clock.monotonic() - tickedAt;
         tickedAt += millis;
+        long ranBefore = ranMillis;
+        ranMillis = context.surroundings.runningMicros() / 1000;
         long elsewhere =
                 Math.max(context.disk.readQueueMillis() / DISK_PATIENCE, context.surroundings.socketQueueMillis());
-        shares.tick(Math.max(0, millis), Math.max(millis - tickMillis, elsewhere));
+        shares.tick(Math.max(0, millis), ranMillis - ranBefore, Math.max(millis - tickMillis, elsewhere));
+        thin.tick();
         bulk.tick();
         values.tick();
         isStandby = StandbyPlans.running(context.layout.jobs()) != null;
@@ -129,6 +149,7 @@ public final class Admission {
     }
 
     public void heard(Frame peers) {
+        thin.heard(peers);
         locks.note(peers.getFrom(), new LockRule(peers.getLockFavoured(), peers.getLockCutoff()));
     }
 }

@@ -3,7 +3,7 @@ package io.lhstore.core.admission;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 
-/** How long work waits in the node, which is all that {@link Shares} goes by. */
+/** How long work waits in the node. Batch work yields to any wait, and rations go only by the {@link LoadWait}. */
 final class NodeQueue {
     /** The mean is over about this time. No pause counts for more than a part of it, or for more than a few long queues. */
     private static final double MEMORY_MILLIS = 300;
@@ -19,21 +19,26 @@ final class NodeQueue {
     private static final double STIRRED = 0.15;
 
     private final Settings settings;
-    private long lastMillis;
+    private final LoadWait load;
+    private long lastLoadMillis;
+    private double loadMillis;
     private double meanMillis;
     private double shownMillis;
     private double recentQueues;
 
     NodeQueue(Settings settings) {
         this.settings = settings;
+        load = new LoadWait(settings);
     }
 
-    void sample(long sinceLastMillis, long waitMillis) {
-        lastMillis = waitMillis;
+    void sample(long sinceLastMillis, long ranMillis, long waitMillis, long work) {
+        long most = MOST_QUEUES * settings.get(Setting.QUEUE_MILLIS);
+        lastLoadMillis = load.sample(sinceLastMillis, ranMillis, waitMillis, work);
         double weight = Math.min(sinceLastMillis, LONGEST_STEP_MILLIS) / MEMORY_MILLIS;
-        meanMillis += weight * (Math.min((double) waitMillis, MOST_QUEUES * longMillis()) - meanMillis);
+        loadMillis += weight * (Math.min(lastLoadMillis, most) - loadMillis);
+        meanMillis += weight * (Math.min(waitMillis, most) - meanMillis);
         shownMillis += weight * (Math.min(waitMillis, LONGEST_SHOWN_MILLIS) - shownMillis);
-        recentQueues += Shares.SMOOTHING * (Math.min(waitMillis / longMillis(), MOST_QUEUES + 1) - recentQueues);
+        recentQueues += Shares.SMOOTHING * (Math.min(lastLoadMillis / longMillis(), MOST_QUEUES + 1) - recentQueues);
     }
 
     private double longMillis() {
@@ -44,19 +49,19 @@ final class NodeQueue {
         return (int) shownMillis;
     }
 
-    /** In long queues. */
-    double length() {
-        return meanMillis / longMillis();
+    boolean isLong() {
+        return loadMillis > longMillis();
     }
 
-    boolean isLong() {
-        return length() > 1;
+    /** Whether its load leaves it no time to spare. */
+    boolean isFull() {
+        return loadMillis > STIRRED * longMillis();
     }
 
     /** How many times its last tick's work the node could do, if it put up with so many times the usual queue. */
     double room(double tolerance) {
         long tick = settings.get(Setting.TICK_MILLIS);
-        return (tick + tolerance * AIM * longMillis()) / (tick + lastMillis);
+        return (tick + tolerance * AIM * longMillis()) / (tick + lastLoadMillis);
     }
 
     /** What a name may do in a tick however long work waits. It shrinks on a node so slow that even this is a flood. */

@@ -106,7 +106,7 @@ public final class Coordination {
             reply.accept(answer);
         } else if (factory == null) {
             reply.accept(Response.newBuilder().setCode(Code.UNSUPPORTED));
-        } else if (!hasWaited && admission.shares.rations(request.getClient()) && needsPermit(request)) {
+        } else if (!hasWaited && needsPermit(request) && admission.thin.mustAsk(request)) {
             awaitPermit(connection, request);
         } else {
             context.count(
@@ -136,7 +136,7 @@ public final class Coordination {
         int patience = order.getTimeoutMillis() > 0
                 ? Math.min(order.getTimeoutMillis() / 2, Limits.PERMIT_WAIT_MILLIS)
                 : Limits.PERMIT_WAIT_MILLIS;
-        admission.shares.ask(request, 1, order.getWaitedMillis(), patience, granted -> {
+        admission.thin.ask(request, patience, granted -> {
             if (generation != context.generation()) {
                 return;
             }
@@ -145,7 +145,7 @@ public final class Coordination {
             } else {
                 Response.Builder refusal = context.refuse(new Refusal(
                         Reason.PERMITS,
-                        Loops.name(context.self(), context.layout) + " has no permits for so many new transactions"));
+                        Loops.name(context.self(), context.layout) + " gets no permits for so many new transactions"));
                 refusal.getCoordinatedBuilder().setStartDelayMillis(1);
                 reply(connection, refusal.setId(request.getId()).build(), null);
             }

@@ -52,7 +52,7 @@ public enum Counter {
     REPORTS_PAST_RELAY,
     /** Requests that were sent back and not forwarded, since the node's table was late. */
     FORWARDS_WITHHELD,
-    /** Given to the new transactions of rationed clients. */
+    /** Given to the new transactions of rationed clients. One that a coordinator passes on counts there too. */
     PERMITS,
     /** Heartbeats at which the node allowed for a slow disk or link, its own or a partner's. */
     SLOW_PACE_BEATS,

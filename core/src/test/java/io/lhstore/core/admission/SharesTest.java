@@ -57,7 +57,7 @@ class SharesTest {
             read(CRAWL, reads, 1);
             read(LIGHT, reads / 10, 1);
             now += 10 + lateMillis;
-            shares.tick(10 + lateMillis, lateMillis);
+            shares.tick(10 + lateMillis, 0, lateMillis);
             shares.flush();
         }
     }
@@ -126,7 +126,7 @@ class SharesTest {
                 shares.ask(wish, 1, 100, 10, count -> reads[slot] += 10 * count);
             }
             shares.flush();
-            turns(1, 30, reads[tick]);
+            turns(1, 60, reads[tick]);
         }
         assertThat(Arrays.stream(reads).skip(1500).average().orElseThrow()).isBetween(110.0, 150.0);
     }
@@ -152,7 +152,7 @@ class SharesTest {
                     node.letsIn(new Get(CRAWL, 1));
                     node.ask(wish, 1, 0, 10, count -> given[slot] += count);
                 }
-                node.tick(10, tick < 20 ? 40 : underWay / (i == 0 ? 250 : 125));
+                node.tick(10, 0, tick < 20 ? 40 : underWay / (i == 0 ? 250 : 125));
                 node.flush();
             }
         }
