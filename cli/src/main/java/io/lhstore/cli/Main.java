@@ -31,6 +31,7 @@ import io.lhstore.cli.data.ListingCommand;
 import io.lhstore.cli.data.PackCommand;
 import io.lhstore.cli.data.TxnCommand;
 import io.lhstore.cli.demo.DemoCommand;
+import io.lhstore.cli.gateway.GatewayCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.server.NodeCommand;
 import java.io.IOException;
@@ -154,6 +155,7 @@ public final class Main {
                 ClusterCommand.class,
                 NodeCommand.class,
                 LinkCommand.class,
+                GatewayCommand.class,
                 AdminCommands.Init.class,
                 KeyCommands.Get.class,
                 KeyCommands.Put.class,

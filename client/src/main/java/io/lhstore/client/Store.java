@@ -1,8 +1,10 @@
 package io.lhstore.client;
 
 import io.lhstore.client.admin.Admin;
+import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.driver.BlockingTransaction;
 import io.lhstore.client.driver.ClusterObservers;
+import io.lhstore.client.driver.DetachedCommit;
 import io.lhstore.client.driver.Lanes;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Options;
@@ -10,15 +12,21 @@ import io.lhstore.client.feed.Feed;
 import io.lhstore.client.process.AsyncCalls;
 import io.lhstore.client.process.ThisProgram;
 import io.lhstore.client.process.Threads;
+import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.rights.Rights;
+import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.Tls;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -51,7 +59,11 @@ public final class Store implements AutoCloseable {
     private final @Nullable Executor executor;
     private final AsyncCalls async;
 
-    private Store(Lanes lanes, @Nullable Executor executor, AsyncCalls async) {
+    /** In its certificate, or empty. */
+    private final String name;
+
+    private Store(Lanes lanes, @Nullable Executor executor, AsyncCalls async, String name) {
+        this.name = name;
         this.async = async;
         this.lanes = lanes;
         this.executor = executor;
@@ -109,6 +121,19 @@ public final class Store implements AutoCloseable {
 
     public Transaction begin(Isolation isolation) {
         return BlockingTransaction.begin(lanes.next(), Objects.requireNonNull(isolation));
+    }
+
+    /**
+     * For gateways: commits writes that were worked out from a snapshot which need not be open, or of this process. The same
+     * snapshot and writes take effect at most once, through any stores with the same certificate's name, or with none.
+     *
+     * @param writes an empty value is a deletion
+     * @param reads what must be unchanged since the snapshot, beside the written keys
+     * @return the commit timestamp, or nothing if another such call has committed them
+     * @throws ConflictException only if no such call has committed them, or ever will
+     */
+    public OptionalLong commitOnce(Cursor snapshot, Map<Key, Optional<byte[]>> writes, List<RowSpan> reads) {
+        return new DetachedCommit(lanes.next(), name, snapshot, writes, reads).run();
     }
 
     /** The newest snapshot: it holds every commit that was acknowledged before this call. */
@@ -318,13 +343,41 @@ public final class Store implements AutoCloseable {
         }
 
         public Store connect() {
-            ClientTag named = tls == null
-                    ? client
-                    : tls.rights().map(Rights::name).map(client::withName).orElse(client);
+            return connect(tls, agentAt(link));
+        }
+
+        /**
+         * For gateways: a store with only the rights that its certificate and this one have in common, until either is
+         * revoked. The caller must have made sure that its own client holds this one. It asks a node, and uses no link agent.
+         */
+        public Store connectFor(X509Certificate client) {
+            if (tls == null) {
+                throw new IllegalStateException("without TLS, a store has no certificate to act for another");
+            }
+            Store store = connect(tls.onBehalfOf(client), null);
+            try {
+                // An older node would ignore for whom it acts.
+                if (new Cluster(store.lanes.first()).layout().featureLevel() < FeatureLevel.ON_BEHALF) {
+                    throw new RefusedException(FeatureLevel.advice(FeatureLevel.ON_BEHALF));
+                }
+                return store;
+            } catch (RuntimeException e) {
+                store.close();
+                throw e;
+            }
+        }
+
+        private Store connect(@Nullable Tls identity, @Nullable Address agent) {
+            Optional<String> certified =
+                    Optional.ofNullable(identity).flatMap(Tls::rights).map(Rights::name);
+            ClientTag named = certified.map(client::withName).orElse(client);
             Options options =
                     new Options(timeoutMillis, hints, frozenImage, turns, maxTransactions, path, named, onSlow);
             return new Store(
-                    new Lanes(addresses, tls, agentAt(link), options), executor, new AsyncCalls(maxTransactions));
+                    new Lanes(addresses, identity, agent, options),
+                    executor,
+                    new AsyncCalls(maxTransactions),
+                    certified.orElse(""));
         }
     }
 }

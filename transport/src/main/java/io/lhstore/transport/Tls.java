@@ -3,6 +3,7 @@ package io.lhstore.transport;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.lhstore.protocol.rights.Rights;
+import io.lhstore.protocol.wire.Frame;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -24,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.security.auth.x500.X500Principal;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One identity for mutual TLS, and the cluster's authority, as a folder holds them when a connection opens. Host names
@@ -37,12 +39,14 @@ public final class Tls {
     private static final InternalLogger LOG = InternalLoggerFactory.getInstance(Tls.class);
 
     private final Path folder;
+    private final @Nullable X509Certificate client;
     private final Callers callers = new Callers(InstantSource.system());
     private final Map<Channel, List<Certificate>> open = new ConcurrentHashMap<>();
     private volatile Credentials credentials;
     private Credentials.Texts lastRead;
 
-    private Tls(Path folder) {
+    private Tls(Path folder, @Nullable X509Certificate client) {
+        this.client = client;
         this.folder = folder;
         lastRead = Credentials.Texts.read(folder);
         credentials = Credentials.parse(lastRead, folder);
@@ -55,11 +59,29 @@ public final class Tls {
      */
     public static Tls load(Path folder) {
         try {
-            return new Tls(folder);
+            return new Tls(folder, null);
         } finally {
             // Netty's parsers leave thread-locals, and an application's thread would keep this class loader by them.
             FastThreadLocal.removeAll();
         }
+    }
+
+    /** The same files, for connections that act for the holder of that certificate. */
+    public Tls onBehalfOf(X509Certificate holder) {
+        return new Tls(folder, holder);
+    }
+
+    /** What a connection must send first, if it acts for another. */
+    public Optional<Frame> greeting() {
+        return Optional.ofNullable(client)
+                .map(holder ->
+                        Frame.newBuilder().setOnBehalfOf(describe(holder)).build());
+    }
+
+    /** What a node is told of the certificate of a link agent's worker, or of a gateway's caller. */
+    public static String describe(X509Certificate certificate) {
+        return certificate.getSubjectX500Principal().getName() + "\n"
+                + certificate.getSerialNumber().toString(16);
     }
 
     /** Of the certificates for that role. */
@@ -71,9 +93,11 @@ public final class Tls {
         return current().certificate();
     }
 
-    /** Empty unless the certificate is a named client's. */
+    /** Empty unless the certificate, or the one that it acts for, is a named client's. */
     public Optional<Rights> rights() {
-        return Subjects.rights(certificate().getSubjectX500Principal().getName());
+        return Subjects.rights((client == null ? certificate() : client)
+                .getSubjectX500Principal()
+                .getName());
     }
 
     /** The end of the certificate that ends first, of those with which others have been connected in the last hour. */

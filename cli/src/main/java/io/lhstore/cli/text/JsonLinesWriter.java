@@ -97,7 +97,7 @@ public final class JsonLinesWriter implements Closeable {
         }
     }
 
-    private static boolean isText(byte[] bytes) {
+    public static boolean isText(byte[] bytes) {
         for (byte b : bytes) {
             if (b >= 0 && b < ' ' && b != '\t' && b != '\n' && b != '\r') {
                 return false;

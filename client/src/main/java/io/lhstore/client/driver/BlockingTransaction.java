@@ -257,7 +257,7 @@ public final class BlockingTransaction implements Transaction {
         return changesSince(since.timestamp(), scan);
     }
 
-    private Stream<Change> changesSince(long sinceTimestamp, Scan scan) {
+    Stream<Change> changesSince(long sinceTimestamp, Scan scan) {
         Pager pages = ScanPages.changes(session, sinceTimestamp, timestamp(), scan, false);
         Changes changes = new Changes(() -> {
             checkOpen();
@@ -269,6 +269,22 @@ public final class BlockingTransaction implements Transaction {
             }
         });
         return StreamSupport.stream(changes, false);
+    }
+
+    /** For a serializable one: its commit checks these as if it had read them. */
+    void dependOn(List<RowSpan> spans) {
+        for (RowSpan span : spans) {
+            if (span.end() == null) {
+                Objects.requireNonNull(reads).got(List.of(span.from()));
+            } else {
+                Objects.requireNonNull(reads).listed(span);
+            }
+        }
+    }
+
+    /** Whatever it has written itself. */
+    Optional<ByteString> storedValue(ByteString key) {
+        return session.awaitInTime(engine -> txn.get(List.of(key))).get(0);
     }
 
     /** They are copied, so a stream does not change if the caller writes while reading it. */

@@ -133,6 +133,9 @@ final class Connections implements io.lhstore.client.engine.calls.Transport {
                     });
                     link = Transport.link(channel, sender::flush);
                     backlog = new Backlog(channel);
+                    if (tls != null) {
+                        tls.greeting().ifPresent(this::send);
+                    }
                     untilConnected.forEach(this::send);
                     untilConnected.clear();
                 } else {

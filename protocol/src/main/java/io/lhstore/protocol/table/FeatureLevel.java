@@ -34,6 +34,9 @@ public final class FeatureLevel {
     /** From here on, the cluster may be told to use zstd. */
     public static final int ZSTD = 7;
 
+    /** From here on, a connection can be limited to the rights of another certificate. */
+    public static final int ON_BEHALF = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

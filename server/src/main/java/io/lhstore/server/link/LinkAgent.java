@@ -1,8 +1,8 @@
 package io.lhstore.server.link;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.server.http.LocalCallers;
 import io.lhstore.server.monitor.AgentPages;
-import io.lhstore.server.net.Holder;
 import io.lhstore.server.os.ServiceManager;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.PacedLoop;
@@ -80,14 +80,7 @@ public final class LinkAgent implements AutoCloseable {
 
     /** Returns once it listens. */
     public static LinkAgent start(Address listen, @Nullable Tls tls) {
-        InetSocketAddress socket = listen.resolve();
-        if (socket.isUnresolved()) {
-            throw new UnavailableException("cannot listen on " + listen + ": unknown host");
-        }
-        if (tls == null && !socket.getAddress().isLoopbackAddress()) {
-            throw new IllegalArgumentException(
-                    "refusing to listen on " + listen + " without TLS: use a loopback address, or give --tls DIR");
-        }
+        InetSocketAddress socket = LocalCallers.resolve(listen, tls != null);
         LinkAgent agent = new LinkAgent(tls);
         Loop first = agent.loops.getFirst();
         agent.listen(listen, Transport.serverChannel(), socket);
@@ -229,7 +222,7 @@ public final class LinkAgent implements AutoCloseable {
                 AgentPages.serve(context.pipeline(), LinkAgent.this::metrics);
             } else {
                 SslHandler secured = context.pipeline().get(SslHandler.class);
-                String subject = secured == null ? "" : Holder.describe(Tls.otherSide(secured));
+                String subject = secured == null ? "" : Tls.describe(Tls.otherSide(secured));
                 Socket socket = new Socket(loop);
                 var _ = socket.carry(own -> board.accept(own, Transport.remoteAddress(context.channel()), subject));
                 context.pipeline().addLast(socket).remove(ReadTimeoutHandler.class);

@@ -114,11 +114,11 @@ public final class Metrics {
         return all.build();
     }
 
-    static MetricSnapshots ofAgent(Map<String, Number> own) {
+    static MetricSnapshots ofAgent(String kind, Map<String, Number> own) {
         Map<String, Number> figures = new TreeMap<>(own);
         addProcess(figures);
         MetricSnapshots.Builder all = MetricSnapshots.builder();
-        figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + "link_" + name, value.doubleValue())));
+        figures.forEach((name, value) -> all.metricSnapshot(single(PREFIX + kind + "_" + name, value.doubleValue())));
         return all.build();
     }
 

@@ -7,11 +7,10 @@ import static io.netty.handler.codec.http.HttpResponseStatus.SERVICE_UNAVAILABLE
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.lhstore.client.Store;
+import io.lhstore.server.http.LocalCallers;
 import io.lhstore.server.monitor.HttpExchange.Answer;
 import io.lhstore.server.net.Holder;
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
@@ -33,7 +32,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /** A node's HTTP pages. They are made on threads of their own, and a slow console never holds up a health check. */
@@ -43,7 +41,6 @@ public final class Monitor implements AutoCloseable {
 
     private static final int IDLE_SECONDS = 30;
     private static final int WAITING_PAGES = 64;
-    private static final Pattern LOOPBACK_HOST = Pattern.compile("(localhost|127[.0-9]+|\\[::1])(:[0-9]+)?");
 
     private final Metrics metrics;
     private final Supplier<ProcessReadings> readings;
@@ -66,17 +63,9 @@ public final class Monitor implements AutoCloseable {
         pipeline.addLast(
                 new ReadTimeoutHandler(IDLE_SECONDS),
                 new HttpServerCodec(),
-                new HttpExchange(request -> tls || isMeantForUs(request)
+                new HttpExchange(request -> tls || LocalCallers.isMeantFor(listen, request)
                         ? page(new QueryStringDecoder(request.uri()).path(), holder)
                         : completedFuture(Answer.text(FORBIDDEN, "use this node's loopback address"))));
-    }
-
-    /** A web page could otherwise read a loopback node's keys, by pointing its own host name at 127.0.0.1. */
-    private boolean isMeantForUs(HttpRequest request) {
-        String host = request.headers().get(HttpHeaderNames.HOST, "localhost");
-        return !listen.getAddress().isLoopbackAddress()
-                || LOOPBACK_HOST.matcher(host).matches()
-                || host.equals(listen.getHostString() + ":" + listen.getPort());
     }
 
     private CompletableFuture<Answer> page(String path, Holder holder) {

@@ -1,5 +1,6 @@
 package io.lhstore.server.net;
 
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.Refusal;
 import io.lhstore.protocol.request.Refusal.Reason;
 import io.lhstore.protocol.wire.Frame;
@@ -39,7 +40,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
     final long number;
     private final NettyNetwork network;
     private final Traffic traffic;
-    private final Holder holder;
+    private volatile Holder holder;
     private final RequestTimer timer;
     private final Resends.Meter resends;
     private final Berth berth;
@@ -241,6 +242,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Outlet {
                     frame,
                     Revocations.REASON,
                     id -> Holder.forbidden(Revocations.REASON).setId(id));
+        } else if (!admitted && !toPeer && !frame.getOnBehalfOf().isEmpty()) {
+            holder.worker(frame.getOnBehalfOf())
+                    .ifPresentOrElse(
+                            client -> holder = Plants.isOn("gateway-lends-its-rights") ? holder : client,
+                            () -> refuse(
+                                    "it acts for a certificate that names no role, or has rights that its own lacks"));
         } else if (!holder.role.maySend(frame)) {
             refuse("it sent what only a node may send, with the " + holder.role + " certificate");
         } else if (!admitted && !hasDelivered && !frame.getCaller().isEmpty()) {

@@ -9,7 +9,6 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.Subjects;
-import java.security.cert.X509Certificate;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +34,7 @@ public final class Holder {
         answers = rights == null ? null : new AnswerGuard(rights);
     }
 
-    /** What a link agent tells a node of its worker's certificate. */
-    public static String describe(X509Certificate certificate) {
-        return certificate.getSubjectX500Principal().getName() + "\n"
-                + certificate.getSerialNumber().toString(16);
-    }
-
-    /** Empty if the certificate that was so described names no role. */
+    /** Empty if the certificate that {@code Tls.describe} has so described names no role. */
     static Optional<Holder> of(String description) {
         String[] lines = description.split("\n", 2);
         return lines.length < 2

@@ -111,7 +111,7 @@ final class Reception extends ChannelInboundHandlerAdapter {
             }
             return Instant.now().isAfter(Tls.expiry(tls))
                     ? Optional.empty()
-                    : Holder.of(Holder.describe(Tls.otherSide(tls)));
+                    : Holder.of(Tls.describe(Tls.otherSide(tls)));
         } catch (SSLPeerUnverifiedException e) {
             return Optional.empty();
         }

@@ -1,0 +1,223 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.lhstore.client.Key;
+import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
+import io.lhstore.client.testing.Crashes;
+import io.lhstore.protocol.Limits;
+import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class GatewayTest {
+    @TempDir
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static Store store;
+    private static Gateway gateway;
+
+    @BeforeAll
+    static void start() throws IOException {
+        cluster = LocalCluster.at(folder.resolve("cluster"))
+                .up(LocalCluster.Options.forTests().nodes(1).replicas(1).buckets(4));
+        store = cluster.builder().connect();
+        gateway = new Gateway(folder, cluster);
+    }
+
+    @AfterAll
+    static void stop() {
+        gateway.close();
+        store.close();
+        cluster.close();
+    }
+
+    @Test
+    void namesAndValuesAreAnyBytes() throws Exception {
+        byte[] value = {0, -1, '\n'};
+        gateway.send("PUT", "rows/a%2Fb+c%FF%3F/%00;%23", value).ok();
+        Key key = Key.of(new byte[] {'a', '/', 'b', '+', 'c', -1, '?'}, new byte[] {0, ';', '#'});
+        assertThat(store.transact(tx -> tx.get(key)).orElseThrow()).isEqualTo(value);
+        assertThat(gateway.get("rows/a%2Fb+c%FF%3F/%00;%23").body()).isEqualTo(value);
+        assertThat(gateway.get("rows/a%2Fb+c%FF%3F").ok().get("entries").toString())
+                .isEqualTo("[{\"rowBase64\":\"YS9iK2P/Pw==\",\"columnBase64\":\"ADsj\",\"valueBase64\":\"AP8K\"}]");
+        gateway.send("DELETE", "rows/a%2Fb+c%FF%3F/%00;%23", new byte[0]).ok();
+        gateway.get("rows/a%2Fb+c%FF%3F/%00;%23").fails(404, "no value");
+
+        String longest = "rows/" + "%FE".repeat(Limits.ROW_BYTES) + "/" + "%FE".repeat(Limits.COLUMN_BYTES);
+        gateway.send("PUT", longest, new byte[Limits.VALUE_BYTES]).ok();
+        assertThat(gateway.get(longest).body()).hasSize(Limits.VALUE_BYTES);
+    }
+
+    @Test
+    void pagesAreOfOneSnapshot() throws Exception {
+        store.admin().tables().create("paged");
+        var table = store.table("paged");
+        List<String> columns = IntStream.range(10, 35).mapToObj(i -> "c" + i).toList();
+        store.transact(tx -> {
+            columns.forEach(column -> tx.put(table.key("wide", column), new byte[0]));
+            columns.forEach(column -> tx.put(table.key("row" + column, column), new byte[0]));
+            return null;
+        });
+        assertThat(pages("rows/wide?table=paged&limit=5&columnPrefix=c")).isEqualTo(columns);
+        assertThat(pages("scan?table=paged&limit=4&rowPrefix=row")).containsExactlyInAnyOrderElementsOf(columns);
+        List<String> parts = pages("scan?table=paged&limit=7&rowPrefix=row&part=1/2");
+        parts.addAll(pages("scan?table=paged&limit=7&rowPrefix=row&part=2/2"));
+        assertThat(parts).containsExactlyInAnyOrderElementsOf(columns);
+    }
+
+    /** A column that is added after the first page must not show. */
+    private static List<String> pages(String path) throws Exception {
+        List<String> columns = new ArrayList<>();
+        for (String page = ""; page != null; ) {
+            JsonNode found = gateway.get(path + page).ok();
+            gateway.send("PUT", "rows/wide/c99?table=paged", new byte[0]).ok();
+            found.get("entries")
+                    .forEach(entry -> columns.add(entry.get("column").asText()));
+            page = found.has("next") ? "&page=" + found.get("next").asText() : null;
+        }
+        return columns;
+    }
+
+    @Test
+    void aTablesNameFollowsItsTable() throws Exception {
+        gateway.get("rows/r/c?table=again").fails(403, "again");
+        store.admin().tables().create("again");
+        gateway.send("PUT", "rows/r/c?table=again", new byte[1]).ok();
+        gateway.get("rows/r/c").fails(404, "no value");
+        store.admin().tables().drop("again");
+        store.admin().tables().create("again");
+        gateway.get("rows/r/c?table=again").fails(404, "no value");
+    }
+
+    @Test
+    void aRepeatedCommitTakesEffectOnce() throws Exception {
+        String snapshot = gateway.snapshot();
+        String writes = "'writes': [{'row': 'once', 'value': '1'}, {'row': 'gone', 'deleted': true}]";
+        Callable<JsonNode> copy = () -> gateway.commit(snapshot, writes).ok();
+        int first = 0;
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            for (Future<JsonNode> answer : threads.invokeAll(List.of(copy, copy, copy, copy))) {
+                first += answer.get().has("timestamp") ? 1 : 0;
+            }
+        }
+        assertThat(first).isOne();
+        gateway.commit(snapshot, "'writes': [{'row': 'once', 'value': 'other'}, {'row': 'half', 'value': ''}]")
+                .fails(409, "once");
+        gateway.get("rows/half/").fails(404, "no value");
+
+        gateway.send("PUT", "rows/once/", "2".getBytes(UTF_8)).ok();
+        assertThat(copy.call().toString()).isEqualTo("{\"committed\":true}");
+        assertThat(gateway.get("rows/once/").text()).isEqualTo("2");
+    }
+
+    @Test
+    void onlyWhatIsNamedAsReadMustBeUnchanged() throws Exception {
+        gateway.send("PUT", "rows/doctors/on:alice", new byte[0]).ok();
+        String snapshot = gateway.snapshot();
+        gateway.send("DELETE", "rows/doctors/on:alice", new byte[0]).ok();
+        String writes = "'writes': [{'row': 'bob', 'value': 'off'}]";
+        gateway.commit(snapshot, writes + ", 'reads': [{'row': 'doctors', 'column': 'on:alice'}]")
+                .fails(409, "alice");
+        gateway.commit(snapshot, writes + ", 'listings': [{'row': 'doctors', 'column': 'on:'}]")
+                .fails(409, "alice");
+        gateway.commit(
+                        snapshot,
+                        writes + ", 'listings': [{'row': 'doctors', 'column': 'off:'}], 'reads': [{'row': 'doctors'}]")
+                .ok();
+    }
+
+    @Test
+    void anOlderLockThatRollsBackIsNoConflict() throws Exception {
+        Transaction dead = store.begin();
+        dead.put(Key.of("locked"), new byte[1]);
+        var _ = Crashes.dieAt(dead, Crashes.Stage.ALL_LOCKS);
+        gateway.commit(gateway.snapshot(), "'writes': [{'row': 'locked', 'value': 'mine'}]")
+                .ok();
+        assertThat(gateway.get("rows/locked/").text()).isEqualTo("mine");
+    }
+
+    @Test
+    void badRequestsAreToldWhyAndWriteNothing() throws Exception {
+        String snapshot = gateway.snapshot();
+        String good = "{'row': 'bad', 'value': ''}";
+        gateway.post("commit", "{'writes': [" + good + "]}").fails(400, "snapshot");
+        gateway.post("commit", "{").fails(400, "bad JSON");
+        gateway.post("commit", "[]").fails(400, "JSON object");
+        gateway.post("read", "{} {}").fails(400, "JSON object");
+        gateway.commit(snapshot, "'writes': [" + good + ", {'row': 'b'}]").fails(400, "deleted");
+        gateway.commit(snapshot, "'writes': [" + good + ", null]").fails(400, "writes[1]");
+        gateway.commit(snapshot, "'writes': [{'row': 'bad', 'value': 1.10}]").fails(400, "writes[0].value");
+        gateway.commit(snapshot, "'writes': [" + good + "], 'read': []").fails(400, "unknown field read");
+        gateway.commit("9" + snapshot.substring(1), "'writes': [" + good + "]").fails(400, "");
+        gateway.commit(snapshot.replaceAll("@.*", "@0000000000000001"), "'writes': [" + good + "]")
+                .fails(410, "another cluster");
+        gateway.post("outcome", "{'handle': 'x'}").fails(400, "handle");
+        gateway.send("PUT", "rows/bad/?tabel=t", new byte[0]).fails(400, "tabel");
+        gateway.send("PUT", "rows/bad/", new byte[Limits.VALUE_BYTES + 1]).fails(413, "value");
+        gateway.send("PUT", "rows/bad", new byte[0]).fails(405, "GET");
+        gateway.get("rows/a/b/c").fails(400, "%2F");
+        gateway.get("scan?page=x").fails(400, "next");
+        assertThat(raw("PUT /v1/rows/bad/ HTTP/1.1\r\nContent-Length: 9999999999\r\n\r\n"))
+                .contains(" 413 ");
+        assertThat(raw("PUT /v1/rows/bad%/ HTTP/1.1\r\n\r\n")).contains(" 400 ");
+        gateway.get("rows/bad/").fails(404, "no value");
+    }
+
+    @Test
+    void noWebPageAndNoOtherMachineReachesIt() throws Exception {
+        gateway.send("PUT", "rows/page/", new byte[0], "Origin", "null").fails(403, "web pages");
+        gateway.send("GET", "rows/page/", new byte[0], "Sec-Fetch-Site", "cross-site")
+                .fails(403, "web pages");
+        assertThat(raw("PUT /v1/rows/page/ HTTP/1.1\r\nHost: rebound.example\r\n\r\n"))
+                .contains(" 403 ");
+        gateway.get("rows/page/").fails(404, "no value");
+        new Cli(folder, cluster.addresses())
+                .run("gateway", "--listen", gateway.address.replace("127.0.0.1", "0.0.0.0"))
+                .fails(2, "without TLS");
+    }
+
+    /** Gives the answer's first line. */
+    private static String raw(String request) throws IOException {
+        String[] address = gateway.address.split(":", 2);
+        try (Socket socket = new Socket(address[0], Integer.parseInt(address[1]))) {
+            socket.getOutputStream().write(request.getBytes(UTF_8));
+            return new String(socket.getInputStream().readNBytes(20), UTF_8);
+        }
+    }
+
+    @Test
+    void theManualsExamplesWork() throws Exception {
+        Matcher examples = Pattern.compile("(?s)```sh\n(curl .*?|read=.*?)```")
+                .matcher(Files.readString(Path.of("../docs/gateway.md")));
+        StringBuilder script = new StringBuilder();
+        examples.results().forEach(example -> script.append(example.group(1)));
+        Process shell = new ProcessBuilder("bash", "-ec", script.toString().replace("127.0.0.1:7398", gateway.address))
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(shell.getInputStream().readAllBytes(), UTF_8);
+        assertThat(shell.waitFor()).as(output).isZero();
+        assertThat(output).contains("Example Domain").doesNotContain("\"error\"");
+        assertThat(gateway.get("rows/example.com/visits").text()).isEqualTo("1");
+        assertThat(gateway.get("openapi.json").ok().get("paths").size()).isEqualTo(6);
+    }
+}
