@@ -8,6 +8,7 @@ import io.lhstore.protocol.Range;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -32,23 +33,25 @@ public final class Sorter implements AutoCloseable {
 
     private final Workplace place;
     private final Archive folder;
+    private final int runBytes;
     private final ExecutorService writer = Executors.newSingleThreadExecutor();
     private final List<RunFile> runs = new ArrayList<>();
     private final boolean ended;
     private Mark earlier = Mark.START;
-    private RunBuffer filling;
+    private KeyBuffer filling;
 
     /** It and the runs are the writer's until it has ended. */
-    private RunBuffer other;
+    private KeyBuffer other;
 
     private Future<?> writing = CompletableFuture.completedFuture(true);
     private boolean additions;
 
     Sorter(Workplace place, int runBytes) throws IOException {
         this.place = place;
+        this.runBytes = runBytes;
         folder = place.folder(place.ownFolder(0));
-        filling = new RunBuffer(runBytes);
-        other = new RunBuffer(runBytes);
+        filling = new KeyBuffer(runBytes);
+        other = new KeyBuffer(runBytes);
         String last = Workplace.lastReceipt(0, place.machine());
         ended = place.shared().list().contains(last);
         if (ended) {
@@ -89,9 +92,9 @@ public final class Sorter implements AutoCloseable {
 
     /** All keys before the mark have been added. Only here is a run written, so it must be called every few MiB. */
     public void reach(Mark mark) throws IOException {
-        if (filling.isFull()) {
+        if (filling.bytes() >= runBytes) {
             Tasks.join(writing);
-            RunBuffer full = filling;
+            KeyBuffer full = filling;
             filling = other;
             other = full;
             boolean anyAdditions = additions;
@@ -105,20 +108,26 @@ public final class Sorter implements AutoCloseable {
 
     public void end(Mark mark) throws IOException {
         Tasks.join(writing);
-        if (!filling.isEmpty()) {
+        if (filling.size() > 0) {
             runs.add(write(filling));
         }
         place.record(place.shared(), Workplace.lastReceipt(0, place.machine()), new Receipt(mark, additions, runs));
     }
 
-    private RunFile write(RunBuffer keys) throws IOException {
-        return RunWriter.write(place, place.ownFolder(0), Range.ALL, keys);
+    private RunFile write(KeyBuffer keys) throws IOException {
+        keys.sort();
+        return RunWriter.write(place, place.ownFolder(0), Range.ALL, taker -> {
+            for (int i = 0; i < keys.size(); i++) {
+                taker.take(keys.key(i), Objects.requireNonNull(keys.value(i)));
+            }
+            keys.clear();
+        });
     }
 
     @Override
     public void close() {
         writer.close();
-        filling = new RunBuffer(0);
+        filling = new KeyBuffer(0);
         other = filling;
     }
 }

@@ -93,7 +93,7 @@ public final class Bookmark {
     }
 
     /** Everything up to this place has committed. */
-    void advance(Place place) {
+    synchronized void advance(Place place) {
         committed = place;
         if (System.nanoTime() - savedAt >= NANOS_BETWEEN_SAVES) {
             save();
@@ -105,12 +105,12 @@ public final class Bookmark {
         return !began.equals(Cursor.EMPTY);
     }
 
-    long committedLine() {
+    synchronized long committedLine() {
         return committed.line;
     }
 
     /** An import is worth more than its bookmark, so it goes on without one. */
-    void save() {
+    synchronized void save() {
         savedAt = System.nanoTime();
         if (file == null || unwritable || committed.cells == 0) {
             return;

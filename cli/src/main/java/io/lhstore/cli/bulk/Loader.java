@@ -1,33 +1,48 @@
 package io.lhstore.cli.bulk;
 
+import io.lhstore.backup.archive.Tasks;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Store;
 import io.lhstore.protocol.Keys;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
-/** Writes a stream of keys in many transactions at once. Of two values for one key, the later stays. */
+/**
+ * Writes a stream of keys in many transactions at once. Of two values for one key, the later stays. A thread of its own
+ * sends them, and tells the progress and the bookmark.
+ */
 final class Loader implements AutoCloseable {
-    private static final int BATCH_KEYS = 1000;
-
     private static final class Batch {
-        final List<Cell> cells = new ArrayList<>();
-        final LongArrayList hashes = new LongArrayList();
+        final List<Cell> cells;
+        final long[] hashes;
+        final long bytes;
 
-        long bytes;
+        /** Null unless this is the last batch of its window. */
+        final Window.@Nullable End end;
+
         Duration took = Duration.ZERO;
-        Bookmark.Place last = Bookmark.Place.START;
 
-        /** Once both have sorted their hashes. */
+        Batch(List<Cell> cells, Window.@Nullable End end) {
+            this.cells = cells;
+            this.end = end;
+            hashes = cells.stream()
+                    .mapToLong(cell -> Keys.hashOfRow(cell.key().encoded().toByteArray()))
+                    .sorted()
+                    .toArray();
+            bytes = cells.stream().mapToLong(Cell::bytes).sum();
+        }
+
         boolean mayShareKeyWith(Batch other) {
-            for (int own = 0, theirs = 0; own < hashes.size() && theirs < other.hashes.size(); ) {
-                int order = Long.compare(hashes.getLong(own), other.hashes.getLong(theirs));
+            for (int own = 0, theirs = 0; own < hashes.length && theirs < other.hashes.length; ) {
+                int order = Long.compare(hashes[own], other.hashes[theirs]);
                 if (order == 0) {
                     return true;
                 }
@@ -42,43 +57,62 @@ final class Loader implements AutoCloseable {
     private final Progress progress;
     private final Bookmark bookmark;
     private final Width width = new Width();
+    private final Windows windows = new Windows(width);
     private final Pipeline<Batch> commits = new Pipeline<>(width::batches, this::committed);
     private final Queue<Batch> committing = new ArrayDeque<>();
-    private Batch filling = new Batch();
+    private final ExecutorService sender = Executors.newSingleThreadExecutor();
+    private final Future<?> sending;
+    private int countedInWindow;
 
     Loader(Store store, Progress progress, Bookmark bookmark) {
         this.bookmark = bookmark;
         this.store = store;
         this.progress = progress;
+        sending = sender.submit(this::sendAll);
     }
 
     void add(Cell cell, Bookmark.Place place) throws IOException {
-        filling.cells.add(cell);
-        filling.hashes.add(Keys.hashOfRow(cell.key().encoded().toByteArray()));
-        filling.bytes += cell.bytes();
-        filling.last = place;
-        if (filling.hashes.size() >= BATCH_KEYS || filling.bytes >= width.batchBytes()) {
-            send();
+        if (!windows.add(cell, place)) {
+            Tasks.join(sending);
         }
     }
 
     /** Returns once everything that was added has committed. */
     void finish() throws IOException {
-        if (!filling.hashes.isEmpty()) {
-            send();
+        if (!windows.await()) {
+            Tasks.join(sending);
         }
-        commits.drain();
     }
 
+    /** Waits for the transactions that are under way, and begins no other. */
     @Override
     public void close() {
+        windows.close();
+        sender.close();
         commits.close();
     }
 
-    private void send() throws IOException {
-        Batch batch = filling;
-        filling = new Batch();
-        Arrays.sort(batch.hashes.elements(), 0, batch.hashes.size());
+    private boolean sendAll() throws IOException {
+        try {
+            for (Windows.Taken taken; (taken = windows.take()) != null; ) {
+                Iterator<List<Cell>> batches = taken.window().batches(width.batchBytes());
+                while (batches.hasNext() && !windows.isClosed()) {
+                    send(new Batch(
+                            batches.next(),
+                            batches.hasNext() ? null : taken.window().end()));
+                }
+                if (taken.isAwaited()) {
+                    commits.drain();
+                    windows.committed();
+                }
+            }
+            return true;
+        } finally {
+            windows.close();
+        }
+    }
+
+    private void send(Batch batch) throws IOException {
         // Batches in flight commit in any order, so two of them must not share a key.
         if (committing.stream().anyMatch(batch::mayShareKeyWith)) {
             commits.drain();
@@ -100,7 +134,11 @@ final class Loader implements AutoCloseable {
     private void committed(Batch batch) {
         committing.remove(batch);
         width.committed(batch.bytes, batch.took);
-        bookmark.advance(batch.last);
-        progress.add(batch.hashes.size(), batch.bytes);
+        int lines = batch.end == null ? batch.cells.size() : batch.end.lines() - countedInWindow;
+        countedInWindow = batch.end == null ? countedInWindow + lines : 0;
+        if (batch.end != null) {
+            bookmark.advance(batch.end.place());
+        }
+        progress.add(lines, batch.bytes);
     }
 }
