@@ -188,6 +188,12 @@ abstract class WorkloadCommand extends ReportingCommand {
         @Option(names = "--scores", paramLabel = "N", description = "Default: ten for each page.")
         private @Nullable Long scores;
 
+        @Option(
+                names = "--real-pages",
+                description = "Pages of 212 KB with 103 links, which compress as real ones do. --pages is then "
+                        + Dataset.DEFAULT_REAL_PAGES + " by default.")
+        private boolean realPages;
+
         @Option(names = "--begin", description = "Use begin() and commit(), in place of transact().")
         private boolean begins;
 
@@ -199,7 +205,10 @@ abstract class WorkloadCommand extends ReportingCommand {
 
         @Override
         Workload workload(Clients clients) {
-            Dataset data = Dataset.crawl(pages).in(clients.store(0).table(table));
+            boolean sized = spec.commandLine().getParseResult().hasMatchedOption("--pages");
+            Dataset kind =
+                    realPages ? Dataset.realCrawl(sized ? pages : Dataset.DEFAULT_REAL_PAGES) : Dataset.crawl(pages);
+            Dataset data = kind.in(clients.store(0).table(table));
             return new Crawl(
                     new Clients(clients.stores(), begins, isolation.get()),
                     scores == null ? data : data.withScores(scores));

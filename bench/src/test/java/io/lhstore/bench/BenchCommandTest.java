@@ -39,6 +39,7 @@ class BenchCommandTest {
     @ValueSource(
             strings = {
                 "crawl --pages 500",
+                "crawl --real-pages --pages 40",
                 "hot --pages 500 --scores 50",
                 "read --pages 500",
                 "bank --accounts 20",

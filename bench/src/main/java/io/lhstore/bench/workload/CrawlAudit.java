@@ -28,11 +28,12 @@ public final class CrawlAudit {
     private final Ledger pages = new Ledger();
     private final Ledger policies = new Ledger();
     private final Ledger scores = new Ledger();
-    private final BlockingQueue<Visit> aborted = new ArrayBlockingQueue<>(ABORTS_READ_BACK);
+    private final BlockingQueue<Visit> aborted;
 
     public CrawlAudit(Dataset data, Checks checks) {
         this.data = data;
         this.checks = checks;
+        aborted = new ArrayBlockingQueue<>(data.inPlaceOf(ABORTS_READ_BACK));
     }
 
     /** The commits in a form for a result file; see {@link Ledger#export}. */
@@ -93,9 +94,9 @@ public final class CrawlAudit {
 
     /** {@code writtenTogether} gives the keys that every commit to a row sets to one version. */
     private void readBack(Target target, long[] heads, boolean exact, LongFunction<List<Key>> writtenTogether) {
-        Parallel.forEach(Math.ceilDiv(heads.length, BATCH_ROWS), CONCURRENCY, batch -> {
-            List<Ledger.Head> rows = Arrays.stream(
-                            heads, batch * BATCH_ROWS, Math.min(heads.length, (batch + 1) * BATCH_ROWS))
+        int size = data.inPlaceOf(BATCH_ROWS);
+        Parallel.forEach(Math.ceilDiv(heads.length, size), CONCURRENCY, batch -> {
+            List<Ledger.Head> rows = Arrays.stream(heads, batch * size, Math.min(heads.length, (batch + 1) * size))
                     .mapToObj(Ledger::head)
                     .toList();
             List<List<Key>> keys =

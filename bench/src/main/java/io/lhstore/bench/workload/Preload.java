@@ -12,7 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Writes a dataset's pages, with their in-links, and its policies. Scores start absent. */
+/** Writes a dataset's pages, with their links, and its policies. Scores start absent. */
 final class Preload {
     private static final int BATCH_PAGES = 100;
     private static final int CONCURRENCY = 32;
@@ -44,10 +44,11 @@ final class Preload {
 
     private static void write(Target target, Dataset data, Shard shard, Consumer<String> progress) {
         long start = System.nanoTime();
-        int batches = Math.ceilDiv(Math.ceilDiv(data.pages(), BATCH_PAGES) - shard.number() + 1, shard.count());
+        int size = data.inPlaceOf(BATCH_PAGES);
+        int batches = Math.ceilDiv(Math.ceilDiv(data.pages(), size) - shard.number() + 1, shard.count());
         var done = new AtomicInteger();
         Parallel.forEach(batches, CONCURRENCY, index -> {
-            target.writeAll(index, batch(data, (index * shard.count() + shard.number() - 1) * BATCH_PAGES));
+            target.writeAll(index, batch(data, (index * shard.count() + shard.number() - 1) * size, size));
             int count = done.incrementAndGet();
             if (count * 4 / batches > (count - 1) * 4 / batches) {
                 progress.accept("loading %,d pages: %d%% after %.1f s"
@@ -56,14 +57,14 @@ final class Preload {
         });
     }
 
-    private static Map<Key, byte[]> batch(Dataset data, int first) {
+    private static Map<Key, byte[]> batch(Dataset data, int first, int size) {
         var random = new SplittableRandom(first);
         Map<Key, byte[]> rows = new HashMap<>();
-        for (int id = first; id < Math.min(first + BATCH_PAGES, data.pages()); id++) {
+        for (int id = first; id < Math.min(first + size, data.pages()); id++) {
             Key page = data.page(id);
-            rows.put(page, Values.fresh(page, data.drawPageSize(random), random));
-            for (Key link : data.linksTo(id)) {
-                rows.put(link, Values.fresh(link, Dataset.SMALL_BYTES, random));
+            rows.put(page, data.freshPage(page, random));
+            for (Key link : data.firstLinks(id)) {
+                rows.put(link, data.freshLink(link, random));
             }
             Key policy = data.policy(id);
             rows.put(policy, Values.fresh(policy, Dataset.SMALL_BYTES, random));

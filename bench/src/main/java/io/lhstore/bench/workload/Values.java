@@ -3,6 +3,7 @@ package io.lhstore.bench.workload;
 import io.lhstore.client.Key;
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +20,19 @@ public final class Values {
 
     /** A new value at version 0. */
     public static byte[] fresh(Key key, int size, SplittableRandom random) {
+        return fresh(key, size, value -> {
+            int half = value.remaining() / 2;
+            while (value.position() < BODY + half) {
+                value.putLong(random.nextLong());
+            }
+            value.put(value.array(), BODY, value.remaining());
+        });
+    }
+
+    /** The same with another body. */
+    static byte[] fresh(Key key, int size, Consumer<ByteBuffer> fill) {
         var value = ByteBuffer.allocate(size).position(BODY);
-        int half = value.remaining() / 2;
-        while (value.position() < BODY + half) {
-            value.putLong(random.nextLong());
-        }
-        value.put(value.array(), BODY, value.remaining());
+        fill.accept(value);
         return value.putInt(VERSION_BYTES, checksum(key, value.array())).array();
     }
 

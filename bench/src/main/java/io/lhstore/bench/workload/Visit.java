@@ -45,10 +45,10 @@ public final class Visit {
         page = data.page(pageId);
         policy = data.policy(hostId);
         score = data.score(scoreId);
-        pageDraft = Values.fresh(page, data.drawPageSize(random), random);
+        pageDraft = data.freshPage(page, random);
         drafts.put(page, pageDraft);
         for (Key link : data.linksFrom(pageId)) {
-            drafts.put(link, Values.fresh(link, Dataset.SMALL_BYTES, random));
+            drafts.put(link, data.freshLink(link, random));
         }
         if (writesPolicy) {
             drafts.put(policy, Values.fresh(policy, Dataset.SMALL_BYTES, random));
@@ -60,7 +60,7 @@ public final class Visit {
         return List.of(page, policy, score);
     }
 
-    /** The new values without their versions: the page, its three links, and rarely the policy, in that order. */
+    /** The new values without their versions: the page, its links, and rarely the policy, in that order. */
     public Map<Key, byte[]> drafts() {
         return drafts;
     }

@@ -1,14 +1,21 @@
 package io.lhstore.bench.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.bench.load.Parallel;
 import io.lhstore.client.Key;
+import io.lhstore.client.driver.ValueCodec;
 import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
+import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.Deflater;
 import org.junit.jupiter.api.Test;
@@ -125,6 +132,46 @@ class WorkloadChecksTest {
     }
 
     @Test
+    void realPagesHaveTheSamplesSizesRatiosAndLinks() {
+        Dataset real = Dataset.realCrawl(Dataset.DEFAULT_REAL_PAGES);
+        var random = new SplittableRandom(1);
+        assertThat(IntStream.range(0, 100_000)
+                        .map(_ -> RealPages.drawSize(random))
+                        .average()
+                        .orElseThrow())
+                .isCloseTo(212_000, withinPercentage(2));
+
+        List<ByteString> pages = IntStream.range(0, 500)
+                .mapToObj(id -> ByteString.copyFrom(real.freshPage(real.page(id), random)))
+                .toList();
+        ToDoubleFunction<UnaryOperator<ByteString>> bytes =
+                codec -> pages.stream().map(codec).mapToInt(ByteString::size).sum();
+        double raw = bytes.applyAsDouble(page -> page);
+        assertThat(raw / bytes.applyAsDouble(ValueCodec::pack)).isCloseTo(4.00, withinPercentage(3));
+        assertThat(raw / bytes.applyAsDouble(ValueCodec::packWithZstd)).isCloseTo(6.44, withinPercentage(3));
+
+        IntSummaryStatistics links = IntStream.range(0, 2000)
+                .mapToObj(id -> real.linksFrom(10 * id))
+                .flatMap(List::stream)
+                .mapToInt(link -> link.row().length + link.column().length + real.freshLink(link, random).length)
+                .summaryStatistics();
+        assertThat(links.getCount() / 2000.0).isCloseTo(103, withinPercentage(3));
+        assertThat(links.getAverage()).isCloseTo(163, withinPercentage(3));
+    }
+
+    @Test
+    void aLostLinkOrAFlippedBitOfARealPageIsCaught() {
+        Dataset real = Dataset.realCrawl(20);
+        assertThat(runAndAudit(new Crawl(new MemoryTarget(), real)).passed()).isTrue();
+        Verdict verdict = withFault(real, (store, visit) -> {
+            commitWithout(store, visit, List.copyOf(visit.drafts().keySet()).get(1));
+            byte[] page = store.rows.get(visit.reads().getFirst());
+            page[page.length - 1] ^= 1;
+        });
+        assertThat(verdict.wrong()).isEqualTo(2);
+    }
+
+    @Test
     void theHottestScoreIsInNearlyTwoPercentOfHotTransactions() {
         var hot = new Crawl(new MemoryTarget(), Dataset.hot(1000));
         var random = new SplittableRandom(1);
@@ -145,8 +192,12 @@ class WorkloadChecksTest {
         store.rows.putAll(writes);
     }
 
-    /** The fault replaces the last commit, so that no later write covers it up. */
     private static Verdict withFault(BiConsumer<MemoryTarget, Visit> fault) {
+        return withFault(DATA, fault);
+    }
+
+    /** The fault replaces the last commit, so that no later write covers it up. */
+    private static Verdict withFault(Dataset data, BiConsumer<MemoryTarget, Visit> fault) {
         var store = new MemoryTarget() {
             @Override
             public synchronized void commit(long client, Visit visit) {
@@ -157,7 +208,7 @@ class WorkloadChecksTest {
                 }
             }
         };
-        return runAndAudit(new Crawl(store, DATA));
+        return runAndAudit(new Crawl(store, data));
     }
 
     private static Verdict runAndAudit(Workload workload) {
