@@ -13,6 +13,7 @@ from lhstore._errors import (
     UnavailableError,
     UnknownOutcomeError,
 )
+from lhstore._tables import Table
 
 __all__ = [
     "ConflictError",
@@ -27,6 +28,7 @@ __all__ = [
     "RefusedError",
     "Snapshot",
     "Store",
+    "Table",
     "TooOldError",
     "Transaction",
     "UnavailableError",

@@ -9,7 +9,19 @@ from itertools import islice
 from typing import Any, TypeVar
 
 from lhstore._columns import Columns, RowListing
-from lhstore._encoding import Key, Name, encode, key_of, naming, pack, read_cursor, unpack, write_cursor
+from lhstore._encoding import (
+    Key,
+    Name,
+    encode,
+    key_of,
+    naming,
+    pack,
+    read_cursor,
+    scoped,
+    unpack,
+    unscoped,
+    write_cursor,
+)
 from lhstore._errors import ConflictError, RefusedError, TooOldError, UnavailableError
 from lhstore._handle import Handle
 from lhstore._listing import Listing, OwnWrites
@@ -18,6 +30,7 @@ from lhstore._notices import OBSERVERS_ROW, encoded, key_name
 from lhstore._parts import Fetch, Part, Stretch
 from lhstore._reads import Reads
 from lhstore._schema import OK, Message, Request
+from lhstore._tables import In
 from lhstore._turns import Turns
 from lhstore._writes import LARGE_BYTES, LOCK_BYTES, Writes
 
@@ -55,6 +68,7 @@ class Attempt:
         #: What recipes have left to do before the commit, since their writes can't await a read.
         self.last_steps: dict[object, Callable[[Attempt, float], Awaitable[None]]] = {}
         self._kept: dict[Key, bytes | None] = {}
+        self.tables = cluster.tables
         self._cluster = cluster
         self._admission = admission
         self._turns = turns
@@ -88,15 +102,21 @@ class Attempt:
             raise TooOldError(f"the cursor {since} is from another cluster, or from before a recovery")
         return timestamp
 
-    async def get(self, row: Name, column: Name, deadline: float | None = None) -> bytes | None:
-        key = encode(row), encode(column)
+    def table_id(self, table: In) -> int:
+        return 0 if table is None else self.tables.known(table).id
+
+    def _key(self, row: Name, column: Name, table: In) -> Key:
+        return scoped(self.table_id(table), row), encode(column)
+
+    async def get(self, row: Name, column: Name, deadline: float | None = None, table: In = None) -> bytes | None:
+        key = self._key(row, column, table)
         if key in self._open_writes().values:
             return self._writes.values[key]
         (found,) = await self._read([key], deadline or self._cluster.deadline())
         self._depend_on([key])
         return self._value(key, found)
 
-    async def get_once(self, key: Key, deadline: float | None) -> bytes | None:
+    async def get_once(self, key: tuple[bytes, bytes], deadline: float | None) -> bytes | None:
         """As `get`, but later calls give the first one's answer."""
         if key not in self._kept:
             self._kept[key] = await self.get(*key, deadline)
@@ -107,8 +127,9 @@ class Attempt:
             self._open_writes()
             self._reads.got(keys)
 
-    async def get_all(self, names: Iterable[K]) -> dict[K, bytes]:
-        keys = {name: key_of(name) for name in names}
+    async def get_all(self, names: Iterable[K], table: In = None) -> dict[K, bytes]:
+        table_id = self.table_id(table)
+        keys = {name: key_of(name, table_id) for name in names}
         own = self._open_writes().values
         values = {key: own[key] for key in keys.values() if key in own}
         missing = [key for key in dict.fromkeys(keys.values()) if key not in values]
@@ -132,38 +153,48 @@ class Attempt:
         self._depend_on(missing)
         return {name: value for name, key in keys.items() if (value := values[key]) is not None}
 
-    def list_row(self, row: Name, columns: Columns) -> RowListing:
+    def list_row(self, row: Name, columns: Columns, table: In = None) -> RowListing:
         """The columns have the type of `row`."""
-        return RowListing(self._page, encode(row), columns, naming(row), self._open_writes(), self._reads)
+        return RowListing(
+            self._page, scoped(self.table_id(table), row), columns, naming(row), self._open_writes(), self._reads
+        )
 
-    def scan(self, row_prefix: Name, column_prefix: Name, part: Part) -> Listing[tuple[Any, Any, bytes]]:
+    def scan(
+        self, row_prefix: Name, column_prefix: Name, part: Part, table: In = None
+    ) -> Listing[tuple[Any, Any, bytes]]:
         self._refuse_if_serializable()
         name = naming(row_prefix, column_prefix)
         rows, columns = encode(row_prefix), encode(column_prefix)
-        stretch = Stretch.of(**part)
+        table_id = self.table_id(table)
+        scope = scoped(table_id, rows)
+        stretch = Stretch.of(table_id, **part)
         own = {
             key: value
             for key, value in self._open_writes().values.items()
-            if key[0].startswith(rows) and key[1].startswith(columns) and (not part or stretch.includes(key))
+            if key[0].startswith(scope)
+            and unscoped(key[0])[0] == table_id
+            and key[1].startswith(columns)
+            and (not part or stretch.includes(key))
         }
         merge = OwnWrites(own, encoded)
 
         def named(entries: Iterable[tuple[Key, bytes]]) -> list[tuple[Any, Any, bytes]]:
-            return [(name(row), name(column), value) for (row, column), value in entries]
+            return [(name(unscoped(row)[1]), name(column), value) for (row, column), value in entries]
 
         return Listing(
-            partial(stretch.page, self._page, {"row_prefix": rows, "column_prefix": columns}),
-            lambda items: named(merge.into([((i.row, i.column), unpack(i.value)) for i in items])),
+            partial(stretch.page, self._page, {"table": table_id, "row_prefix": rows, "column_prefix": columns}),
+            lambda items: named(merge.into([((scoped(table_id, i.row), i.column), unpack(i.value)) for i in items])),
             lambda: named(merge.rest()),
         )
 
     def changes(
-        self, since: int | str, row_prefix: Name, column_prefix: Name, part: Part
+        self, since: int | str, row_prefix: Name, column_prefix: Name, part: Part, table: In = None
     ) -> Listing[tuple[Any, Any, bytes | None]]:
         """Named as in a scan. A transaction's own writes are not among them."""
         self._refuse_if_serializable()
-        fetch = partial(Stretch.of(**part).page, partial(self.page_of_changes, since))
-        return self.list_changes(fetch, row_prefix, column_prefix)
+        table_id = self.table_id(table)
+        fetch = partial(Stretch.of(table_id, **part).page, partial(self.page_of_changes, since))
+        return self.list_changes(fetch, table_id, row_prefix, column_prefix)
 
     def _refuse_if_serializable(self) -> None:
         if self._reads:
@@ -173,10 +204,12 @@ class Attempt:
             )
 
     @staticmethod
-    def list_changes(fetch: Fetch, row_prefix: Name, column_prefix: Name) -> Listing[tuple[Any, Any, bytes | None]]:
+    def list_changes(
+        fetch: Fetch, table: int, row_prefix: Name, column_prefix: Name
+    ) -> Listing[tuple[Any, Any, bytes | None]]:
         name = naming(row_prefix, column_prefix)
         return Listing(
-            partial(fetch, {"row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}),
+            partial(fetch, {"table": table, "row_prefix": encode(row_prefix), "column_prefix": encode(column_prefix)}),
             lambda items: [(name(i.row), name(i.column), None if i.deleted else unpack(i.value)) for i in items],
         )
 
@@ -187,14 +220,14 @@ class Attempt:
             raise ValueError(f"changes are read from an earlier snapshot, and {since} is none")
         return await self._page({"since": timestamp, **wanted}, resume, deadline)
 
-    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
-        self._open_writes().put((encode(row), encode(column)), value)
+    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview, table: In = None) -> None:
+        self._open_writes().put(self._key(row, column, table), value)
 
-    def delete(self, row: Name, column: Name) -> None:
-        self._open_writes().set((encode(row), encode(column)), None)
+    def delete(self, row: Name, column: Name, table: In = None) -> None:
+        self._open_writes().set(self._key(row, column, table), None)
 
-    def trigger(self, observer: str, row: Name, column: Name) -> None:
-        self._open_writes().trigger(observer, (encode(row), encode(column)))
+    def trigger(self, observer: str, row: Name, column: Name, table: In = None) -> None:
+        self._open_writes().trigger(observer, self._key(row, column, table))
 
     def all_or_none(self) -> contextlib.AbstractContextManager[None]:
         return self._open_writes().all_or_none()
@@ -285,7 +318,7 @@ class Attempt:
             if key[0] == OBSERVERS_ROW:
                 name.encoded = key[1]
             else:
-                name.row, name.column = key
+                (name.table, name.row), name.column = unscoped(key[0]), key[1]
             if (value := values.get(key)) is not None:
                 write.value = stored = pack(value, self._cluster.zstd)
                 last_put = name
@@ -313,7 +346,9 @@ class Attempt:
             self.new_turn |= turns.want_all_if_costly(values, self._start)
         elif turns and self._reads and response.coordinated.HasField("read_turn"):
             changed = response.coordinated.read_turn
-            self.new_turn = turns.want_for_read((changed.row, changed.column), self._reads.turns(), values, self._start)
+            self.new_turn = turns.want_for_read(
+                (scoped(changed.table, changed.row), changed.column), self._reads.turns(), values, self._start
+            )
             self.new_turn |= turns.want_all_if_costly(values, self._start)
         if turns:
             turns.share_unwritten(values)
@@ -345,8 +380,8 @@ class Attempt:
         request = Request()
         read = request.coordinate.read
         read.SetInParent()
-        for row, column in keys:
-            read.keys.add(row=row, column=column)
+        for key in keys:
+            read.keys.add(**key_name(key))
         if not self._start:
             async with _held(self._starting, deadline):
                 if not self._start and self._at is not None:
@@ -379,8 +414,8 @@ class Attempt:
         turns = self._turns
         if turns and turns.wanted:
             request.coordinate.ticket = turns.ticket
-            for row, column in turns.wanted:
-                request.coordinate.read.turns.add(row=row, column=column, shared=(row, column) in turns.shared)
+            for key in turns.wanted:
+                request.coordinate.read.turns.add(**key_name(key), shared=key in turns.shared)
             turns.held = set(turns.wanted)
             response = await self._ask_for_start(request, deadline)
             # The node asked for the start only once it had the turns.

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
-from lhstore._encoding import decode
+from lhstore._encoding import decode, names_of
 from lhstore._errors import UnavailableError
 from lhstore._net._cluster import Cluster
 from lhstore._notices import is_page, subject
@@ -88,7 +88,7 @@ class Survey:
     def status(self, name: str, workers: int, age: float) -> ObserverStatus:
         parts = [part for part in self._parts if part.definition.name == name]
         failures = [
-            ObserverFailure(decode(key[0]), decode(key[1]), each.failures, each.message)
+            ObserverFailure(*names_of(key), each.failures, each.message)
             for part in parts
             for each in part.examples
             if not is_page(each.notice) and (key := subject(each.notice))

@@ -8,12 +8,13 @@ from typing import AnyStr, Self, TypeVar, Unpack, overload
 from lhstore import aio
 from lhstore._attempt import Attempt, K
 from lhstore._columns import Bounds, Columns
-from lhstore._encoding import Key, Name, decode
+from lhstore._encoding import Key, Name, names_of
 from lhstore._feed import Round
 from lhstore._listing import BlockingListing
 from lhstore._loop_thread import LoopThread, blocking
 from lhstore._parts import Part
 from lhstore._runs import DEADLINE_SECONDS
+from lhstore._tables import In, Table
 from lhstore._threads import MOST_THREADS, Threads, finished, require_plain
 
 T = TypeVar("T")
@@ -45,6 +46,11 @@ class Snapshot:
         self._attempt = attempt
         self._loop = loop
 
+    def _in(self, table: In) -> In:
+        """A name is looked up when the store first meets it."""
+        tables = self._attempt.tables
+        return self._loop.run(lambda: tables.of(table)) if tables.is_unopened(table) else table
+
     def timestamp(self) -> int:
         """It sees the commits below this."""
         return self._loop.run(self._attempt.start)
@@ -53,54 +59,71 @@ class Snapshot:
         """Its timestamp, and whose history that is in. Save it as a later snapshot's `since`."""
         return self._loop.run(self._attempt.cursor)
 
-    def get(self, row: Name, column: Name = b"") -> bytes | None:
+    def get(self, row: Name, column: Name = b"", *, table: In = None) -> bytes | None:
         """None if the key is absent."""
-        return self._loop.run(lambda: self._attempt.get(row, column))
+        known = self._in(table)
+        return self._loop.run(lambda: self._attempt.get(row, column, table=known))
 
-    def get_all(self, keys: Iterable[K]) -> dict[K, bytes]:
+    def get_all(self, keys: Iterable[K], *, table: In = None) -> dict[K, bytes]:
         """Reads `(row, column)` tuples in parallel. Absent keys are left out."""
         # The iterable may be a listing, which must not run on the loop's thread.
-        wanted = tuple(keys)
-        return self._loop.run(lambda: self._attempt.get_all(wanted))
+        wanted, known = tuple(keys), self._in(table)
+        return self._loop.run(lambda: self._attempt.get_all(wanted, known))
 
-    def list(self, row: AnyStr, prefix: Name = "", **bounds: Unpack[Bounds]) -> Iterator[tuple[AnyStr, bytes]]:
+    def list(
+        self, row: AnyStr, prefix: Name = "", *, table: In = None, **bounds: Unpack[Bounds]
+    ) -> Iterator[tuple[AnyStr, bytes]]:
         """A row's `(column, value)` pairs in byte order, fetched page by page. Columns have the type of `row`.
 
         They are from `start` on or `after` that column, and below `stop`, also if it goes in `reverse`. A `limit` spares
         the node the rest.
         """
-        return BlockingListing(self._attempt.list_row(row, Columns(prefix, **bounds)), self._loop.run)
+        return BlockingListing(self._attempt.list_row(row, Columns(prefix, **bounds), self._in(table)), self._loop.run)
 
     @overload
     def scan(
-        self, *, row_prefix: str = "", column_prefix: str = "", **part: Unpack[Part]
+        self, *, row_prefix: str = "", column_prefix: str = "", table: In = None, **part: Unpack[Part]
     ) -> Iterator[tuple[str, str, bytes]]: ...
     @overload
     def scan(
-        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", **part: Unpack[Part]
+        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", table: In = None, **part: Unpack[Part]
     ) -> Iterator[tuple[bytes, bytes, bytes]]: ...
     def scan(
-        self, *, row_prefix: Name = "", column_prefix: Name = "", **part: Unpack[Part]
+        self, *, row_prefix: Name = "", column_prefix: Name = "", table: In = None, **part: Unpack[Part]
     ) -> Iterator[tuple[Name, Name, bytes]]:
         """Each `(row, column, value)` once, in no useful order. Rows and columns are bytes if a prefix is.
 
         `part=(3, 8)` reads the third of eight. `after` is the `(row, column)` that an interrupted scan gave last.
         """
-        return BlockingListing(self._attempt.scan(row_prefix, column_prefix, part), self._loop.run)
+        return BlockingListing(self._attempt.scan(row_prefix, column_prefix, part, self._in(table)), self._loop.run)
 
     @overload
     def changes(
-        self, since: int | str, *, row_prefix: str = "", column_prefix: str = "", **part: Unpack[Part]
+        self, since: int | str, *, row_prefix: str = "", column_prefix: str = "", table: In = None, **part: Unpack[Part]
     ) -> Iterator[tuple[str, str, bytes | None]]: ...
     @overload
     def changes(
-        self, since: int | str, *, row_prefix: bytes = b"", column_prefix: bytes = b"", **part: Unpack[Part]
+        self,
+        since: int | str,
+        *,
+        row_prefix: bytes = b"",
+        column_prefix: bytes = b"",
+        table: In = None,
+        **part: Unpack[Part],
     ) -> Iterator[tuple[bytes, bytes, bytes | None]]: ...
     def changes(
-        self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = "", **part: Unpack[Part]
+        self,
+        since: int | str,
+        *,
+        row_prefix: Name = "",
+        column_prefix: Name = "",
+        table: In = None,
+        **part: Unpack[Part],
     ) -> Iterator[tuple[Name, Name, bytes | None]]:
         """As `scan`, for the keys that were written or deleted since that snapshot. A deleted key's value is None."""
-        return BlockingListing(self._attempt.changes(since, row_prefix, column_prefix, part), self._loop.run)
+        return BlockingListing(
+            self._attempt.changes(since, row_prefix, column_prefix, part, self._in(table)), self._loop.run
+        )
 
     def close(self) -> None:
         self._attempt.end()
@@ -116,15 +139,15 @@ class Snapshot:
 class Transaction(Snapshot):
     """A snapshot with writes, which its own reads see. Closing it without a commit drops them."""
 
-    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
-        self._attempt.put(row, column, value)
+    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview, *, table: In = None) -> None:
+        self._attempt.put(row, column, value, self._in(table))
 
-    def delete(self, row: Name, column: Name = b"") -> None:
-        self._attempt.delete(row, column)
+    def delete(self, row: Name, column: Name = b"", *, table: In = None) -> None:
+        self._attempt.delete(row, column, self._in(table))
 
-    def trigger(self, observer: str, row: Name, column: Name = b"") -> None:
+    def trigger(self, observer: str, row: Name, column: Name = b"", *, table: In = None) -> None:
         """Notifies the observer of the key if this commits, without writing the key. Triggers never conflict."""
-        self._attempt.trigger(observer, row, column)
+        self._attempt.trigger(observer, row, column, self._in(table))
 
     def commit(self) -> int:
         """For a transaction from `begin`. Gives the commit timestamp, or with no writes the start."""
@@ -148,17 +171,23 @@ class FeedBatch:
         self._snapshot = Snapshot(changes.attempt, loop)
 
     @overload
-    def changes(self, *, row_prefix: str = "", column_prefix: str = "") -> Iterator[tuple[str, str, bytes | None]]: ...
+    def changes(
+        self, *, row_prefix: str = "", column_prefix: str = "", table: In = None
+    ) -> Iterator[tuple[str, str, bytes | None]]: ...
     @overload
     def changes(
-        self, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", table: In = None
     ) -> Iterator[tuple[bytes, bytes, bytes | None]]: ...
-    def changes(self, *, row_prefix: Name = "", column_prefix: Name = "") -> Iterator[tuple[Name, Name, bytes | None]]:
+    def changes(
+        self, *, row_prefix: Name = "", column_prefix: Name = "", table: In = None
+    ) -> Iterator[tuple[Name, Name, bytes | None]]:
         """As `Snapshot.changes` gives them. Each call begins again.
 
         They raise LeaseLostError if this reader was paused or cut off, and another has taken over.
         """
-        return BlockingListing(self._round.changes(row_prefix, column_prefix), self._loop.run)
+        return BlockingListing(
+            self._round.changes(row_prefix, column_prefix, self._snapshot._in(table)), self._loop.run
+        )
 
     def cursor(self) -> str:
         """The snapshot that these changes lead to. It also names the feed, the part and the prefixes asked for."""
@@ -262,7 +291,7 @@ class Observers:
         threads = Threads(deadline)
 
         def call(attempt: Attempt, key: Key) -> Awaitable[None]:
-            return threads.call(key, partial(function, Transaction(attempt, self._loop), *map(decode, key)))
+            return threads.call(key, partial(function, Transaction(attempt, self._loop), *names_of(key)))
 
         worker = self._aio._worker(name, call, min(concurrency, MOST_THREADS), serializable, deadline=deadline)
         return Worker(worker, self._loop)
@@ -305,6 +334,13 @@ class Store:
     def snapshot(self, at: int | None = None) -> Snapshot:
         """A view of every commit that has been acknowledged, or of those with a timestamp below `at`."""
         return Snapshot(self._loop.run(lambda: self._store.snapshot(at))._attempt, self._loop)
+
+    def table(self, name: str) -> Table:
+        """The table that has this name now, for `table=`. It asks a node, so keep the answer.
+
+        `table=` also takes the name, which then means the table that this store has last found under it.
+        """
+        return self._loop.run(lambda: self._store.table(name))
 
     def feed(self, name: str, *, part: tuple[int, int] = (1, 1)) -> Feed:
         """A reader of a feed that `lhstore feed create` made. `part=(3, 8)` is the third of eight that share it."""

@@ -8,7 +8,7 @@ import sys
 from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypedDict
 
-from lhstore._encoding import Name, encode, unpack
+from lhstore._encoding import Name, encode, unpack, unscoped
 from lhstore._listing import Listing, OwnWrites, Paged
 from lhstore._reads import Reads, Trail
 from lhstore._schema import Message
@@ -83,7 +83,8 @@ class RowListing(Listing[tuple[Any, bytes]]):
         self._own = OwnWrites(own, bytes, columns.reverse)
         super().__init__(self._fetch_page, self._merge, self._own.rest)
         self._source = fetch
-        self._wanted: dict[str, Any] = {"row": row, "column_prefix": columns.prefix}
+        table, row_name = unscoped(row)
+        self._wanted: dict[str, Any] = {"table": table, "row": row_name, "column_prefix": columns.prefix}
         if columns.is_range:
             self._wanted |= {"from_column": columns.low, "to_column": columns.high, "backwards": columns.reverse}
         self._name = name

@@ -13,11 +13,13 @@ import zstandard
 from lhstore._errors import Error, LimitError
 
 Name: TypeAlias = str | bytes
+#: A row in its table, as `scoped` gives it, and a column.
 Key: TypeAlias = tuple[bytes, bytes]
 
 NAME_BYTES = 8 << 10
 VALUE_BYTES = 8 << 20
 
+_MARK = b"\xff"
 _PLAIN = b"\0"
 _LZ4 = b"\1"
 _ZSTD = b"\2"
@@ -41,11 +43,43 @@ def decode(name: bytes) -> str:
     return name.decode("utf-8", "surrogateescape")
 
 
-def key_of(name: tuple[Name, Name]) -> Key:
+def scoped(table: int, row: Name) -> bytes:
+    """A row and its table's id as one, which no other pair gives. It must agree with the Java side's `Scopes`."""
+    name = encode(row)
+    if table:
+        return _MARK + table.to_bytes(8) + name
+    return _MARK + name if name.startswith(_MARK) else name
+
+
+def unscoped(row: bytes) -> tuple[int, bytes]:
+    if not row.startswith(_MARK):
+        return 0, row
+    return (0, row[1:]) if row[1:2] == _MARK else (int.from_bytes(row[1:9]), row[9:])
+
+
+def stored_row(row: bytes) -> bytes:
+    """With its length in front, as in an encoded key. In a named table, that has its top bit set."""
+    stored = row.removeprefix(_MARK)
+    return (len(stored) | (0x8000 if unscoped(row)[0] else 0)).to_bytes(2) + stored
+
+
+def read_row(source: bytes, at: int) -> tuple[bytes, int]:
+    """Undoes `stored_row` from that offset, and also gives the offset after it."""
+    end = at + 2 + (int.from_bytes(source[at : at + 2]) & 0x7FFF)
+    stored = source[at + 2 : end]
+    return (_MARK + stored if source[at] & 0x80 or stored.startswith(_MARK) else stored), end
+
+
+def names_of(key: Key) -> tuple[str, str]:
+    """Its row and column, as the user's functions get them."""
+    return decode(unscoped(key[0])[1]), decode(key[1])
+
+
+def key_of(name: tuple[Name, Name], table: int = 0) -> Key:
     if not isinstance(name, tuple):
         raise TypeError(f"a key is a tuple of a row and a column, not {type(name).__name__}")
     row, column = name
-    return encode(row), encode(column)
+    return scoped(table, row), encode(column)
 
 
 def naming(*asked_with: Name) -> Callable[[bytes], Name]:

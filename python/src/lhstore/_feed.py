@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import secrets
 from functools import partial
-from typing import Any
+from typing import Any, TypeAlias
 
 from lhstore._attempt import Attempt
 from lhstore._encoding import Name, encode, read_cursor, write_cursor
@@ -14,8 +14,11 @@ from lhstore._listing import Paged
 from lhstore._net._cluster import Cluster
 from lhstore._parts import Stretch, positions
 from lhstore._schema import FeedOrder, Message, Request
+from lhstore._tables import In
 
 _MOST_PARTS = 1024
+
+_Filter: TypeAlias = tuple[int, bytes, bytes]
 
 
 class Position:
@@ -77,10 +80,10 @@ class Round:
         self._reading = {"reader": secrets.randbits(64) | 1}
         #: None below feature level 7, without the right to move the feed, and once it is closed.
         self._lease: Lease | None = None
-        #: The prefixes of rows and columns that its reader has asked for.
-        self._filters: set[tuple[bytes, bytes]] = set()
+        #: The tables and the prefixes of rows and columns that its reader has asked for.
+        self._filters: set[_Filter] = set()
         #: What a cursor says was read, if it was taken before any were asked for.
-        self._promised: set[tuple[bytes, bytes]] = set()
+        self._promised: set[_Filter] = set()
 
     async def open(self) -> None:
         # In this order, so that no position is above the snapshot.
@@ -102,17 +105,17 @@ class Round:
             order = position.order(read=position.bounds, reading=self._reading, created=state.created)
             self._lease = Lease(position.cluster, order)
 
-    def changes(self, row_prefix: Name, column_prefix: Name) -> Paged[tuple[Any, Any, bytes | None]]:
+    def changes(self, row_prefix: Name, column_prefix: Name, table: In) -> Paged[tuple[Any, Any, bytes | None]]:
         state = self._opened()
-        rows, columns = encode(row_prefix), encode(column_prefix)
-        covered = (rows.startswith(f.row_prefix) and columns.startswith(f.column_prefix) for f in state.filters)
-        if state.filters and not any(covered):
+        asked = self.attempt.table_id(table), encode(row_prefix), encode(column_prefix)
+        if state.filters and not any(_covers(wide, asked) for wide in _filters_of(state)):
             raise RefusedError(
-                f"the feed {state.name} is acknowledged by a reader of other prefixes: give these keys a feed of their own"
+                f"the feed {state.name} is acknowledged by a reader of other prefixes or another table: "
+                "give these keys a feed of their own"
             )
-        if not all(wide[0].startswith(rows) and wide[1].startswith(columns) for wide in self._promised):
+        if not all(_covers(asked, promised) for promised in self._promised):
             raise RefusedError("the batch's cursor says that more keys are read: take it after asking for the changes")
-        self._filters.add((rows, columns))
+        self._filters.add(asked)
         passes = [(part, part.timestamp, False) for part in state.parts]
         # An earlier reader may have taken keys that have been deleted since, and died before it acknowledged them.
         passes += [(part, state.kept_from, True) for part in state.parts if not part.timestamp]
@@ -133,16 +136,16 @@ class Round:
                 response.resume = (index + 1).to_bytes(2) if index + 1 < len(passes) else b""
             return response
 
-        listing = self.attempt.list_changes(fetch, row_prefix, column_prefix)
+        listing = self.attempt.list_changes(fetch, asked[0], row_prefix, column_prefix)
         return self._lease.guard(listing) if self._lease else listing
 
     async def cursor(self) -> str:
         await self.open()
         if not self._filters:
-            self._promised = {(f.row_prefix, f.column_prefix) for f in self._state.filters} or {(b"", b"")}
+            self._promised = _filters_of(self._state) or {(0, b"", b"")}
         return self._cursor(self._filters or self._promised)
 
-    def _cursor(self, filters: set[tuple[bytes, bytes]]) -> str:
+    def _cursor(self, filters: set[_Filter]) -> str:
         state = self._opened()
         acknowledgement = self._position.order(
             acknowledge=self._position.bounds,
@@ -150,7 +153,10 @@ class Round:
             created=state.created,
             # Only its position tells a feed without that from a later one of its name.
             since=0 if state.created else _oldest(state),
-            filters=[{"row_prefix": rows, "column_prefix": columns} for rows, columns in sorted(filters)],
+            filters=[
+                {"table": table, "row_prefix": rows, "column_prefix": columns}
+                for table, rows, columns in sorted(filters)
+            ],
         )
         return write_cursor(*self._snapshot, acknowledgement.SerializeToString())
 
@@ -184,6 +190,14 @@ class Round:
         if self._state is None:
             raise RuntimeError("await the batch first, or enter it with `async with`")
         return self._state
+
+
+def _filters_of(state: Message) -> set[_Filter]:
+    return {(each.table, each.row_prefix, each.column_prefix) for each in state.filters}
+
+
+def _covers(wide: _Filter, narrow: _Filter) -> bool:
+    return narrow[0] == wide[0] and narrow[1].startswith(wide[1]) and narrow[2].startswith(wide[2])
 
 
 def _oldest(state: Message) -> int:

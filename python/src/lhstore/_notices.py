@@ -1,13 +1,15 @@
 """The internal keys of observers, as the Java side's `Notices` makes them.
 
-Here such a key is the observers' row, with the whole encoded key in place of a column.
+Here such a key is the observers' row, with the whole encoded key in place of a column. No user's row
+is like that once it is `scoped`.
 """
 
 import re
+from typing import Any
 
 import xxhash
 
-from lhstore._encoding import Key
+from lhstore._encoding import Key, read_row, stored_row, unscoped
 
 OBSERVERS_ROW = b"\xfflhnote\xff"
 
@@ -24,19 +26,23 @@ def checked_name(observer: str) -> str:
 
 
 def hash_of_row(row: bytes) -> int:
-    return int(xxhash.xxh3_64_intdigest(row))
+    """Of a scoped row. Its table has no part in it."""
+    return int(xxhash.xxh3_64_intdigest(unscoped(row)[1]))
 
 
 def encoded(key: Key) -> bytes:
     """As the nodes order it."""
     row, column = key
-    return hash_of_row(row).to_bytes(8, "little").translate(_REVERSED_BITS) + len(row).to_bytes(2) + row + column
+    return hash_of_row(row).to_bytes(8, "little").translate(_REVERSED_BITS) + stored_row(row) + column
 
 
-def key_name(key: Key) -> dict[str, bytes]:
-    """The fields of a `KeyName`, for a key that a transaction writes."""
+def key_name(key: Key) -> dict[str, Any]:
+    """The fields of a `KeyName`."""
     row, column = key
-    return {"encoded": column} if row == OBSERVERS_ROW else {"row": row, "column": column}
+    if row == OBSERVERS_ROW:
+        return {"encoded": column}
+    table, row = unscoped(row)
+    return {"table": table, "row": row, "column": column} if table else {"row": row, "column": column}
 
 
 def trigger(observer: str, key: Key) -> Key:
@@ -52,9 +58,8 @@ def stamped(unstamped: Key, start: int) -> Key:
 
 def subject(notice: bytes) -> Key:
     """The key that has changed."""
-    row_at = _TAG_AT + 2 + notice[_TAG_AT + 1] + 2
-    column_at = row_at + int.from_bytes(notice[row_at - 2 : row_at])
-    return notice[row_at:column_at], notice[column_at:]
+    row, column_at = read_row(notice, _TAG_AT + 2 + notice[_TAG_AT + 1])
+    return row, notice[column_at:]
 
 
 def is_page(notice: bytes) -> bool:

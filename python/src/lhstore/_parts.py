@@ -34,9 +34,9 @@ class Stretch(NamedTuple):
     last: int
 
     @classmethod
-    def of(cls, part: tuple[int, int] = (1, 1), after: tuple[Name, Name] | None = None) -> Self:
+    def of(cls, table: int, part: tuple[int, int] = (1, 1), after: tuple[Name, Name] | None = None) -> Self:
         first, last = positions(part)
-        return cls(max(first.to_bytes(8), b"" if after is None else encoded(key_of(after)) + b"\0"), last)
+        return cls(max(first.to_bytes(8), b"" if after is None else encoded(key_of(after, table)) + b"\0"), last)
 
     def includes(self, key: Key) -> bool:
         return self.first <= (place := encoded(key)) and self._reaches(place)

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 from lhstore._encoding import Key
 from lhstore._errors import LimitError
+from lhstore._notices import key_name
 from lhstore._schema import Message
 from lhstore._writes import MOST_KEYS
 
@@ -63,11 +64,10 @@ class Reads:
         add = commit.reads.add
         for key in self.keys:
             if key not in written:
-                name = add().key
-                name.row, name.column = key
+                add(key=key_name(key))
         for trail in self.trails:
             for low, high in trail.spans():
-                add(key={"row": trail.row, "column": low}, to_column=high)
+                add(key=key_name((trail.row, low)), to_column=high)
         _check(len(commit.reads))
 
 

@@ -11,7 +11,7 @@ from typing import TypeAlias
 
 from lhstore import _notices
 from lhstore._attempt import Attempt, Attempts
-from lhstore._encoding import Key
+from lhstore._encoding import Key, names_of
 from lhstore._errors import UnavailableError
 from lhstore._net._cluster import Cluster, HandledError
 from lhstore._schema import NoticeList
@@ -83,7 +83,7 @@ class Runs:
         async def reopen(attempt: Attempt) -> None:
             """Its notices come back as triggers, which find the keys wherever they are by now."""
             for spilled in NoticeList.FromString(await attempt.get_internal(notice)).notices:
-                attempt.trigger(self.observer, *_notices.subject(spilled))
+                attempt.trigger(self.observer, *names_of(_notices.subject(spilled)))
             attempt.clear(notice)
 
         if _notices.is_page(notice):

@@ -7,7 +7,7 @@ from collections.abc import Collection
 
 from lhstore._encoding import Key
 from lhstore._net._cluster import Cluster
-from lhstore._notices import OBSERVERS_ROW
+from lhstore._notices import OBSERVERS_ROW, key_name
 from lhstore._reads import WHOLE_ROW
 from lhstore._schema import Request
 
@@ -133,5 +133,5 @@ class Turns:
             self._keep_for(0)
 
     def _post(self, step: str, keys: set[Key]) -> None:
-        turns = [{"row": row, "column": column} for row, column in keys]
+        turns = [key_name(key) for key in keys]
         self._cluster.post(Request(coordinate={step: {"turns": turns}, "ticket": self.ticket}))

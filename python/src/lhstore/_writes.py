@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Collection, Iterator
 from zlib import crc32
 
-from lhstore._encoding import VALUE_BYTES, Key
+from lhstore._encoding import VALUE_BYTES, Key, scoped, unscoped
 from lhstore._errors import LimitError
 from lhstore._notices import OBSERVERS_ROW, stamped, trigger
 
@@ -116,7 +116,7 @@ class Writes:
         """Every lock names the primary, so where that would take too much room, a short key stands in."""
         primary = min(turns or self.values, key=_length)
         if (_length(primary) + _KEY_HEADER_BYTES) * len(self.values) > _PRIMARY_COPIES_BYTES:
-            primary = _STAND_IN_PREFIX + start.to_bytes(8), crc32(client.encode()).to_bytes(4)
+            primary = scoped(0, _STAND_IN_PREFIX + start.to_bytes(8)), crc32(client.encode()).to_bytes(4)
         others = [key for key in self.values if key != primary]
         if others and self._bytes + LOCK_BYTES * len(self.values) >= LARGE_BYTES:
             # It waits at the node of its last put, which in the program's order may be the same for all.
@@ -125,7 +125,10 @@ class Writes:
         return [primary, *others]
 
 
-def refuse_reserved(row: bytes) -> None:
+def refuse_reserved(scoped_row: bytes) -> None:
+    table, row = unscoped(scoped_row)
+    if table:
+        return
     if len(row) == 16 and row.startswith(_STAND_IN_PREFIX):
         raise ValueError(f"rows of 16 bytes that begin with {_STAND_IN_PREFIX.hex(' ')} are reserved")
     if row == OBSERVERS_ROW:

@@ -12,6 +12,7 @@ from lhstore._encoding import Name
 from lhstore._listing import BlockingListing
 from lhstore._loop_thread import blocking
 from lhstore._runs import DEADLINE_SECONDS
+from lhstore._tables import In
 from lhstore._threads import MOST_THREADS, Threads, require_plain
 from lhstore.aio import recipes as aio
 from lhstore.aio.recipes import Change, Claim
@@ -99,9 +100,9 @@ class Counter:
     The first time, its commit waits for that, since the program may be about to end.
     """
 
-    def __init__(self, store: Store, row: Name) -> None:
+    def __init__(self, store: Store, row: Name, *, table: In = None) -> None:
         self._loop = store._loop
-        self._aio = aio.Counter(store._store, row)
+        self._aio = aio.Counter(store._store, row, table=store.table(table) if isinstance(table, str) else table)
 
     add = _buffering(aio.Counter.add)
     get = _reading(aio.Counter.get)

@@ -17,6 +17,7 @@ from lhstore._net._names import Names
 from lhstore._net._snapshots import REPORT_SECONDS, OpenSnapshots
 from lhstore._net._subjects import client_name, own_subject
 from lhstore._schema import CONFLICT, HANDLED, OK, REFUSALS, REFUSED, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
+from lhstore._tables import Tables
 
 _PATIENCE_SECONDS = 1.5
 _SPREAD_SECONDS = 60.0
@@ -117,6 +118,7 @@ class Cluster:
         self._tasks: set[asyncio.Task[None]] = set()
         self._loop: asyncio.AbstractEventLoop | None = None
         self.closed = False
+        self.tables = Tables(self.ask)
 
     async def open(self) -> None:
         if self._loop is not None:

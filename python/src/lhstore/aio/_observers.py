@@ -8,12 +8,13 @@ from typing import Any
 
 from lhstore._attempt import Attempt, Attempts
 from lhstore._backlogs import ObserverStatus, Survey, prefix_of, until
-from lhstore._encoding import Key, Name, decode, encode
+from lhstore._encoding import Key, Name, encode, names_of
 from lhstore._errors import LimitError, RefusedError, UnavailableError
 from lhstore._net._cluster import Cluster, failure
 from lhstore._notices import checked_name
 from lhstore._runs import DEADLINE_SECONDS, Function, Runs
 from lhstore._schema import CONFLICT, OK, TOO_OLD, Message, Request
+from lhstore._tables import In
 from lhstore._times import Times
 from lhstore.aio._transactions import Resource, Transaction
 
@@ -57,13 +58,18 @@ class Observers:
         self._cluster = cluster
         self._attempts = attempts
 
-    async def define(self, name: str, column_prefix: Name | None = None, *, with_recipes: bool = False) -> None:
+    async def define(
+        self, name: str, column_prefix: Name | None = None, *, table: In = None, with_recipes: bool = False
+    ) -> None:
         """From its return on, every write of a column with the prefix notifies it. Without one, only triggers do.
 
+        It is notified only of the keys of that `table`, and is dropped with it.
         The keys of indexes, queues and combiners notify it only `with_recipes`.
         To repeat a definition changes nothing, and needs no admin certificate.
         """
         wanted = Request(admin={"define_observer": {"name": checked_name(name)}}).admin.define_observer
+        if (own := await self._cluster.tables.of(table)).id:
+            wanted.table.id, wanted.table.name = own.id, own.name
         if column_prefix is not None:
             wanted.column_prefix = encode(column_prefix)
             wanted.with_recipes = with_recipes
@@ -106,7 +112,7 @@ class Observers:
             raise TypeError(f"an observer's function must be callable, not {type(function).__name__}")
 
         def call(attempt: Attempt, key: Key) -> Awaitable[object]:
-            return function(Transaction(attempt), decode(key[0]), decode(key[1]))
+            return function(Transaction(attempt), *names_of(key))
 
         return self._worker(name, call, concurrency, serializable, deadline=deadline)
 

@@ -14,6 +14,7 @@ from lhstore._feed import Position, Round
 from lhstore._handle import Handle
 from lhstore._net._cluster import Cluster, failure
 from lhstore._schema import OK, ROLLED_BACK
+from lhstore._tables import In, Table
 from lhstore._tag import client_tag
 from lhstore.aio._observers import Observers
 from lhstore.aio._transactions import Resource, Snapshot, Transaction
@@ -55,16 +56,16 @@ class FeedBatch(Resource):
 
     @overload
     def changes(
-        self, *, row_prefix: str = "", column_prefix: str = ""
+        self, *, row_prefix: str = "", column_prefix: str = "", table: In = None
     ) -> AsyncIterator[tuple[str, str, bytes | None]]: ...
     @overload
     def changes(
-        self, *, row_prefix: bytes = b"", column_prefix: bytes = b""
+        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", table: In = None
     ) -> AsyncIterator[tuple[bytes, bytes, bytes | None]]: ...
     def changes(
-        self, *, row_prefix: Name = "", column_prefix: Name = ""
+        self, *, row_prefix: Name = "", column_prefix: Name = "", table: In = None
     ) -> AsyncIterator[tuple[Name, Name, bytes | None]]:
-        return self._round.changes(row_prefix, column_prefix)
+        return self._round.changes(row_prefix, column_prefix, table)
 
     async def cursor(self) -> str:
         return await self._round.cursor()
@@ -121,6 +122,10 @@ class Store(Resource):
 
     def snapshot(self, at: int | None = None) -> Snapshot:
         return Snapshot(Attempt(self._cluster, self._admission, at=at))
+
+    async def table(self, name: str) -> Table:
+        """See `lhstore.Store.table`. Here `table=` takes a name only after this call."""
+        return await self._cluster.tables.open(name)
 
     def feed(self, name: str, *, part: tuple[int, int] = (1, 1)) -> Feed:
         return Feed(self, Position(self._cluster, name, part))

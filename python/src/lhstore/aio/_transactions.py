@@ -7,6 +7,7 @@ from lhstore._attempt import Attempt, K
 from lhstore._columns import Bounds, Columns
 from lhstore._encoding import Name
 from lhstore._parts import Part
+from lhstore._tables import In
 
 
 class Resource:
@@ -48,40 +49,54 @@ class Snapshot(Resource):
     async def cursor(self) -> str:
         return await self._attempt.cursor()
 
-    async def get(self, row: Name, column: Name = b"") -> bytes | None:
-        return await self._attempt.get(row, column)
+    async def get(self, row: Name, column: Name = b"", *, table: In = None) -> bytes | None:
+        return await self._attempt.get(row, column, table=table)
 
-    async def get_all(self, keys: Iterable[K]) -> dict[K, bytes]:
-        return await self._attempt.get_all(keys)
+    async def get_all(self, keys: Iterable[K], *, table: In = None) -> dict[K, bytes]:
+        return await self._attempt.get_all(keys, table)
 
-    def list(self, row: AnyStr, prefix: Name = "", **bounds: Unpack[Bounds]) -> AsyncIterator[tuple[AnyStr, bytes]]:
-        return self._attempt.list_row(row, Columns(prefix, **bounds))
+    def list(
+        self, row: AnyStr, prefix: Name = "", *, table: In = None, **bounds: Unpack[Bounds]
+    ) -> AsyncIterator[tuple[AnyStr, bytes]]:
+        return self._attempt.list_row(row, Columns(prefix, **bounds), table)
 
     @overload
     def scan(
-        self, *, row_prefix: str = "", column_prefix: str = "", **part: Unpack[Part]
+        self, *, row_prefix: str = "", column_prefix: str = "", table: In = None, **part: Unpack[Part]
     ) -> AsyncIterator[tuple[str, str, bytes]]: ...
     @overload
     def scan(
-        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", **part: Unpack[Part]
+        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", table: In = None, **part: Unpack[Part]
     ) -> AsyncIterator[tuple[bytes, bytes, bytes]]: ...
     def scan(
-        self, *, row_prefix: Name = "", column_prefix: Name = "", **part: Unpack[Part]
+        self, *, row_prefix: Name = "", column_prefix: Name = "", table: In = None, **part: Unpack[Part]
     ) -> AsyncIterator[tuple[Name, Name, bytes]]:
-        return self._attempt.scan(row_prefix, column_prefix, part)
+        return self._attempt.scan(row_prefix, column_prefix, part, table)
 
     @overload
     def changes(
-        self, since: int | str, *, row_prefix: str = "", column_prefix: str = "", **part: Unpack[Part]
+        self, since: int | str, *, row_prefix: str = "", column_prefix: str = "", table: In = None, **part: Unpack[Part]
     ) -> AsyncIterator[tuple[str, str, bytes | None]]: ...
     @overload
     def changes(
-        self, since: int | str, *, row_prefix: bytes = b"", column_prefix: bytes = b"", **part: Unpack[Part]
+        self,
+        since: int | str,
+        *,
+        row_prefix: bytes = b"",
+        column_prefix: bytes = b"",
+        table: In = None,
+        **part: Unpack[Part],
     ) -> AsyncIterator[tuple[bytes, bytes, bytes | None]]: ...
     def changes(
-        self, since: int | str, *, row_prefix: Name = "", column_prefix: Name = "", **part: Unpack[Part]
+        self,
+        since: int | str,
+        *,
+        row_prefix: Name = "",
+        column_prefix: Name = "",
+        table: In = None,
+        **part: Unpack[Part],
     ) -> AsyncIterator[tuple[Name, Name, bytes | None]]:
-        return self._attempt.changes(since, row_prefix, column_prefix, part)
+        return self._attempt.changes(since, row_prefix, column_prefix, part, table)
 
     async def close(self) -> None:
         self._attempt.close()
@@ -90,14 +105,14 @@ class Snapshot(Resource):
 class Transaction(Snapshot):
     """A snapshot with writes. See `lhstore.Transaction`. What only buffers, as `put` does, is not awaited."""
 
-    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview) -> None:
-        self._attempt.put(row, column, value)
+    def put(self, row: Name, column: Name, value: bytes | bytearray | memoryview, *, table: In = None) -> None:
+        self._attempt.put(row, column, value, table)
 
-    def delete(self, row: Name, column: Name = b"") -> None:
-        self._attempt.delete(row, column)
+    def delete(self, row: Name, column: Name = b"", *, table: In = None) -> None:
+        self._attempt.delete(row, column, table)
 
-    def trigger(self, observer: str, row: Name, column: Name = b"") -> None:
-        self._attempt.trigger(observer, row, column)
+    def trigger(self, observer: str, row: Name, column: Name = b"", *, table: In = None) -> None:
+        self._attempt.trigger(observer, row, column, table)
 
     async def commit(self) -> int:
         return await self._attempt.commit()

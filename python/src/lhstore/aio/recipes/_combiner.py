@@ -10,9 +10,10 @@ from typing import NamedTuple, TypeAlias
 
 from lhstore._attempt import Attempt, K
 from lhstore._columns import Columns
-from lhstore._encoding import Key, Name, decode, key_of, millis_of
-from lhstore._errors import Error, LimitError, UnavailableError
+from lhstore._encoding import Key, Name, decode, key_of, millis_of, read_row, stored_row, unscoped
+from lhstore._errors import Error, LimitError, RefusedError, UnavailableError
 from lhstore._notices import checked_name, hash_of_row
+from lhstore._tables import DEFAULT, In
 from lhstore._writes import refuse_reserved
 from lhstore.aio._observers import Worker
 from lhstore.aio._store import Store
@@ -29,13 +30,17 @@ _TURN_SECONDS = 5.0
 _PARKED = b"\xff\xff"
 
 
-class Change(NamedTuple):
-    """A number that a fold has changed."""
-
+class _Numbers(NamedTuple):
     row: str
     column: str
     before: int
     after: int
+
+
+class Change(_Numbers):
+    """A number that a fold has changed. Its table is no part of the tuple."""
+
+    table = DEFAULT
 
 
 #: It is also given the row of the queue.
@@ -56,16 +61,16 @@ class Combiner:
         """Defines its observer. Additions that were queued when that was dropped are folded after all."""
         await self._observers.define(self._name)
 
-    def add(self, tx: Writer, amounts: Mapping[K, int]) -> None:
+    def add(self, tx: Writer, amounts: Mapping[K, int], *, table: In = None) -> None:
         """Adds to each `(row, column)` if the transaction commits. If it raises, it has added to none."""
         queues: dict[int, list[bytearray]] = defaultdict(lambda: [bytearray()])
         for name, amount in amounts.items():
-            row, column = key_of(name)
+            row, column = key_of(name, tx._attempt.table_id(table))
             refuse_reserved(row)
             records = queues[hash_of_row(row) % self._queues]
             if len(records[-1]) >= _RECORD_BYTES:
                 records.append(bytearray())
-            records[-1] += len(row).to_bytes(2) + row + len(column).to_bytes(2) + column + long_bytes(amount)
+            records[-1] += stored_row(row) + len(column).to_bytes(2) + column + long_bytes(amount)
         with tx._attempt.all_or_none():
             for queue, records in queues.items():
                 for record in records:
@@ -78,9 +83,9 @@ class Combiner:
         tx.trigger(self._name, row, slot)
         tx.put(row, slot + name, record)
 
-    async def get(self, snapshot: Reader, row: Name, column: Name = b"") -> int:
+    async def get(self, snapshot: Reader, row: Name, column: Name = b"", *, table: In = None) -> int:
         """The number as folded so far. After `await_idle` it holds every addition."""
-        return int(await snapshot._attempt.get(row, column) or 0)
+        return int(await snapshot._attempt.get(row, column, table=await snapshot._attempt.tables.of(table)) or 0)
 
     def run(
         self, listener: Callable[[Transaction, list[Change]], Awaitable[object]] | None = None, *, concurrency: int = 16
@@ -104,6 +109,7 @@ class _Folds:
         self._name = name
         self._is_queue = re.compile(re.escape(f"combiner:{name}:".encode()) + rb"\d{1,4}").fullmatch
         self._listener = listener
+        self._tables = {DEFAULT.id: DEFAULT}
         self._turns: dict[bytes, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._running: dict[bytes, int] = defaultdict(int)
         #: The most keys in the next fold of each slot that has had one too large, and the keys in its present one.
@@ -152,19 +158,40 @@ class _Folds:
             return
         sums = await self._dequeue(attempt, slot, self._sizes.get(slot, _KEYS_PER_FOLD))
         self._taken[slot] = len(sums)
-        sums = {key: amount for key, amount in sums.items() if amount}
-        stored = await attempt.get_all(sums)
+        by_table: dict[int, dict[tuple[bytes, bytes], int]] = defaultdict(dict)
+        for (scope, column), amount in sums.items():
+            if amount:
+                table, row = unscoped(scope)
+                by_table[table][row, column] = amount
         changes = []
-        for (row, column), amount in sums.items():
-            before = int(stored.get((row, column), 0))
-            if after := before + amount:
-                attempt.put(row, column, b"%d" % after)
-            else:
-                attempt.delete(row, column)
-            if self._listener:
-                changes.append(Change(decode(row), decode(column), before, after))
+        for table, amounts in by_table.items():
+            changes += await self._apply(attempt, table, amounts)
         if self._listener and changes:
             await self._listener(attempt, slot[0], changes)
+
+    async def _apply(self, attempt: Attempt, table_id: int, amounts: dict[tuple[bytes, bytes], int]) -> list[Change]:
+        """Additions to a table that has been dropped are left out, or they would hold up their queue for good."""
+        if table_id not in self._tables:
+            self._tables |= {table.id: table for table in (await attempt.tables.existing()).values()}
+        if not (table := self._tables.get(table_id)):
+            return []
+        try:
+            stored = await attempt.get_all(amounts, table)
+        except RefusedError:
+            if table == DEFAULT or table in (await attempt.tables.existing()).values():
+                raise
+            return []
+        changes = []
+        for (row, column), amount in amounts.items():
+            before = int(stored.get((row, column), 0))
+            if after := before + amount:
+                attempt.put(row, column, b"%d" % after, table)
+            else:
+                attempt.delete(row, column, table)
+            if self._listener:
+                changes.append(Change(decode(row), decode(column), before, after))
+                changes[-1].table = table
+        return changes
 
     async def _dequeue(self, attempt: Attempt, slot: Key, most: int) -> dict[Key, int]:
         """Sums up the slot's additions to at most that many keys, and leaves the rest for another run."""
@@ -176,10 +203,10 @@ class _Folds:
             read += 1
             at = 0
             while at < len(record) and len(sums) < most and read <= most:
-                row_end = at + 2 + (record[at] << 8 | record[at + 1])
+                row, row_end = read_row(record, at)
                 end = row_end + 2 + (record[row_end] << 8 | record[row_end + 1])
                 amount = int.from_bytes(record[end : end + 8], signed=True)
-                sums[record[at + 2 : row_end], record[row_end + 2 : end]] += amount
+                sums[row, record[row_end + 2 : end]] += amount
                 at = end + 8
             if at < len(record) or read > most:
                 attempt.put(slot[0], name, record[at:])

@@ -8,6 +8,7 @@ from functools import partial
 from lhstore._attempt import Attempt
 from lhstore._columns import Columns
 from lhstore._encoding import Name, encode
+from lhstore._tables import In
 from lhstore.aio._store import Store
 from lhstore.aio.recipes._shared import LONG, Reader, Writer, long_bytes, unique
 
@@ -21,7 +22,8 @@ _WAIT_SECONDS = 5.0
 class Counter:
     """See `lhstore.recipes.Counter`."""
 
-    def __init__(self, store: Store, row: Name) -> None:
+    def __init__(self, store: Store, row: Name, *, table: In = None) -> None:
+        self._table = store._cluster.tables.known(table)
         self._store = store
         self._row = encode(row)
         self._folding: asyncio.Task[None] | None = None
@@ -29,17 +31,17 @@ class Counter:
 
     def add(self, tx: Writer, delta: int = 1) -> None:
         """Adds if and when the transaction commits."""
-        tx.put(self._row, unique(), long_bytes(delta))
+        tx._attempt.put(self._row, unique(), long_bytes(delta), self._table)
         if random.randrange(_ADDITIONS_PER_FOLD) == 0:
             self._store._cluster.soon(self._begin_folds)
-            tx._attempt.last_steps[self._row] = self._await_folds
+            tx._attempt.last_steps[self._table, self._row] = self._await_folds
 
     async def get(self, snapshot: Reader | None = None) -> int:
         """The sum in that snapshot, or now."""
         if snapshot is None:
             async with self._store.snapshot() as now:
                 return await self.get(now)
-        deltas = snapshot._attempt.list_row(self._row, Columns())
+        deltas = snapshot._attempt.list_row(self._row, Columns(), self._table)
         return sum([int.from_bytes(delta, signed=True) async for _, delta in deltas])
 
     async def fold(self) -> int:
@@ -68,12 +70,12 @@ class Counter:
 
     async def _fold(self, attempt: Attempt, most: int = _DELTAS_PER_FOLD) -> int:
         total = folded = 0
-        async for column, delta in attempt.list_row(self._row, Columns(limit=most)):
+        async for column, delta in attempt.list_row(self._row, Columns(limit=most), self._table):
             if (more := total + int.from_bytes(delta, signed=True)) in LONG:
                 total = more
                 if column:
-                    attempt.delete(self._row, column)
+                    attempt.delete(self._row, column, self._table)
                     folded += 1
         if folded:
-            attempt.put(self._row, b"", long_bytes(total))
+            attempt.put(self._row, b"", long_bytes(total), self._table)
         return folded
