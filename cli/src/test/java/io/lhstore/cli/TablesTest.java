@@ -151,10 +151,10 @@ class TablesTest {
         try (Store team = builder(certificate).connect()) {
             assertRefused("forbidden", () -> put(team, team.table("again").key("row")));
         }
-        assertThat(store.observers().definitions())
-                .map(Observers.Definition::name)
-                .doesNotContain("again-watch");
         await().atMost(PATIENCE).untilAsserted(() -> {
+            assertThat(store.observers().status())
+                    .map(status -> status.definition().name())
+                    .doesNotContain("again-watch");
             assertThat(keys(store, Scan.all().allTables())).noneMatch(old::contains);
             assertThat(store.admin().sweeps().expiryRules())
                     .map(Sweeps.Rule::name)

@@ -52,7 +52,7 @@ public final class ScanFilters {
     private static boolean accepts(ScanFilter filter, long table, ByteString key) {
         return !filter.getNoKeys()
                 && !isBeyond(filter, key)
-                && (filter.getAllTables() || Plants.isOn("scan-crosses-tables")
+                && ((filter.getAllTables() || Plants.isOn("scan-crosses-tables"))
                         ? Keys.rowStartsWith(key, filter.getRowPrefix())
                         : Keys.rowStartsWith(key, table, filter.getRowPrefix()))
                 && (filter.getColumnPrefix().isEmpty() || Keys.columnStartsWith(key, filter.getColumnPrefix()));

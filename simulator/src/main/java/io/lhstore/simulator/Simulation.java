@@ -23,6 +23,7 @@ import io.lhstore.simulator.load.Mirror;
 import io.lhstore.simulator.load.Observing;
 import io.lhstore.simulator.load.Restorer;
 import io.lhstore.simulator.load.Sweeping;
+import io.lhstore.simulator.load.Tabling;
 import io.lhstore.simulator.load.TimeCheck;
 import io.lhstore.simulator.load.Workload;
 import io.lhstore.simulator.world.Accusations;
@@ -51,6 +52,9 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
     /** From here on, nodes have unequal numbers of loops, certificates are limited, and times are checked. */
     static final long FIRST_MIXED_SEED = 2_000_000_000_000L;
+
+    /** From here on they also have tables, in place of restores and sweeps. */
+    static final long FIRST_TABLED_SEED = 2_500_000_000_000L;
 
     /** In a larger file, a drain may have to move every bucket, and a node sends only one or two at a time. */
     private static final int SMALL_FILE = 100;
@@ -105,7 +109,11 @@ public final class Simulation {
                 new TwoSites(world).play();
             } else {
                 new Simulation(world, scenarios)
-                        .play(seed % LINKED_EVERY == 0, seed % RESIZED_EVERY == 3, seed >= FIRST_MIXED_SEED);
+                        .play(
+                                seed % LINKED_EVERY == 0,
+                                seed % RESIZED_EVERY == 3,
+                                seed >= FIRST_MIXED_SEED,
+                                seed >= FIRST_TABLED_SEED);
             }
             Accusations.check(world);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -116,7 +124,7 @@ public final class Simulation {
         return new Result(seed, failure, world.digest(), world.counts());
     }
 
-    private void play(boolean linked, boolean resized, boolean mixed) {
+    private void play(boolean linked, boolean resized, boolean mixed, boolean tabled) {
         world.trace("run", () -> "** " + scenario);
         Weather usual =
                 new Weather(0, 0, new Latency(dice.scaled(50, 5 * MILLI), dice.oneOf(0, 2) / 100.0, 30 * MILLI));
@@ -164,13 +172,17 @@ public final class Simulation {
         Restorer restorer = workload.restorer();
         Optional<Observing> observing = observe(restorer);
         // Only a disaster has an operator who recovers while a restore waits.
-        boolean restores = !scenario.faults().contains(Fault.EMPTY_DISKS) && dice.chance(RESTORE_SHARE);
+        boolean restores = !tabled && !scenario.faults().contains(Fault.EMPTY_DISKS) && dice.chance(RESTORE_SHARE);
         if (restores) {
             workload.restore();
         }
-        Optional<Sweeping> sweeping =
-                !restores && dice.chance(SWEEP_SHARE) ? Optional.of(new Sweeping(cluster, scenario)) : Optional.empty();
+        Optional<Sweeping> sweeping = !tabled && !restores && dice.chance(SWEEP_SHARE)
+                ? Optional.of(new Sweeping(cluster, scenario))
+                : Optional.empty();
         sweeping.ifPresent(Sweeping::start);
+        Optional<Tabling> tabling =
+                tabled && losses.isEmpty() ? Optional.of(new Tabling(cluster, scenario)) : Optional.empty();
+        tabling.ifPresent(Tabling::start);
         if (dice.chance(MIRROR_SHARE)) {
             workload.mirror(restores ? Mirror.Upheaval.RESTORE : Mirror.Upheaval.NONE);
         }
@@ -199,6 +211,7 @@ public final class Simulation {
         }
         workload.stop();
         sweeping.ifPresent(Sweeping::calmDown);
+        tabling.ifPresent(Tabling::calmDown);
         world.after(8 * SECOND, operator::keepRemovingTheDead);
 
         world.await(Cluster.PATIENCE, restorer::unfinished);
@@ -217,6 +230,7 @@ public final class Simulation {
             cluster.hosts().forEach(Host::retire);
             return;
         }
+        tabling.ifPresent(Tabling::check);
         sweeping.ifPresent(Sweeping::awaitEnd);
         observing.ifPresent(Observing::awaitIdle);
         // Before the audit, which would resolve the locks that it met.

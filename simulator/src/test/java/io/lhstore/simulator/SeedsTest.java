@@ -64,6 +64,13 @@ class SeedsTest {
     }
 
     @Test
+    void theFirstSeedsWithTablesPass() {
+        assertThat(passing(Simulation.FIRST_TABLED_SEED, 12).totals())
+                .containsKeys(
+                        "transactions in tables", "transactions refused a dropped table", "dropped tables found empty");
+    }
+
+    @Test
     void theFirstAimedSeedsPass() {
         assertThat(passing(AimedRuns.FIRST_SEED, 150).totals())
                 .containsKeys(

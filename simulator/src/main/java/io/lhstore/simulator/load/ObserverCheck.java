@@ -91,7 +91,7 @@ final class ObserverCheck {
         if (KeyKind.of(key) == KeyKind.STAND_IN || KeyKind.of(key) == KeyKind.TALLY) {
             return;
         } else if (!KeyKind.of(key).isInternal()) {
-            if (!Sweeping.isTerm(key)) {
+            if (!Sweeping.isTerm(key) && !Keys.isInNamedTable(key)) {
                 applied(Notices.notice(Observing.WATCH, key), commit).writes.add(commit);
             }
         } else if (KeyKind.of(key) == KeyKind.SHELVED) {

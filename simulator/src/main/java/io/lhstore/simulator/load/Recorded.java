@@ -16,18 +16,22 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ScanFilter;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,10 +89,17 @@ public final class Recorded {
         });
     }
 
+    /** What the keys of that table have in front. */
+    public static String in(long table) {
+        return table == TableIds.DEFAULT ? "" : "@" + TableIds.text(table) + ":";
+    }
+
     public static ByteString encode(String key) {
         int slash = key.indexOf('/');
+        int rowAt = key.startsWith("@") ? key.indexOf(':') + 1 : 0;
         return Keys.encode(
-                key.substring(0, slash).getBytes(UTF_8),
+                rowAt == 0 ? TableIds.DEFAULT : HexFormat.fromHexDigitsToLong(key, 1, rowAt - 1),
+                key.substring(rowAt, slash).getBytes(UTF_8),
                 key.substring(slash + 1).getBytes(UTF_8));
     }
 
@@ -167,7 +178,9 @@ public final class Recorded {
     }
 
     private static Map.Entry<String, String> text(Response.Entry entry) {
-        return Map.entry(FrameText.key(entry.getKey()), entry.getValue().toStringUtf8());
+        return Map.entry(
+                in(Keys.table(entry.getKey())) + FrameText.key(entry.getKey()),
+                entry.getValue().toStringUtf8());
     }
 
     public CompletableFuture<List<Map.Entry<String, String>>> scan(int pageSize) {
@@ -178,6 +191,40 @@ public final class Recorded {
                     attempt.scanned(entries);
                     return entries;
                 });
+    }
+
+    CompletableFuture<Void> scanTable(long table, int pageSize) {
+        return entries(ScanFilter.newBuilder().setTable(table), pageSize)
+                .thenAccept(entries -> attempt.listed(
+                        in(table),
+                        entries.stream()
+                                .map(Recorded::text)
+                                .sorted(Map.Entry.comparingByKey())
+                                .toList()));
+    }
+
+    /** Those of all tables, dropped ones too. The history knows no sweep, so it is not told. */
+    public CompletableFuture<List<ByteString>> allKeys() {
+        return entries(ScanFilter.newBuilder().setAllTables(true), 1000)
+                .thenApply(
+                        entries -> entries.stream().map(Response.Entry::getKey).toList());
+    }
+
+    private CompletableFuture<List<Response.Entry>> entries(
+            ByteString from, Request.Scan scan, List<Response.Entry> found) {
+        return afterStart(txn.scan(from, scan.toBuilder())).thenCompose(page -> {
+            found.addAll(page.entries());
+            return page.resume().isEmpty()
+                    ? CompletableFuture.completedFuture(found)
+                    : entries(page.resume(), scan, found);
+        });
+    }
+
+    private CompletableFuture<List<Response.Entry>> entries(ScanFilter.Builder filter, int pageSize) {
+        return entries(
+                Keys.startOf(0),
+                Request.Scan.newBuilder().setFilter(filter).setLimit(pageSize).build(),
+                new ArrayList<>());
     }
 
     /** All the keys of this snapshot, as they were learned some other way. */
@@ -212,9 +259,18 @@ public final class Recorded {
     }
 
     public CompletableFuture<Long> commit() {
+        return commit(() -> txn.commit(writes));
+    }
+
+    /** Takes its locks, and decides only after the stall. */
+    public CompletableFuture<Long> commitAfter(Supplier<CompletableFuture<?>> stall) {
+        return commit(() -> Mishaps.stallAtLocks(txn, writes, () -> stall.get().thenApply(_ -> true)));
+    }
+
+    private CompletableFuture<Long> commit(Supplier<CompletableFuture<Long>> commit) {
         return start().thenCompose(started -> {
             attempt.committing();
-            return txn.commit(writes).whenComplete((timestamp, failure) -> {
+            return commit.get().whenComplete((timestamp, failure) -> {
                 if (failure == null) {
                     attempt.committed(timestamp);
                 } else {

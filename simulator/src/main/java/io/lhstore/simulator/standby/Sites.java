@@ -15,6 +15,7 @@ import io.lhstore.protocol.wire.JobOrder;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.ScanFilter;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.world.Dice;
 import io.lhstore.simulator.world.FrameText;
@@ -254,6 +255,10 @@ public final class Sites {
     }
 
     private static Request.Builder scan(ByteString from, long timestamp) {
-        return Request.newBuilder().setKey(from).setTimestamp(timestamp).setScan(Request.Scan.getDefaultInstance());
+        return Request.newBuilder()
+                .setKey(from)
+                .setTimestamp(timestamp)
+                .setScan(Request.Scan.newBuilder()
+                        .setFilter(ScanFilter.newBuilder().setAllTables(true)));
     }
 }

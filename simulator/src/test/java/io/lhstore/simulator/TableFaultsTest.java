@@ -1,0 +1,144 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.lhstore.checker.History;
+import io.lhstore.client.engine.Orders;
+import io.lhstore.client.engine.calls.Options;
+import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.TableIds;
+import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Table;
+import io.lhstore.protocol.wire.TableOrder;
+import io.lhstore.simulator.cluster.Client;
+import io.lhstore.simulator.cluster.Cluster;
+import io.lhstore.simulator.cluster.Health;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.standby.Sites;
+import io.lhstore.simulator.world.Hardware;
+import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Test;
+
+/** Tables beside late commits, failovers, lagging nodes and a promotion. */
+@NullMarked
+class TableFaultsTest extends SweepScript {
+    @Test
+    void aCommitThatOutlastsTheDropsFirstSweepLeavesNothing() {
+        retentionMillis = 2000;
+        start(3, 2);
+        long table = create("pages");
+        store("early", keys(Recorded.in(table) + "site", 10));
+        CompletableFuture<Void> locked = new CompletableFuture<>();
+        CompletableFuture<Void> decides = new CompletableFuture<>();
+        Client writer = client();
+        Recorded late = begin(writer).write(Recorded.in(table) + "late/", "late");
+        CompletableFuture<Long> commit = on(
+                writer,
+                () -> late.commitAfter(() -> {
+                    locked.complete(null);
+                    return decides;
+                }));
+        await(locked);
+
+        drop("pages");
+        until(
+                "the sweep has begun",
+                () -> cluster.layout.jobs().stream()
+                        .anyMatch(job -> job.getSweep().getTimestamp() != 0));
+        writer.submit(() -> decides.complete(null));
+        await(commit);
+        Host control = leader(Groups.CONTROL);
+        control.crash();
+        control.start();
+        until(
+                "the table is forgotten",
+                () -> cluster.layout.catalog().withId(table).isEmpty());
+
+        assertThat(allKeys()).isEmpty();
+        assertThatThrownBy(() -> store("stale", keys(Recorded.in(table), 1))).hasMessageContaining("has been dropped");
+    }
+
+    @Test
+    void aNodeThatHasNotHeardOfATableOnlyWaits() {
+        start(3, 1);
+        long table = create("pages");
+        Request.Builder get = Request.newBuilder().setTimestamp(timestamp()).setGet(Request.Get.getDefaultInstance());
+
+        Response unheard = await(ask(leader(0), get.setKey(Recorded.encode(Recorded.in(table + 1) + "row/"))));
+        Response gone = await(ask(leader(0), get.setKey(Recorded.encode(Recorded.in(table - 1) + "row/"))));
+
+        assertThat(unheard.getCode()).isEqualTo(Response.Code.RETRY);
+        assertThat(gone.getCode()).isEqualTo(Response.Code.INVALID);
+    }
+
+    @Test
+    void aClusterThatIsBeingUpgradedCreatesNone() {
+        featureLevel = TableIds.LEVEL - 1;
+        start(3, 1);
+
+        assertThatThrownBy(() -> create("pages")).hasMessageContaining("feature level 7");
+    }
+
+    @Test
+    void aPromotedStandbyFinishesTheDropThatItsSourceBegan() {
+        retentionMillis = 2000;
+        // So that the sweep asks for its timestamps over the network.
+        controlNodes = 3;
+        start(3, 2);
+        Cluster standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
+        IntStream.range(0, 3).forEach(_ -> standby.add(Member.Role.ANY));
+        standby.init(cluster.layout.parameters().toBuilder());
+        world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
+        Sites sites = new Sites(cluster, standby, 40 * World.MILLI);
+        store("old", keys(Recorded.in(create("pages")) + "site", 10));
+        sites.start();
+        Hold<Request> sweep = holdStarts();
+        drop("pages");
+        List<String> kept = keys(Recorded.in(create("pages")) + "site", 3);
+        store("new", kept);
+        sites.awaitCaughtUp();
+        assertThat(allKeys()).hasSize(13);
+
+        sites.cut = _ -> true;
+        sites.promote();
+        sweep.release();
+        cluster = standby;
+        someone = new Client(standby, new History(), "promoted", Options.DEFAULT);
+        until("the old table is forgotten", () -> standby.layout.catalog().set().getEntriesCount() == 1);
+
+        assertThat(allKeys()).hasSize(3);
+        assertThat(values(kept)).containsOnly("new");
+    }
+
+    private long create(String name) {
+        give(TableOrder.newBuilder().setName(name).setCreate(true));
+        Table header = await(on(someone, () -> new Orders(someone.engine, 5000).header()));
+        return new Catalog(header.getTables()).named(name).orElseThrow().getId();
+    }
+
+    private void drop(String name) {
+        give(TableOrder.newBuilder().setName(name).setDrop(true));
+    }
+
+    private void give(TableOrder.Builder order) {
+        AdminRequest request =
+                AdminRequest.newBuilder().setTable(order.setNow(timestamp())).build();
+        await(on(someone, () -> new Orders(someone.engine, 30_000).give(request, world.newDice())));
+    }
+
+    private List<ByteString> allKeys() {
+        Recorded snapshot = begin(someone);
+        return await(on(someone, () -> snapshot.allKeys().whenComplete((_, _) -> snapshot.close())));
+    }
+}
