@@ -71,7 +71,7 @@ public final class DetachedCommit {
                     session, session.engine.beginRerunnable(), isolation, tx -> attempt((BlockingTransaction) tx));
         } catch (ConflictException untilTheTimeout) {
             // What was in the way may yet roll back, and another run commit.
-            throw new UnavailableException(untilTheTimeout.getMessage(), untilTheTimeout);
+            throw new UnavailableException(String.valueOf(untilTheTimeout.getMessage()), untilTheTimeout);
         }
         if (changed.isPresent()) {
             throw new ConflictException("another transaction has written " + changed.get() + " since the snapshot");

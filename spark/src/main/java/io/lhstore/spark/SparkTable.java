@@ -1,0 +1,68 @@
+package io.lhstore.spark;
+
+import java.util.Objects;
+import java.util.Set;
+import org.apache.spark.sql.connector.catalog.SupportsRead;
+import org.apache.spark.sql.connector.catalog.SupportsWrite;
+import org.apache.spark.sql.connector.catalog.TableCapability;
+import org.apache.spark.sql.connector.read.ScanBuilder;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.LogicalWriteInfo;
+import org.apache.spark.sql.connector.write.Write;
+import org.apache.spark.sql.connector.write.WriteBuilder;
+import org.apache.spark.sql.types.StructType;
+import org.apache.spark.sql.util.CaseInsensitiveStringMap;
+import org.jspecify.annotations.Nullable;
+
+/** What one {@code load()} or {@code save()} works on. All its reads are of one snapshot. */
+final class SparkTable implements SupportsRead, SupportsWrite {
+    private final Options options;
+    private final StructType schema;
+    private @Nullable Pinned snapshot;
+
+    SparkTable(Options options, StructType schema) {
+        this.options = options;
+        this.schema = schema;
+    }
+
+    @Override
+    public String name() {
+        return "lhstore:" + Objects.requireNonNullElse(options.table(), "default");
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // Spark 3.5 has nothing else.
+    public StructType schema() {
+        return schema;
+    }
+
+    @Override
+    public Set<TableCapability> capabilities() {
+        return Set.of(TableCapability.BATCH_READ, TableCapability.BATCH_WRITE);
+    }
+
+    @Override
+    public synchronized ScanBuilder newScanBuilder(CaseInsensitiveStringMap same) {
+        Shape shape = Shape.of(schema, options.columns(), false);
+        if (snapshot == null) {
+            snapshot = Keeper.pin(options);
+        }
+        return new Reading(options, shape, snapshot);
+    }
+
+    @Override
+    public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+        Shape shape = Shape.of(info.schema(), options.columns(), true);
+        return new WriteBuilder() {
+            @Override
+            public Write build() {
+                return new Write() {
+                    @Override
+                    public BatchWrite toBatch() {
+                        return new Writing(options, shape);
+                    }
+                };
+            }
+        };
+    }
+}
