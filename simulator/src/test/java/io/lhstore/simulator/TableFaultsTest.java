@@ -115,7 +115,10 @@ class TableFaultsTest extends SweepScript {
         sweep.release();
         cluster = standby;
         someone = new Client(standby, new History(), "promoted", Options.DEFAULT);
-        until("the old table is forgotten", () -> standby.layout.catalog().set().getEntriesCount() == 1);
+        until(
+                "the old table is swept",
+                () -> standby.layout.catalog().set().getEntriesList().stream()
+                        .anyMatch(table -> table.getSwept() != 0));
 
         assertThat(allKeys()).hasSize(3);
         assertThat(values(kept)).containsOnly("new");

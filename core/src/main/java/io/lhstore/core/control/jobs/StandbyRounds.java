@@ -286,7 +286,7 @@ final class StandbyRounds {
                 .filter(SweepPlans::isRunning)
                 .filter(sweep -> !OwedBackfills.isOne(sweep.getSweep()))
                 .map(sweep -> sweep.getSweep().getTask())
-                .filter(task -> !(inheritsRules() && SweepPlans.isRule(task)))
+                .filter(task -> !(inheritsRules() && SweepPlans.isRule(task)) && !task.getDropsTable())
                 .forEach(task -> snapshot.addSweeps(
                         (task.getAction().name().toLowerCase(Locale.ROOT) + " " + task.getName()).strip()));
         return snapshot;
