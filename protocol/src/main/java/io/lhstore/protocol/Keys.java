@@ -159,9 +159,13 @@ public final class Keys {
 
     /** Whether {@link #encode} gives these bytes for some table, row and column within the limits, or {@link Notices} does. */
     public static boolean isValid(ByteString key) {
-        if (KeyKind.of(key).isInternal()) {
-            return Notices.isValid(key);
-        }
+        return KeyKind.of(key).isInternal()
+                ? Notices.isValid(key)
+                : hasValidLengths(key) && hashOfRow(row(key)) == hash(key);
+    }
+
+    /** Whether its parts are all there, and within the limits. Its position may yet be another row's. */
+    public static boolean hasValidLengths(ByteString key) {
         if (key.size() < HEADER_BYTES) {
             return false;
         }
@@ -169,10 +173,9 @@ public final class Keys {
         int row = HEADER_BYTES + rowLength(key) - rowAt(key);
         return row >= 0
                 && row <= Limits.ROW_BYTES
-                && (!isInNamedTable(key) || TableIds.isValid(table(key)))
                 && column >= 0
                 && column <= Limits.COLUMN_BYTES
-                && hashOfRow(row(key)) == hash(key);
+                && (!isInNamedTable(key) || TableIds.isValid(table(key)));
     }
 
     /** From the header to the column, and so with a table's id. */

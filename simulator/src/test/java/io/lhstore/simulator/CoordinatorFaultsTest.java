@@ -438,7 +438,7 @@ class CoordinatorFaultsTest extends Script {
         return keys;
     }
 
-    private static Request.Builder read(long start, String... keys) {
+    static Request.Builder read(long start, String... keys) {
         Coordinate.Read.Builder read = Coordinate.Read.newBuilder();
         List.of(keys).forEach(key -> read.addKeys(name(key)));
         return request(start, Coordinate.newBuilder().setRead(read));
@@ -450,7 +450,7 @@ class CoordinatorFaultsTest extends Script {
         return read;
     }
 
-    private static Request.Builder commitOf(long start, String value, String... keys) {
+    static Request.Builder commitOf(long start, String value, String... keys) {
         Coordinate.Commit.Builder commit = Coordinate.Commit.newBuilder();
         List.of(keys)
                 .forEach(key -> commit.addWritesBuilder().setKey(name(key)).setValue(ByteString.copyFromUtf8(value)));

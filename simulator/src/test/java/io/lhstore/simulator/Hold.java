@@ -2,6 +2,7 @@ package io.lhstore.simulator;
 
 import com.google.protobuf.Message;
 import io.lhstore.protocol.wire.Frame;
+import io.lhstore.simulator.world.FlatSteps;
 import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.Wires.Port;
 import java.util.ArrayList;
@@ -55,10 +56,12 @@ final class Hold<M extends Message> implements Wires.Tap {
     }
 
     @Override
-    public Frame pass(Port sender, Port receiver, Frame frame) {
+    public Frame pass(Port sender, Port receiver, Frame sent) {
         if (!catching || (from != null && !from.equals(sender)) || (to != null && !to.equals(receiver))) {
-            return frame;
+            return sent;
         }
+        int before = caught.size();
+        Frame frame = FlatSteps.spelledOut(sent);
         Frame header = frame.toBuilder()
                 .clearRequests()
                 .clearResponses()
@@ -81,6 +84,6 @@ final class Hold<M extends Message> implements Wires.Tap {
                 }
             }
         });
-        return rest.build();
+        return caught.size() == before ? sent : rest.build();
     }
 }

@@ -45,10 +45,10 @@ final class Renewals {
         this.checker = timers.chore(CHECK_MILLIS, this::renewDue);
     }
 
-    void start(Owner owner) {
-        owner.renewedAt = timers.now();
+    void start(Owner owner, long since) {
+        owner.renewedAt = since;
         owners.add(owner);
-        checker.wakeBy(timers.now() + Limits.LOCK_RENEWAL_MILLIS - CHECK_MILLIS);
+        checker.wakeBy(since + Limits.LOCK_RENEWAL_MILLIS - CHECK_MILLIS);
     }
 
     void stop(Owner owner) {

@@ -93,4 +93,9 @@ final class Account {
                 .setWaiting((float) waitedMillis.perSecond / 1000)
                 .build();
     }
+
+    void chargePermitted(long amount) {
+        work += amount;
+        permitted += amount;
+    }
 }

@@ -35,8 +35,14 @@ final class Accounts {
     private final Map<ByteString, Account> byName = new Object2ObjectOpenCustomHashMap<>(new ByName());
     private final List<Account> all = new ArrayList<>(List.of(others, batchOthers));
 
+    /** Requests come in runs from one client, which share the object of its tag. */
+    private @Nullable ByteString lastTag;
+
+    private Account last = others;
+
+    @SuppressWarnings("ReferenceEquality")
     Account of(ByteString tag, long now) {
-        Account account = byName.get(tag);
+        Account account = tag == lastTag ? last : byName.get(tag);
         if (account == null && byName.size() >= MOST) {
             account = ClientTag.isBatch(tag) ? batchOthers : others;
         } else if (account == null) {
@@ -46,6 +52,8 @@ final class Accounts {
             all.add(account);
         }
         account.usedAt = now;
+        lastTag = tag;
+        last = account;
         return account;
     }
 
@@ -55,6 +63,7 @@ final class Accounts {
     }
 
     void forgetIdle(long now) {
+        lastTag = null;
         byName.values()
                 .removeIf(account -> now - account.usedAt > FORGET_MILLIS
                         && account.held.isEmpty()

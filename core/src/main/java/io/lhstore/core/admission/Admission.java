@@ -4,6 +4,7 @@ import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Network;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Step;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.request.Coordinator;
@@ -151,5 +152,23 @@ public final class Admission {
     public void heard(Frame peers) {
         thin.heard(peers);
         locks.note(peers.getFrom(), new LockRule(peers.getLockFavoured(), peers.getLockCutoff()));
+    }
+
+    /** If true, the step counts as in progress until it leaves. Otherwise it must be judged as a call. */
+    public boolean enter(Step step) {
+        return !shares.mayHold(step.client) && requests.take(step);
+    }
+
+    /** @param served otherwise it will come again as a call */
+    public void leave(Step step, boolean served) {
+        requests.giveBack(step);
+        if (served) {
+            shares.served(step);
+        }
+    }
+
+    /** For a call that is too far on to be refused. */
+    public void count(Claim call) {
+        var _ = requests.take(call);
     }
 }

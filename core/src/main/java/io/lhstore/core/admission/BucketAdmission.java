@@ -38,6 +38,15 @@ public final class BucketAdmission {
         return refuses(call, judgeLock(call.request())) ? null : call;
     }
 
+    /** If so, {@link #admitPrewrite} would pass any as it is. */
+    public boolean admitsAnyLock() {
+        return !isBehind(backlogLimit / 2) && !isAnyVoterShort() && node.values.hasGrantedNone();
+    }
+
+    private boolean isAnyVoterShort() {
+        return isAnyDiskFull() || node.locks.isShortAnywhere();
+    }
+
     /** Answers once there is room for the value, or at once with what would refuse its prewrite. */
     public void askRoom(Call call) {
         if (!refuses(call, judgeLock(call.request()))) {
@@ -124,7 +133,7 @@ public final class BucketAdmission {
         if (isBehind(backlogLimit / 2)) {
             return lagging();
         }
-        return isAnyDiskFull() || node.locks.isShortAnywhere() ? judgeVoters(request) : null;
+        return isAnyVoterShort() ? judgeVoters(request) : null;
     }
 
     /** A deletion may use a share of a disk's reserve, since that is how room is made. */

@@ -1,6 +1,7 @@
 package io.lhstore.core.admission;
 
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Step;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Refusal;
@@ -79,5 +80,28 @@ final class RequestRoom {
 
     private Refusal overloaded(Reason reason) {
         return new Refusal(reason, Loops.name(context.self(), context.layout) + " is overloaded");
+    }
+
+    /** Counts the step until it is given back, but only while there is so much room that no claim would be refused. */
+    boolean take(Step step) {
+        long bytes = bytesByPriority[Priority.LOCK.ordinal()] + bytesOf(step);
+        if (Math.max(requests, context.rows.unfinishedReads()) >= requestLimit / 2
+                || bytes + context.backlogBytes() > byteLimit / 2) {
+            return false;
+        }
+        bytesByPriority[Priority.LOCK.ordinal()] = bytes;
+        requests++;
+        passedBytes = 0;
+        return true;
+    }
+
+    void giveBack(Step step) {
+        requests--;
+        bytesByPriority[Priority.LOCK.ordinal()] -= bytesOf(step);
+    }
+
+    /** No get waits with its value. */
+    private static int bytesOf(Step step) {
+        return step.kind == Step.Kind.GET ? 0 : step.bytes();
     }
 }

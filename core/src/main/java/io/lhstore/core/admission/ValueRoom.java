@@ -56,6 +56,10 @@ final class ValueRoom {
         grant();
     }
 
+    boolean hasGrantedNone() {
+        return granted.isEmpty();
+    }
+
     /** The prewrite, such that its answer frees any room that it was given. */
     Call freeing(Call prewrite) {
         if (granted.isEmpty() || !granted.containsKey(Sender.of(prewrite.request()))) {

@@ -9,13 +9,14 @@ import org.jspecify.annotations.NullMarked;
 
 /** A lock, with all that its end needs to know of its key and value. Those have left the processor's cache by then. */
 @NullMarked
-record HeldLock(Command command, int bytes, int rowBytes, boolean isInternal) {
+record HeldLock(Command command, int bytes, int rowBytes, boolean isInternal, boolean isPrimary) {
     HeldLock(Command command) {
         this(
                 command,
                 Locks.bytesOf(command),
                 command.getKey().size() + command.getValue().size(),
-                KeyKind.of(command.getKey()).isInternal());
+                KeyKind.of(command.getKey()).isInternal(),
+                command.getPrimary().equals(command.getKey()));
     }
 
     RowChange.Version committedAt(long commit) {

@@ -71,10 +71,8 @@ public final class KeptOutcomes {
                 .build();
     }
 
+    /** Of a primary. */
     void committed(Command lock, long commit) {
-        if (!lock.getPrimary().equals(lock.getKey())) {
-            return;
-        }
         long start = lock.getStart();
         committedBelow = Math.max(committedBelow, start + 1);
         if (!lists(KeyKind.of(lock.getKey()))) {

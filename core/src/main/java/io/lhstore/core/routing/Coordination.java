@@ -67,7 +67,8 @@ public final class Coordination {
 
         Run(Coordinator.Factory factory) {
             long room = context.settings.get(Setting.BACKLOG_BYTES);
-            coordinator = factory.open(context.random.nextLong(), room, this::send);
+            Coordinator.General general = factory.open(context.random.nextLong(), room, this::send);
+            coordinator = new ShortCoordinator(context, router, general, room, () -> served = true);
             coordinator.tick(context.now());
         }
 

@@ -93,6 +93,18 @@ public final class Directory {
         return isReachable(other) ? other : leader;
     }
 
+    /** The bucket's replica, if that serves the position here. */
+    @Nullable
+    Replica leading(int bucket, long position) {
+        Replica replica = paperForwarding ? null : replicas.find(bucket);
+        return replica != null && replica.service() != null && holds(replica, position) ? replica : null;
+    }
+
+    /** The node that a client's request would go to, or 0 if there is more to say. */
+    int plainWayTo(int bucket) {
+        return paperForwarding || lag.isLate() ? 0 : wayTo(bucket);
+    }
+
     /** The sibling that the table gives a replica of the group, or 0. */
     int siblingIn(int group) {
         if (context.siblings.ids().isEmpty()) {
@@ -168,6 +180,12 @@ public final class Directory {
                 return next;
             }
         }
+        return ownerOf(position);
+    }
+
+    /** The bucket that has this position, or the nearest ancestor of it that this node knows. */
+    int ownerOf(long position) {
+        long hash = Long.reverse(position);
         int owner = context.layout.owner(hash);
         Replica named = replica(owner);
         if (named != null && holds(named, position)) {

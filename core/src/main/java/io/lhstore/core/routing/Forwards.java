@@ -86,9 +86,19 @@ final class Forwards {
     }
 
     private Trip newTrip(int node) {
+        return trip(node, newId());
+    }
+
+    long newId() {
         // The id after an announcement's is for its request.
         lastId += 2;
-        return trip(node, lastId);
+        return lastId;
+    }
+
+    /** The call has made that trip as a step, and its answer is now waited for here. */
+    void adopt(RoutedCall call, Trip trip) {
+        call.where = context.siblings.contains(trip.node()) ? new Passed(trip) : new Forwarded(trip);
+        byId.put(trip.id(), call);
     }
 
     private Trip trip(int node, long id) {

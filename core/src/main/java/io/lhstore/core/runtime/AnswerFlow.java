@@ -90,13 +90,17 @@ final class AnswerFlow {
         largeBytes = Math.max(BARE_ANSWER_BYTES, settings.get(Setting.BATCH_BYTES) / 256);
     }
 
+    boolean isLarge(int bytes) {
+        return bytes >= largeBytes;
+    }
+
     /** @param kept the message that {@code serveAgain} keeps alive */
     Verdict offer(long destination, Response answer, MessageLite kept, Runnable serveAgain) {
         Line line = lines.get(destination);
         boolean expected = line != null && endReservation(line, answer.getId());
         int bytes = answer.getSerializedSize();
         // Only data can be asked for again. OVERLOADED in place of a commit's outcome would say that nothing was done.
-        if (bytes < largeBytes || answer.getCode() != Response.Code.OK) {
+        if (!isLarge(bytes) || answer.getCode() != Response.Code.OK) {
             return Verdict.SEND;
         }
         if (line == null) {

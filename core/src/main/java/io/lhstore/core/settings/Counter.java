@@ -20,6 +20,10 @@ public enum Counter {
     COORDINATED_COMMITS,
     /** Its other work for such clients: reads, pages and outcomes. */
     COORDINATED_STEPS,
+    /** Gets, prewrites and commits that a leader has served without a wait or a refusal. */
+    SHORT_STEPS,
+    /** Reads and commits that a coordinator has begun the short way, and has had to go on with the general one. */
+    SHORT_ORDERS_GIVEN_UP,
     CONFLICTS,
     /** Keys and listings that were checked for the commits of serializable transactions. */
     RECHECKS,

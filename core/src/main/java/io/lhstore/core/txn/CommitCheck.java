@@ -23,17 +23,22 @@ final class CommitCheck {
         this.oracle = oracle;
     }
 
+    boolean isPlausible(long commit) {
+        long least = commit - MOST_AHEAD;
+        return least <= oracle.newest()
+                || least <= Timestamps.ofMillis(tenure.context().clock.wall());
+    }
+
     /** If true, the call is refused once the oracle has answered, or else {@code again} runs. */
     boolean putsOff(Call call, Runnable again) {
-        long least = call.request().getCommit().getCommit() - MOST_AHEAD;
-        if (least <= oracle.newest()
-                || least <= Timestamps.ofMillis(tenure.context().clock.wall())) {
+        long commit = call.request().getCommit().getCommit();
+        if (isPlausible(commit)) {
             return false;
         }
         oracle.fresh(tenure, _ -> {
             if (call.isAnswered()) {
                 return;
-            } else if (least > oracle.newest()) {
+            } else if (commit - MOST_AHEAD > oracle.newest()) {
                 call.reply(Code.INVALID, "the oracle has not issued the commit timestamp");
             } else {
                 again.run();

@@ -3,6 +3,7 @@ package io.lhstore.core.txn;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Step;
 import io.lhstore.core.standby.Copier;
 import io.lhstore.core.standby.Settler;
 import io.lhstore.core.txn.view.Gate;
@@ -77,6 +78,12 @@ final class Entrance {
         if (!isKeptOut) {
             inside.accept(call);
         }
+    }
+
+    /** Whether it would go straight in. The safe point is for those inside to see to. */
+    boolean isOpenTo(Step step) {
+        return mode() == Mode.SERVING
+                && (step.kind != Step.Kind.GET || (gate.isOpenAt(step.timestamp) && isNoted.test(step.timestamp)));
     }
 
     private boolean awaitsTakeOver(Call call) {

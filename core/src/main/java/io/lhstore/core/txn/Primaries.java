@@ -7,6 +7,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Step;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.Verdict.Trace;
@@ -25,6 +26,7 @@ import it.unimi.dsi.fastutil.objects.Object2LongMap;
 import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries out the {@link Verdict} on a transaction at its primary key. An outcome is told only once its entry is
@@ -77,6 +79,29 @@ final class Primaries {
         }
     }
 
+    /** Commits if the verdict needs nothing but the key's lock. The answer is due once the batch is applied. Otherwise null. */
+    @Nullable
+    Batch commitAtOnce(Step step) {
+        Cell cell = cells.find(step.key);
+        if (cell == null
+                || !cell.isLockedBy(step.timestamp)
+                || Verdict.ofCommit(lockTrace(cell), step.timestamp, cells.doubt()) != Verdict.COMMIT) {
+            return null;
+        }
+        return commit(cell, step.timestamp, step.commit, step.excusal);
+    }
+
+    private Batch commit(Cell cell, long start, long commit, long excusal) {
+        context.count(Counter.COMMITS);
+        Batch batch = cells.decide(cell, commit, excusal);
+        decided(start);
+        return batch;
+    }
+
+    private static Trace lockTrace(Cell cell) {
+        return cell.isSecondary() ? Trace.SECONDARY_LOCK : Trace.PRIMARY_LOCK;
+    }
+
     private void serve(Call call, boolean mayWait) {
         Cell cell = cells.obtain(call.request().getKey());
         attempt(call, cell, false, mayWait);
@@ -89,7 +114,7 @@ final class Primaries {
     private void attempt(Call call, Cell cell, boolean notInRows, boolean mayWait) {
         long start = call.request().getTimestamp();
         if (cell.isLockedBy(start)) {
-            judge(call, cell, cell.isSecondary() ? Trace.SECONDARY_LOCK : Trace.PRIMARY_LOCK, mayWait);
+            judge(call, cell, lockTrace(cell), mayWait);
             return;
         }
         Cell.Outcome known = cell.outcomeOf(start);
@@ -125,13 +150,9 @@ final class Primaries {
         boolean isSilent = request.hasCheck() && (isLocked ? isSilent(request, cell.lockedAt) : isMissed(request));
         switch (Verdict.of(request, trace, isSilent, cells.records())) {
             case COMMIT -> {
-                context.count(Counter.COMMITS);
-                Turns.offerSpare(cell, request.getCommit());
-                tell(
-                        call,
-                        cells.decide(cell, request.getCommit()),
-                        request.getCommit().getCommit());
-                decided(start);
+                Request.Commit asked = request.getCommit();
+                Turns.offerSpare(cell, asked);
+                tell(call, commit(cell, start, asked.getCommit(), asked.getExcusal()), asked.getCommit());
             }
             case EXPIRE -> {
                 context.count(Counter.LOCKS_EXPIRED);

@@ -55,8 +55,10 @@ enum Verdict {
             // The rollback may be the recovery's, of a commit that was acknowledged.
             case ROLLBACK ->
                 inDoubt && isFromOwner(request) && !Plants.isOn("recovery-rollback-told-to-owner") ? IN_DOUBT : TELL;
-            case SECONDARY_LOCK -> inDoubt ? IN_DOUBT : NOT_PRIMARY;
-            case PRIMARY_LOCK -> inDoubt ? IN_DOUBT : ofLock(request, isSilent);
+            case PRIMARY_LOCK, SECONDARY_LOCK -> {
+                Verdict ofCommit = ofCommit(trace, request.getTimestamp(), records.doubt());
+                yield ofCommit != COMMIT || request.hasCommit() ? ofCommit : ofCheck(request, isSilent);
+            }
             case NONE, OLDER_VALUE, NO_OLDER_VALUE, UNLISTED, LIST_GONE ->
                 request.getTimestamp() < records.oldest()
                         ? ofOld(request, trace, records)
@@ -64,10 +66,12 @@ enum Verdict {
         };
     }
 
-    private static Verdict ofLock(Request request, boolean isSilent) {
-        if (request.hasCommit()) {
-            return COMMIT;
-        }
+    /** The part of that which is about a commit that finds its transaction's lock. */
+    static Verdict ofCommit(Trace lock, long start, long doubt) {
+        return start < doubt ? IN_DOUBT : lock == Trace.PRIMARY_LOCK ? COMMIT : NOT_PRIMARY;
+    }
+
+    private static Verdict ofCheck(Request request, boolean isSilent) {
         return request.getCheck().getAbort() == Abort.ALWAYS ? ROLL_BACK : isSilent ? EXPIRE : UNDECIDED;
     }
 

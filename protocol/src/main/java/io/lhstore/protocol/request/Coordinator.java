@@ -2,6 +2,7 @@ package io.lhstore.protocol.request;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -15,8 +16,23 @@ import java.util.function.Consumer;
 public interface Coordinator {
     interface Factory {
         /** The {@code node} takes its requests, as it would any client's. Beyond {@code roomBytes} it leaves values out of reads. */
-        Coordinator open(long seed, long roomBytes, Consumer<Request> node);
+        General open(long seed, long roomBytes, Consumer<Request> node);
     }
+
+    /** One that can take any step, whatever goes wrong. A simpler one may leave it what it has begun. */
+    interface General extends Coordinator {
+        /** As {@link #serve}, for a commit that has sent all its prewrites, and no decision. */
+        void giveUp(Request commit, Conflict conflict, Consumer<Response.Builder> answer);
+
+        /** Keeps the primary lock of a commit that began at that time from expiring, until the result is run. */
+        Runnable renew(ByteString primary, long start, ByteString client, long sinceMillis);
+
+        /** Whether the key's reads should go through relays. */
+        boolean isHot(ByteString key);
+    }
+
+    /** The answer to the prewrite of the write with this index. */
+    record Conflict(int index, Response refusal) {}
 
     /** To the request with this id. The response may have another, if it is a leader's answer to a forward. */
     record Answer(long id, Response response) {}
@@ -28,6 +44,11 @@ public interface Coordinator {
                         name.getRow().toByteArray(),
                         name.getColumn().toByteArray())
                 : name.getEncoded();
+    }
+
+    /** Whether a read may keep values of so many bytes while it waits for others. Nobody knows a size before it has come. */
+    static boolean mayWait(long valueBytes, long heldBytes, long roomBytes) {
+        return valueBytes <= Limits.FRAME_TARGET_BYTES && heldBytes <= roomBytes;
     }
 
     void tick(long nowMillis);

@@ -21,6 +21,10 @@ public final class HotKeys {
                 : relays.getOrDefault(request.getKey(), 0);
     }
 
+    public boolean contains(ByteString key) {
+        return !relays.isEmpty() && relays.containsKey(key);
+    }
+
     public void learn(Request.Builder request, Response answer) {
         if ((answer.getRelays() == 0 && relays.isEmpty()) || answer.getCode() != Response.Code.OK || !isRead(request)) {
             return;

@@ -37,6 +37,9 @@ public final class FeatureLevel {
     /** From here on, a connection can be limited to the rights of another certificate. */
     public static final int ON_BEHALF = 7;
 
+    /** From here on, coordinators send their steps as flat records. */
+    public static final int STEPS = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

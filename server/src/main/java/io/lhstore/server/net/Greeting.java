@@ -43,6 +43,7 @@ final class Greeting {
         return frame.toBuilder()
                 .clearRequests()
                 .clearResponses()
+                .clearSteps()
                 .clearRaft()
                 .clearPeer()
                 .addAllPeer(messages)

@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
 import io.lhstore.protocol.wire.Request;
+import io.lhstore.simulator.world.FlatSteps;
 import java.util.function.Predicate;
 
 /** Delicate moments, recognised by what is on the wire. They are too short for a fault at a random time to hit. */
@@ -84,6 +85,7 @@ public enum Step {
     }
 
     private static boolean request(Frame frame, Predicate<Request> test) {
-        return frame.getRequestsCount() > 0 && frame.getRequestsList().stream().anyMatch(test);
+        return frame.getRequestsCount() + frame.getStepsCount() > 0
+                && FlatSteps.spelledOut(frame).getRequestsList().stream().anyMatch(test);
     }
 }

@@ -9,6 +9,7 @@ import com.google.protobuf.Message;
 import com.google.protobuf.TextFormat;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Commands;
+import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.RaftMessage;
 import java.util.List;
 import java.util.StringJoiner;
@@ -20,7 +21,7 @@ public final class FrameText {
     private FrameText() {}
 
     public static String of(Message message) {
-        return of(message, false);
+        return of(message instanceof Frame frame ? FlatSteps.spelledOut(frame) : message, false);
     }
 
     public static String key(ByteString key) {

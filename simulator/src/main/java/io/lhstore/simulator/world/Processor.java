@@ -48,10 +48,11 @@ public final class Processor {
     }
 
     public static long toReceive(Frame frame) {
-        return FRAME_IN + contents(frame);
+        return FRAME_IN + contents(FlatSteps.spelledOut(frame));
     }
 
-    public static long toSend(Frame frame) {
+    public static long toSend(Frame sent) {
+        Frame frame = FlatSteps.spelledOut(sent);
         long work = FRAME_OUT + contents(frame);
         for (Response response : frame.getResponsesList()) {
             work += response.getCode() == Response.Code.OVERLOADED ? 0 : SERVICE;

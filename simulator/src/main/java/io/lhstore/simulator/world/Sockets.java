@@ -81,10 +81,12 @@ public final class Sockets {
                 .setUrgent(both.getUrgent())
                 .clearRequests()
                 .clearResponses()
+                .clearSteps()
                 .clearRaft()
                 .clearPeer()
                 .addAllRequests(both.getRequestsList())
                 .addAllResponses(both.getResponsesList())
+                .addAllSteps(both.getStepsList())
                 .addAllRaft(both.getRaftList())
                 .addAllPeer(both.getPeerList())
                 .build();

@@ -17,7 +17,6 @@ import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.HostedCalls;
 import io.lhstore.client.engine.reads.Spans;
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.Coordinator;
@@ -34,11 +33,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Takes thin clients' steps with an {@link Engine} that runs on a node, and leaves all routing to that node. */
-public final class EngineCoordinator implements Coordinator {
+public final class EngineCoordinator implements Coordinator.General {
     private static final int LONGEST_MILLIS = 30_000;
 
     /** A commit that runs out of time is rolled back, and a large one may need all of its client's timeout. */
@@ -94,14 +94,33 @@ public final class EngineCoordinator implements Coordinator {
     public void serve(Request request, Consumer<Response.Builder> answer) {
         Coordinate order = request.getCoordinate();
         Step step = new Step(request, answer);
+        if (order.hasCommit()) {
+            step.commit(order, request.getTimestamp(), Commit::run);
+        } else {
+            step.await(take(step, order, request.getTimestamp(), deadlineOf(order)));
+        }
+    }
+
+    @Override
+    public void giveUp(Request request, Conflict conflict, Consumer<Response.Builder> answer) {
+        new Step(request, answer)
+                .commit(request.getCoordinate(), request.getTimestamp(), commit -> commit.runAfter(conflict));
+    }
+
+    @Override
+    public Runnable renew(ByteString primary, long start, ByteString client, long sinceMillis) {
+        return engine.renew(primary, start, client, sinceMillis);
+    }
+
+    @Override
+    public boolean isHot(ByteString key) {
+        return calls.isHot(key);
+    }
+
+    private long deadlineOf(Coordinate order) {
         int millis = order.getTimeoutMillis();
         int longest = order.hasCommit() ? LONGEST_COMMIT_MILLIS : LONGEST_MILLIS;
-        long deadline = engine.timers.now() + (millis > 0 ? Math.min(millis, longest) : LONGEST_MILLIS);
-        if (order.hasCommit()) {
-            step.commit(order, request.getTimestamp(), deadline);
-        } else {
-            step.await(take(step, order, request.getTimestamp(), deadline));
-        }
+        return engine.timers.now() + (millis > 0 ? Math.min(millis, longest) : LONGEST_MILLIS);
     }
 
     /** A request in its hands, whose memory counts until it has been answered and cleaned up after. */
@@ -145,8 +164,8 @@ public final class EngineCoordinator implements Coordinator {
             });
         }
 
-        void commit(Coordinate order, long start, long deadline) {
-            Commit commit = commitOf(order, start, deadline);
+        void commit(Coordinate order, long start, Function<Commit, CompletableFuture<Long>> run) {
+            Commit commit = commitOf(order, start, deadlineOf(order));
             if (commit == null) {
                 answer.accept(
                         refusal(Code.INVALID, "a key comes twice, or the primary is too long for so many writes"));
@@ -154,7 +173,7 @@ public final class EngineCoordinator implements Coordinator {
                 return;
             }
             commit.sendFor(client);
-            commit.run().whenComplete((timestamp, failure) -> {
+            run.apply(commit).whenComplete((timestamp, failure) -> {
                 try {
                     answer.accept(
                             failure == null
@@ -288,7 +307,7 @@ public final class EngineCoordinator implements Coordinator {
         protected @Nullable StoreException judge(int index, Response response) {
             relays = index == 0 ? response.getRelays() : relays;
             int size = response.getValue().size();
-            boolean fits = --missing == 0 || (bytes + size <= Limits.FRAME_TARGET_BYTES && heldBytes <= roomBytes);
+            boolean fits = --missing == 0 || Coordinator.mayWait(bytes + size, heldBytes, roomBytes);
             Coordinated.Found.Builder one = Coordinated.Found.newBuilder().setContended(response.getContended());
             if (response.hasValue() && fits) {
                 one.setValue(response.getValue());

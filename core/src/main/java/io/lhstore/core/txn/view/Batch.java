@@ -15,7 +15,11 @@ public final class Batch {
     final Waiters untilApplied = new Waiters();
     final Waiters untilWritten = new Waiters();
     EntryWriter commands = new EntryWriter();
-    List<Cell> cells = new ArrayList<>();
+
+    /** The cells that it locks, until it is applied, and those that it gives an outcome, until it is written. */
+    List<Cell> locked = new ArrayList<>();
+
+    List<Cell> concluded = new ArrayList<>();
     long bytes;
     public boolean applied;
     boolean written;

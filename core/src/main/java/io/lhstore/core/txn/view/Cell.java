@@ -45,7 +45,11 @@ public final class Cell {
     /** May be replaced by an equal one. */
     public ByteString key;
 
+    /** Only {@link #hold} changes it. */
     public @Nullable Command lock;
+
+    /** Whether that is decided at another key. The keys have left the processor's cache by the time that anybody asks. */
+    private boolean isSecondary;
 
     public Batch lockBatch = Batch.PAST;
     public long lockedAt;
@@ -84,11 +88,17 @@ public final class Cell {
     final int hash;
 
     @Nullable
-    Cell sameHash;
+    Cell next;
 
     Cell(ByteString key) {
         this.key = key;
         hash = key.hashCode();
+    }
+
+    void hold(@Nullable Command taken) {
+        lock = taken;
+
+        isSecondary = taken != null && !taken.getPrimary().equals(key);
     }
 
     /** 0 if there is no lock. */
@@ -98,7 +108,7 @@ public final class Cell {
 
     /** Whether it has a lock that is decided at another key. */
     public boolean isSecondary() {
-        return lock != null && !lock.getPrimary().equals(key);
+        return isSecondary;
     }
 
     /** As far as the memory knows, or may yet be, by its lock. */
@@ -142,6 +152,10 @@ public final class Cell {
 
     /** Forgets the outcomes in the batches up to this number, except those that a pinned read may have missed. */
     void forgetThrough(long written) {
+        if (pins == null && lastBatch.number <= written) {
+            outcomes = null;
+            return;
+        }
         if (pins != null) {
             pins.removeIf(pin -> pin.call.isAnswered());
             pins = pins.isEmpty() ? null : pins;

@@ -3,8 +3,7 @@ package io.lhstore.core.txn.view;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,18 +12,24 @@ import java.util.TreeSet;
 import org.jspecify.annotations.NullMarked;
 import org.jspecify.annotations.Nullable;
 
-/** A bucket's cells, by the hashes of their keys. Cells are seldom in the processor's cache, so no call touches another key's. */
+/** A bucket's cells, by the hashes of their keys.  */
 @NullMarked
 final class CellTable {
     /** Beyond so many slices, each new cell has a few others sorted, so that the first search need not wait for that. */
     private static final int MOST_UNSORTED_SLICES = 16;
 
     private static final int SORTED_FOR_EACH = 8;
+    private static final int FEWEST_HEADS = 8;
+
+    /** The number of cells swings with each write of the rows, and the table should not follow that. */
+    private static final int MOST_HEADS_FOR_EACH = 32;
 
     /** Fewer are passed sooner than they are kept in order. */
     private final int sliceKeys;
 
-    private final Int2ObjectMap<Cell> byHash = new Int2ObjectOpenHashMap<>();
+    /** Each begins a chain through {@link Cell#next}. */
+    private @Nullable Cell[] heads = new Cell[FEWEST_HEADS];
+
     private int size;
 
     /** Only while there are many, or each listing that a large commit checks would pass all its locks. */
@@ -39,11 +44,27 @@ final class CellTable {
 
     @Nullable
     Cell find(ByteString key) {
-        Cell cell = byHash.get(key.hashCode());
-        while (cell != null && !cell.key.equals(key)) {
-            cell = cell.sameHash;
+        int hash = key.hashCode();
+        Cell cell = heads[slot(hash)];
+        while (cell != null && (cell.hash != hash || !cell.key.equals(key))) {
+            cell = cell.next;
         }
         return cell;
+    }
+
+    private int slot(int hash) {
+        return HashCommon.mix(hash) & (heads.length - 1);
+    }
+
+    private void link(Cell cell) {
+        cell.next = heads[slot(cell.hash)];
+        heads[slot(cell.hash)] = cell;
+    }
+
+    private void resize(int length) {
+        List<Cell> all = toList();
+        heads = new Cell[length];
+        all.forEach(this::link);
     }
 
     Cell obtain(ByteString key) {
@@ -57,8 +78,11 @@ final class CellTable {
     Cell inherit(ByteString key) {
         Cell cell = find(key);
         if (cell == null) {
+            if (size >= heads.length / 2) {
+                resize(2 * heads.length);
+            }
             cell = new Cell(key);
-            cell.sameHash = byHash.put(cell.hash, cell);
+            link(cell);
             size++;
             if (sorted != null) {
                 sorted.add(cell);
@@ -69,20 +93,28 @@ final class CellTable {
 
     /** It may have been removed before, and its key may have another cell by now. */
     void remove(Cell cell) {
-        for (Cell other = byHash.remove(cell.hash), next; other != null; other = next) {
-            next = other.sameHash;
-            if (!other.equals(cell)) {
-                other.sameHash = byHash.put(other.hash, other);
-                continue;
-            }
-            size--;
-            if (sorted != null) {
-                sorted.remove(cell);
-                if (size < sliceKeys / 2) {
-                    sorted = null;
-                    unsorted = List.of();
-                }
-            }
+        Cell before = null;
+        Cell found = heads[slot(cell.hash)];
+        for (; found != null && !found.equals(cell); found = found.next) {
+            before = found;
+        }
+        if (found == null) {
+            return;
+        } else if (before == null) {
+            heads[slot(cell.hash)] = cell.next;
+        } else {
+            before.next = cell.next;
+        }
+        cell.next = null;
+        size--;
+        if (heads.length > MOST_HEADS_FOR_EACH * Math.max(size, FEWEST_HEADS)) {
+            resize(heads.length / 2);
+        }
+        if (sorted != null && size < sliceKeys / 2) {
+            sorted = null;
+            unsorted = List.of();
+        } else if (sorted != null) {
+            sorted.remove(cell);
         }
     }
 
@@ -149,13 +181,13 @@ final class CellTable {
     }
 
     boolean isEmpty() {
-        return byHash.isEmpty();
+        return size == 0;
     }
 
     List<Cell> toList() {
-        List<Cell> all = new ArrayList<>(byHash.size());
-        for (Cell first : byHash.values()) {
-            for (Cell cell = first; cell != null; cell = cell.sameHash) {
+        List<Cell> all = new ArrayList<>(size);
+        for (Cell first : heads) {
+            for (Cell cell = first; cell != null; cell = cell.next) {
                 all.add(cell);
             }
         }

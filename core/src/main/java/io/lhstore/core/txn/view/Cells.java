@@ -14,7 +14,6 @@ import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.table.Excused;
 import io.lhstore.protocol.wire.Command;
-import io.lhstore.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -106,7 +105,7 @@ public final class Cells {
         Cell cell = byKey.inherit(lock.getKey());
         Command other = cell.lock;
         if (other == null || lock.getStart() < other.getStart()) {
-            cell.lock = lock;
+            cell.hold(lock);
             cell.lockedAt = silences.since(Owner.of(lock));
         }
         if (other != null) {
@@ -302,7 +301,7 @@ public final class Cells {
             command.setMillis(stampedMillis);
         }
         Command lock = lastPrimary.share(command.setLock(++lastLockNumber)).build();
-        cell.lock = lock;
+        cell.hold(lock);
         cell.lockedAt = context.now();
         cell.lockBatch = proposals.add(new BucketCommand.Lock(lock), cell);
         return cell.lockBatch;
@@ -311,8 +310,9 @@ public final class Cells {
     /** The bucket has a copy of the request's bytes, and the node's limit on locks counts only one. */
     private void shareBytes(Cell cell) {
         if (cell.lock != null && cell.lockBatch.applied) {
-            cell.lock = Objects.requireNonNullElse(bucket.findLock(cell.lock.getLock()), cell.lock);
-            cell.key = cell.lock.getKey();
+            Command applied = Objects.requireNonNullElse(bucket.findLock(cell.lock.getLock()), cell.lock);
+            cell.key = applied.getKey();
+            cell.hold(applied);
         }
     }
 
@@ -327,8 +327,8 @@ public final class Cells {
     }
 
     /** For the primary. Nobody may rely on the commit until it is applied. */
-    public Batch decide(Cell cell, Request.Commit request) {
-        return commit(cell, request.getCommit(), request.getExcusal(), true);
+    public Batch decide(Cell cell, long commit, long excusal) {
+        return commit(cell, commit, excusal, true);
     }
 
     private Batch commit(Cell cell, long commit, long excusal, boolean deciding) {
@@ -385,10 +385,10 @@ public final class Cells {
         }
         Queue<Command> queued = queuedLocks.isEmpty() ? null : queuedLocks.get(cell.key);
         if (cell.isLockedBy(start) && queued != null && !queued.isEmpty()) {
-            cell.lock = queued.remove();
+            cell.hold(queued.remove());
         } else if (cell.isLockedBy(start)) {
             Waiters waiters = cell.lockWaiters;
-            cell.lock = null;
+            cell.hold(null);
             cell.lockWaiters = null;
             cell.wanted = false;
             cell.owner = ByteString.EMPTY;

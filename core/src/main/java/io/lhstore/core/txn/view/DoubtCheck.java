@@ -59,11 +59,9 @@ public final class DoubtCheck {
      */
     public static boolean holdsBack(Call call, Bucket bucket, Layout table) {
         Request request = call.request();
-        boolean isBehind = bucket.doubts().tableVersion() > table.version();
-        if ((!isBehind && table.recovery().getDoubtsCount() == 0)
-                || !(request.hasGet() || request.hasScan() || request.hasChanges())) {
+        if (holdsNothingBack(bucket, table) || !(request.hasGet() || request.hasScan() || request.hasChanges())) {
             return false;
-        } else if (isBehind) {
+        } else if (isBehind(bucket, table)) {
             call.reply(Code.RETRY, "the leader of " + Groups.name(bucket.number()) + " has yet to hear of a recovery");
             return true;
         }
@@ -83,6 +81,14 @@ public final class DoubtCheck {
             }
         }
         return false;
+    }
+
+    static boolean holdsNothingBack(Bucket bucket, Layout table) {
+        return !isBehind(bucket, table) && table.recovery().getDoubtsCount() == 0;
+    }
+
+    private static boolean isBehind(Bucket bucket, Layout table) {
+        return bucket.doubts().tableVersion() > table.version();
     }
 
     public boolean isEmpty() {

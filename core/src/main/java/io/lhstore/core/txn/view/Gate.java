@@ -77,6 +77,11 @@ public final class Gate {
                         && SafePoint.refuses(call, availability.horizon(), context));
     }
 
+    /** If so, {@link #refusesSnapshot} would pass a get at this snapshot. */
+    public boolean isOpenAt(long snapshot) {
+        return snapshot >= availability.horizon() && DoubtCheck.holdsNothingBack(bucket, context.layout);
+    }
+
     private static boolean reads(Request request) {
         return request.hasAskBacklog()
                 ? request.getAskBacklog().getList()

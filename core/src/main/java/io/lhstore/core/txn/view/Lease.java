@@ -93,7 +93,12 @@ public final class Lease {
         return true;
     }
 
-    /** The same for a read that is no reason to take or keep a lease. */
+    /** If not, {@link #covers} is false too. This one takes no steps toward a lease. */
+    public boolean reaches(long snapshot) {
+        return snapshot <= end;
+    }
+
+    /** As {@link #covers}, for a read that is no reason to take or keep a lease. */
     public boolean coversInPassing(long snapshot) {
         long until = keptUntil;
         boolean covered = isKept() ? covers(snapshot) : Plants.isOn("changes-without-round");
@@ -152,7 +157,7 @@ public final class Lease {
         oracle.pass(tenure, floor, _ -> belowFloor.release());
     }
 
-    private boolean areEarlierLeasesOver() {
+    public boolean areEarlierLeasesOver() {
         return inheritedSpan == 0 || (floor != 0 && oracle.newest() > floor);
     }
 

@@ -25,6 +25,7 @@ public final class Proposals {
     private final Consumer<Cell> onDecoded;
     private final Consumer<Cell> onWritten;
     private final long batchBytes;
+    private Consumer<Batch> onApplied = _ -> {};
     private @Nullable Batch open;
     private Batch newest = Batch.PAST;
     private boolean hurried;
@@ -41,6 +42,10 @@ public final class Proposals {
         batchBytes = tenure.context().settings.get(Setting.BATCH_BYTES);
     }
 
+    public void onApplied(Consumer<Batch> listener) {
+        onApplied = listener;
+    }
+
     public Batch add(BucketCommand decided, @Nullable Cell cell) {
 
         if (open != null && open.bytes >= batchBytes) {
@@ -54,7 +59,7 @@ public final class Proposals {
         open.bytes += bytes;
         unappliedBytes += bytes;
         if (cell != null) {
-            open.cells.add(cell);
+            (decided instanceof BucketCommand.Lock ? open.locked : open.concluded).add(cell);
             cell.lastBatch = open;
         }
         return open;
@@ -133,13 +138,15 @@ public final class Proposals {
         tenure.afterWritten(() -> {
             batch.written = true;
             written = batch.number;
-            batch.cells.forEach(onWritten);
-            batch.cells = List.of();
+            batch.concluded.forEach(onWritten);
+            batch.concluded = List.of();
             batch.untilWritten.release();
         });
         if (wasDecoded) {
-            batch.cells.forEach(onDecoded);
+            batch.locked.forEach(onDecoded);
         }
+        batch.locked = List.of();
+        onApplied.accept(batch);
         batch.untilApplied.release();
     }
 }
