@@ -35,7 +35,7 @@ class PackCommandTest {
     Path folder;
 
     @Test
-    void twoMachinesPackWhatAnImportWouldWrite() throws IOException {
+    void threeMachinesPackWhatAnImportWouldWrite() throws IOException {
         Files.writeString(folder.resolve("earlier"), EARLIER);
         String later;
         String imported;
@@ -53,21 +53,25 @@ class PackCommandTest {
             imported = cli.run("export", "-").ok();
         }
         try (LocalCluster cluster = cluster("restores");
-                var thread = Executors.newSingleThreadExecutor()) {
+                var threads = Executors.newCachedThreadPool()) {
             Cli cli = new Cli(folder, cluster.addresses());
             var first = CompletableFuture.supplyAsync(
-                    () -> cli.run("pack", "earlier", "--to", "packed", "--machine", "1/2"), thread);
-            cli.piped(later + "{\"row\":\"r\"}", "pack", "-", "--to", "packed", "--machine", "2/2")
+                    () -> cli.run("pack", "earlier", "--to", "packed", "--machine", "1/3"), threads);
+            var third = CompletableFuture.supplyAsync(
+                    () -> cli.run("pack", "earlier", "--to", "packed", "--machine", "3/3", "--table", "named"), threads);
+            cli.piped(later + "{\"row\":\"r\"}", "pack", "-", "--to", "packed", "--machine", "2/3")
                     .fails(2, "line " + (later.lines().count() + 1) + ": \"value\" is missing");
             cli.run("restore", "packed").fails(2, "never finished");
-            Cli.Result second = cli.piped(later, "pack", "-", "--to", "packed", "--machine", "2/2");
+            Cli.Result second = cli.piped(later, "pack", "-", "--to", "packed", "--machine", "2/3");
             second.ok();
             first.join().ok();
+            third.join().ok();
             assertThat(first.join().err()).contains("import --finish");
 
             cli.run("restore", "packed").ok();
             assertThat(cli.run("export", "-").ok().lines())
                     .containsExactlyInAnyOrderElementsOf(imported.lines().toList());
+            assertThat(cli.run("get", "later", "c", "--table", "named").ok()).isEqualTo("old\n");
         }
     }
 

@@ -6,6 +6,9 @@ import io.lhstore.backup.archive.Tasks;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.PartFile;
 import io.lhstore.backup.format.Plan;
+import io.lhstore.backup.format.SavedTable;
+import io.lhstore.client.Table;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.Response;
 import java.io.IOException;
@@ -70,8 +73,9 @@ public final class Pack {
                 Math.clamp(heap / HEAP_PER_THREAD, 1, cores));
     }
 
-    public Sorter sorter() throws IOException {
-        return new Sorter(place, runBytes);
+    /** The machines may have different tables. */
+    public Sorter sorter(String table) throws IOException {
+        return new Sorter(place, place.table(table), runBytes);
     }
 
     /**
@@ -95,7 +99,7 @@ public final class Pack {
             place.folder(place.ownFolder(number - 1)).erase();
             if (pass.isLast()) {
                 place.folder(place.ownFolder(number)).erase();
-                return new Packed(seal(all), sorted.stream().anyMatch(Sorter.Receipt::additions));
+                return new Packed(seal(sorted, all), sorted.stream().anyMatch(Sorter.Receipt::additions));
             }
             runs = IntStream.range(0, pass.groups())
                     .<List<RunFile>>mapToObj(_ -> new ArrayList<>())
@@ -160,7 +164,7 @@ public final class Pack {
         MessageDigest digest = Digests.of("SHA-256");
         AtomicLong keys = new AtomicLong();
         place.backup().write(name, out -> {
-            PartFile part = new PartFile(new DigestOutputStream(out, digest), label, false);
+            PartFile part = new PartFile(new DigestOutputStream(out, digest), label, plan.zstd());
             new Merge(place, task).giveTo((key, value) -> {
                 if (!value.isEmpty()) {
                     part.write(Response.Entry.newBuilder()
@@ -193,7 +197,7 @@ public final class Pack {
     }
 
     /** Every machine does this, and all write the same. */
-    private Contents seal(List<Merged> merged) throws IOException {
+    private Contents seal(List<Sorter.Receipt> sorted, List<Merged> merged) throws IOException {
         Terms terms = place.terms();
         List<Contents.Part> parts =
                 merged.stream().map(one -> Objects.requireNonNull(one.part)).toList();
@@ -210,6 +214,13 @@ public final class Pack {
                 place.backup().delete(name);
             }
         }
-        return Contents.of(terms.plan(), terms.millis(), List.of(), parts).seal(place.backup());
+        List<SavedTable> tables = sorted.stream()
+                .map(Sorter.Receipt::table)
+                .filter(table -> table.id() != TableIds.DEFAULT)
+                .distinct()
+                .sorted(Comparator.comparingLong(Table::id))
+                .map(table -> new SavedTable(table.name(), TableIds.text(table.id()), 0, 0))
+                .toList();
+        return Contents.of(terms.plan(), terms.millis(), List.of(), List.of(), List.of(), tables, parts).seal(place.backup());
     }
 }

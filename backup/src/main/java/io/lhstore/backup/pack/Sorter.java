@@ -3,6 +3,7 @@ package io.lhstore.backup.pack;
 import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.archive.Tasks;
+import io.lhstore.client.Table;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Range;
 import java.io.IOException;
@@ -29,9 +30,10 @@ public final class Sorter implements AutoCloseable {
     }
 
     /** @param additions whether a combiner's were in the input so far */
-    record Receipt(Mark end, boolean additions, List<RunFile> runs) {}
+    record Receipt(Table table, Mark end, boolean additions, List<RunFile> runs) {}
 
     private final Workplace place;
+    private final Table table;
     private final Archive folder;
     private final int runBytes;
     private final ExecutorService writer = Executors.newSingleThreadExecutor();
@@ -46,7 +48,8 @@ public final class Sorter implements AutoCloseable {
     private Future<?> writing = CompletableFuture.completedFuture(true);
     private boolean additions;
 
-    Sorter(Workplace place, int runBytes) throws IOException {
+    Sorter(Workplace place, Table table, int runBytes) throws IOException {
+        this.table = table;
         this.place = place;
         this.runBytes = runBytes;
         folder = place.folder(place.ownFolder(0));
@@ -65,6 +68,10 @@ public final class Sorter implements AutoCloseable {
     }
 
     private void adopt(Receipt receipt) {
+        if (!receipt.table.equals(table)) {
+            throw new IllegalArgumentException("%s is not empty: machine %d has begun to pack the table %s there"
+                    .formatted(place.backup(), place.machine(), receipt.table));
+        }
         earlier = receipt.end;
         additions = receipt.additions;
         runs.addAll(receipt.runs);
@@ -72,6 +79,11 @@ public final class Sorter implements AutoCloseable {
 
     private String nextReceipt() {
         return runs.size() + ".done";
+    }
+
+    /** Of the keys that it takes. */
+    public Table table() {
+        return table;
     }
 
     /** How far earlier commands have come. The caller must check that it has the same input, and go on from there. */
@@ -100,7 +112,7 @@ public final class Sorter implements AutoCloseable {
             boolean anyAdditions = additions;
             writing = writer.submit(() -> {
                 RunFile run = write(full);
-                place.record(folder, nextReceipt(), new Receipt(mark, anyAdditions, List.of(run)));
+                place.record(folder, nextReceipt(), new Receipt(table, mark, anyAdditions, List.of(run)));
                 return runs.add(run);
             });
         }
@@ -111,7 +123,7 @@ public final class Sorter implements AutoCloseable {
         if (filling.size() > 0) {
             runs.add(write(filling));
         }
-        place.record(place.shared(), Workplace.lastReceipt(0, place.machine()), new Receipt(mark, additions, runs));
+        place.record(place.shared(), Workplace.lastReceipt(0, place.machine()), new Receipt(table, mark, additions, runs));
     }
 
     private RunFile write(KeyBuffer keys) throws IOException {

@@ -3,6 +3,7 @@ package io.lhstore.backup.pack;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Contents;
+import io.lhstore.client.Table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -38,6 +39,20 @@ record Workplace(Archive backup, Terms terms, int machine) {
         Workplace place = new Workplace(backup, terms, machine);
         place.shared().create();
         return place;
+    }
+
+    /** Every machine gets the same for one name. */
+    Table table(String name) throws IOException {
+        if (name.equals(Table.DEFAULT.name())) {
+            return Table.DEFAULT;
+        }
+        for (int number = 0; ; number++) {
+            String file = "table-" + number + ".name";
+            shared().claim(file, encode(name));
+            if (read(shared(), file, String.class).equals(name)) {
+                return new Table(name, terms.firstTable() + number);
+            }
+        }
     }
 
     Archive shared() {

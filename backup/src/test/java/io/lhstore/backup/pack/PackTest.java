@@ -12,6 +12,7 @@ import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.Tally;
 import io.lhstore.backup.points.BackupKeys;
 import io.lhstore.backup.points.MemoryArchive;
+import io.lhstore.client.Table;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import java.io.IOException;
@@ -116,13 +117,28 @@ class PackTest {
     void itRefusesThePlaceOfOtherWork() throws IOException {
         Pack first = open(place, 1, 2);
         assertThatThrownBy(() -> open(place, 1, 3)).hasMessageContaining("a pack for 2 machines");
-        try (Sorter slow = first.sorter()) {
+        try (Sorter slow = first.sorter("default")) {
             sort(open(place, 1, 2), input(5));
             assertThatThrownBy(() -> slow.end(Sorter.Mark.START)).hasMessageContaining("another command");
         }
         files.clear();
         place.claim("plan.json", new byte[0]);
         assertThatThrownBy(() -> open(place, 1, 1)).hasMessageContaining("is not empty");
+    }
+
+    @Test
+    void machinesAgreeOnTheirTables() throws IOException {
+        List<String> names = List.of("pages", "links", "pages");
+        List<Table> tables = new ArrayList<>();
+        for (String name : names) {
+            try (Sorter sorter = open(place, tables.size() + 1, names.size()).sorter(name)) {
+                tables.add(sorter.table());
+                sorter.end(Sorter.Mark.START);
+            }
+        }
+        assertThat(tables.get(0)).isEqualTo(tables.get(2));
+        assertThat(tables.get(0).id()).isNotEqualTo(tables.get(1).id());
+        assertThatThrownBy(() -> open(place, 2, names.size()).sorter("pages")).hasMessageContaining("the table links");
     }
 
     private Archive failingAfter(int changes) {
@@ -161,7 +177,7 @@ class PackTest {
     }
 
     private static void sort(Pack pack, List<Map.Entry<ByteString, ByteString>> input) throws IOException {
-        try (Sorter sorter = pack.sorter()) {
+        try (Sorter sorter = pack.sorter("default")) {
             for (int line = (int) sorter.earlier().lines(); line < input.size(); line++) {
                 sorter.add(input.get(line).getKey(), input.get(line).getValue());
                 sorter.reach(new Sorter.Mark(0, 0, line + 1, 0));

@@ -6,7 +6,6 @@ import io.lhstore.backup.pack.Sorter;
 import io.lhstore.backup.pack.Sorter.Mark;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.cli.text.Cell;
-import io.lhstore.client.Table;
 import io.lhstore.client.driver.ValueCodec;
 import java.io.IOException;
 import java.io.InputStream;
@@ -78,7 +77,7 @@ public final class PackInput {
     }
 
     private void sort(String name, InputStream in) throws IOException {
-        ChunkedLines<Stored> reader = new ChunkedLines<>(Table.DEFAULT, PackInput::stored, new ChunkedLines.Sink<>() {
+        ChunkedLines<Stored> reader = new ChunkedLines<>(sorter.table(), PackInput::stored, new ChunkedLines.Sink<>() {
             @Override
             public void accept(@Nullable Stored cell, long line) {
                 if (cell != null) {
@@ -109,7 +108,7 @@ public final class PackInput {
                 cell.key().encoded(),
                 value == null
                         ? ByteString.EMPTY
-                        : ValueCodec.pack(
+                        : ValueCodec.packWithZstd(
                                 UnsafeByteOperations.unsafeWrap(ImportedAdditions.parkedIfRecord(cell.key(), value))),
                 cell.bytes());
     }

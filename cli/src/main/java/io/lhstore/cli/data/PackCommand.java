@@ -8,6 +8,7 @@ import io.lhstore.cli.bulk.PackInput;
 import io.lhstore.cli.bulk.Progress;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.protocol.TableIds;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.AccessMode;
@@ -52,6 +53,13 @@ public final class PackCommand implements Callable<Integer> {
                     + " of lower numbers. All run at the same time, with the same place.")
     String machine = "1/1";
 
+    @Option(
+            names = "--table",
+            paramLabel = "NAME",
+            description = "The table of these files, which the restore creates. For several, run one command for each,"
+                    + " as machines of their own. Default: the default one.")
+    String table = TableIds.DEFAULT_NAME;
+
     @Override
     public Integer call() throws IOException {
         Matcher numbers = MACHINE.matcher(machine);
@@ -59,6 +67,10 @@ public final class PackCommand implements Callable<Integer> {
             throw new BadInputException("--machine takes I/N with I from 1 to N, such as 3/8, not '" + machine + "'");
         } else if (place.isEmpty()) {
             throw new BadInputException("--to needs a place");
+        }
+        String problem = table.equals(TableIds.DEFAULT_NAME) ? null : TableIds.problem(table);
+        if (problem != null) {
+            throw new BadInputException(problem);
         }
         requireFiles();
         Pack pack = Pack.open(
@@ -68,7 +80,7 @@ public final class PackCommand implements Callable<Integer> {
                 Runtime.getRuntime().maxMemory());
         long began = System.nanoTime();
         Progress progress = new Progress(System.err, "sorted");
-        try (Sorter sorter = pack.sorter()) {
+        try (Sorter sorter = pack.sorter(table)) {
             PackInput input = new PackInput(sorter, progress);
             for (Path file : files) {
                 try (InputStream in = BulkCommands.open(file)) {

@@ -62,7 +62,7 @@ class PackInputTest {
     /** Returns how many keys it had to parse. */
     private long sort(String... files) throws IOException {
         Progress progress = new Progress(new PrintStream(OutputStream.nullOutputStream()), "");
-        try (Sorter sorter = open().sorter()) {
+        try (Sorter sorter = open().sorter("default")) {
             PackInput input = new PackInput(sorter, progress);
             for (int i = 0; i < files.length; i++) {
                 input.read("file " + (i + 1), new ByteArrayInputStream(files[i].getBytes(UTF_8)));
