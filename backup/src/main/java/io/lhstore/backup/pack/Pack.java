@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * machines wait for each other after each pass. Of two values for one key, that of the later machine stays.
  */
 public final class Pack {
-    /** @param additions whether any machine's input had a combiner's */
+    /** The finished backup, and whether any machine's input had a combiner's additions. */
     public record Packed(Contents contents, boolean additions) {}
 
     /** The receipt of a task, which has written a part if its pass is the last. */

@@ -63,7 +63,7 @@ final class RunWriter implements SortedKeys.Taker {
 
     private void endBlock() throws IOException {
         block.putInt(crcOf(block.putInt(0)));
-        out.write(block.array(), 0, block.position());
+        out.write(block.array(), block.arrayOffset(), block.position());
         bytes += block.position();
         block.clear();
     }
@@ -82,7 +82,7 @@ final class RunWriter implements SortedKeys.Taker {
 
     private static int crcOf(ByteBuffer written) {
         CRC32C crc = new CRC32C();
-        crc.update(written.array(), 0, written.position());
+        crc.update(written.slice(0, written.position()));
         return (int) crc.getValue();
     }
 

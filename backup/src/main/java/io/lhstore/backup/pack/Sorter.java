@@ -29,7 +29,7 @@ public final class Sorter implements AutoCloseable {
         public static final Mark START = new Mark(0, 0, 0, 0);
     }
 
-    /** @param additions whether a combiner's were in the input so far */
+    /** The runs up to a mark, and whether the input had a combiner's additions by then. */
     record Receipt(Table table, Mark end, boolean additions, List<RunFile> runs) {}
 
     private final Workplace place;

@@ -62,7 +62,7 @@ final class ChunkedLines<T> {
     /** From the first wait for input on, one thread hands over each line as it comes. */
     void read(InputStream in) throws IOException {
         readChunks(in, false);
-        parse(new SequenceInputStream(new ByteArrayInputStream(rest), in));
+        parse(new JsonLinesReader(new SequenceInputStream(new ByteArrayInputStream(rest), in), table, this::endRound));
     }
 
     /** Waits for each chunk to fill. The input begins after so many lines. */
@@ -72,10 +72,11 @@ final class ChunkedLines<T> {
     }
 
     private void readChunks(InputStream in, boolean waits) throws IOException {
+        int chunkBytes = CHUNK_BYTES;
         int cores = Math.min(MOST_AT_ONCE, Runtime.getRuntime().availableProcessors());
         try (Pipeline<Chunk> chunks = new Pipeline<>(() -> width, this::handOver)) {
             for (boolean ended = false; !ended; ) {
-                int wanted = Math.min(Math.max(CHUNK_BYTES, rest.length), LONGEST_CHUNK_BYTES - rest.length);
+                int wanted = Math.min(Math.max(chunkBytes, rest.length), LONGEST_CHUNK_BYTES - rest.length);
                 if (!waits && !hasReady(in, wanted)) {
                     break;
                 }
@@ -85,6 +86,8 @@ final class ChunkedLines<T> {
                 int end = ended ? length : afterLastObject(bytes);
                 end = end == 0 && length == LONGEST_CHUNK_BYTES ? length : end;
                 rest = end == 0 && !ended ? bytes : Arrays.copyOfRange(bytes, end, length);
+                // Long lines get longer chunks, since the search for a chunk's end passes over half a line.
+                chunkBytes = Math.max(chunkBytes, Math.min(4 * rest.length, MOST_BYTES_AT_ONCE / MOST_AT_ONCE));
                 if (end > 0) {
                     width = Math.clamp(MOST_BYTES_AT_ONCE / end, 1, cores);
                     chunks.submit(new Chunk(bytes, end)::parse);
@@ -107,21 +110,33 @@ final class ChunkedLines<T> {
      * Gives 0 if there is none. It never cuts between a carriage return and its line feed.
      */
     private static int afterLastObject(byte[] bytes) {
-        int afterBreak = 0;
-        for (int at = bytes.length - 2; at >= 0; at--) {
-            if (bytes[at] == '\n' || (bytes[at] == '\r' && bytes[at + 1] != '\n')) {
-                afterBreak = at + 1;
-            } else if (bytes[at] == '}' && afterBreak > 0) {
-                return afterBreak;
-            } else if (bytes[at] != ' ' && bytes[at] != '\t' && bytes[at] != '\r') {
-                afterBreak = 0;
+        for (int at = lastBreak(bytes, bytes.length - 2); at >= 0; at = lastBreak(bytes, at - 1)) {
+            int last = at - 1;
+            while (last >= 0 && (bytes[last] == ' ' || bytes[last] == '\t')) {
+                last--;
+            }
+            if (last >= 0 && bytes[last] == '}') {
+                return at + (bytes[at] == '\r' && bytes[at + 1] == '\n' ? 2 : 1);
             }
         }
         return 0;
     }
 
-    private void parse(InputStream in) throws IOException {
-        try (JsonLinesReader reader = new JsonLinesReader(in, table, () -> sink.accept(null, line))) {
+    private static int lastBreak(byte[] bytes, int from) {
+        for (int at = from; at >= 0; at--) {
+            if (bytes[at] <= '\r' && (bytes[at] == '\n' || bytes[at] == '\r')) {
+                return at;
+            }
+        }
+        return -1;
+    }
+
+    private void endRound() throws IOException {
+        sink.accept(null, line);
+    }
+
+    private void parse(JsonLinesReader reader) throws IOException {
+        try (reader) {
             try {
                 for (Cell cell; (cell = reader.next()) != null; ) {
                     accept(prepare.apply(cell), reader.line());
@@ -167,7 +182,11 @@ final class ChunkedLines<T> {
 
         Chunk parse() throws IOException {
             try {
-                parser.parse(new ByteArrayInputStream(bytes, 0, length));
+                // A huge line is not decoded as a whole, which would take twice its size.
+                parser.parse(
+                        length <= MOST_BYTES_AT_ONCE
+                                ? new JsonLinesReader(ByteBuffer.wrap(bytes, 0, length), table, parser::endRound)
+                                : new JsonLinesReader(new ByteArrayInputStream(bytes, 0, length), table, parser::endRound));
             } catch (BadInputException e) {
                 bad = e;
             }

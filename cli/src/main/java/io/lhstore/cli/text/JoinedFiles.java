@@ -15,14 +15,33 @@ final class JoinedFiles extends Reader {
     @Override
     public int read(char[] buffer, int offset, int length) throws IOException {
         int count = in.read(buffer, offset, length);
-        for (int i = offset; i < offset + count; i++) {
-            if (buffer[i] == '\uFEFF' && atLineStart) {
-                buffer[i] = ' ';
-            } else {
-                atLineStart = buffer[i] == '\n' || buffer[i] == '\r';
+        atLineStart = blankMarks(buffer, offset, offset + count, atLineStart);
+        return count;
+    }
+
+    /** Returns whether a line starts after that text. */
+    static boolean blankMarks(char[] text, int from, int to, boolean startsLine) {
+        int afterBlanked = startsLine ? from : -1;
+        for (int at = nextMark(text, from, to); at < to; at = nextMark(text, at + 1, to)) {
+            if (at == afterBlanked || (at > from && isBreak(text[at - 1]))) {
+                text[at] = ' ';
+                afterBlanked = at + 1;
             }
         }
-        return count;
+        return to <= from ? startsLine : afterBlanked == to || isBreak(text[to - 1]);
+    }
+
+    private static int nextMark(char[] text, int from, int to) {
+        for (int at = from; at < to; at++) {
+            if (text[at] == '\uFEFF') {
+                return at;
+            }
+        }
+        return to;
+    }
+
+    private static boolean isBreak(char c) {
+        return c == '\n' || c == '\r';
     }
 
     @Override

@@ -57,12 +57,28 @@ public final class JsonLinesReader implements Closeable {
 
     /** @param round is flushed at each "complete" line of a follower, before the next line is waited for */
     public JsonLinesReader(InputStream in, Table table, Flushable round) throws IOException {
+        this(JSON.createParser(new JoinedFiles(new InputStreamReader(in, strictDecoder()))), table, round);
+    }
+
+    /** For input that is at hand. The parser then passes over a long string without copying it. */
+    public JsonLinesReader(ByteBuffer input, Table table, Flushable round) throws IOException {
+        this(parserOf(strictDecoder().decode(input)), table, round);
+    }
+
+    private JsonLinesReader(JsonParser json, Table table, Flushable round) {
+        this.json = json;
         this.table = table;
         this.round = round;
-        // JSON has no place for a NUL, so the parser stops exactly there. A decoder that throws drops the lines before.
-        CharsetDecoder strict =
-                UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
-        json = JSON.createParser(new JoinedFiles(new InputStreamReader(in, strict)));
+    }
+
+    /** JSON has no place for a NUL, so the parser stops exactly there. A decoder that throws drops the lines before. */
+    private static CharsetDecoder strictDecoder() {
+        return UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE).replaceWith("\0");
+    }
+
+    private static JsonParser parserOf(CharBuffer text) throws IOException {
+        JoinedFiles.blankMarks(text.array(), 0, text.limit(), true);
+        return JSON.createParser(text.array(), 0, text.limit());
     }
 
     /** The line on which the latest object began, whether it was good or bad. */
@@ -191,19 +207,18 @@ public final class JsonLinesReader implements Closeable {
         if (json.nextToken() != JsonToken.VALUE_STRING) {
             throw new BadInputException("\"" + name + "\" must be a string, in quotes");
         }
+        JSON.streamReadConstraints().validateStringLength(json.getTextLength());
     }
 
     /** Either alphabet, in any lines. A space may be a lost "+", so it is not skipped. */
     private byte[] readBase64(String name) throws IOException {
-        String text = json.getText()
-                .replace("\n", "")
-                .replace("\r", "")
-                .replace('-', '+')
-                .replace('_', '/');
-        byte[] bytes;
-        try {
-            bytes = Base64.getDecoder().decode(text);
-        } catch (IllegalArgumentException e) {
+        String text = json.getText();
+        byte[] bytes = decode(text);
+        if (bytes == null) {
+            text = text.replace("\n", "").replace("\r", "").replace('-', '+').replace('_', '/');
+            bytes = decode(text);
+        }
+        if (bytes == null) {
             throw new BadInputException("\"" + name + "\" is not base64, which has only letters, digits and + / or - _,"
                     + " and = only to fill its last group of four");
         }
@@ -213,6 +228,14 @@ public final class JsonLinesReader implements Closeable {
                     "\"" + name + "\" is cut short, or lacks the = that fills its last group of four");
         }
         return bytes;
+    }
+
+    private static byte @Nullable [] decode(String base64) {
+        try {
+            return Base64.getDecoder().decode(base64);
+        } catch (IllegalArgumentException e) {
+            return null;
+        }
     }
 
     private byte[] readText(String name) throws IOException {
