@@ -31,6 +31,25 @@ public final class LoadPage {
         in.enableAliasing(true);
     }
 
+    /**
+     * Divides entries in key order by the buckets of that image, so that no bucket has to send the rest back. Those with a
+     * notice stay together, since every try must cut them alike.
+     */
+    public static List<List<Response.Entry>> byBucket(List<Response.Entry> entries, int image) {
+        if (entries.stream().anyMatch(entry -> entry.getValue().isEmpty())) {
+            return List.of(entries);
+        }
+        List<List<Response.Entry>> pages = new ArrayList<>();
+        for (int from = 0, to = 0; from < entries.size(); from = to) {
+            int bucket = Lh.address(Keys.hash(entries.get(from).getKey()), image);
+            while (to < entries.size() && Lh.address(Keys.hash(entries.get(to).getKey()), image) == bucket) {
+                to++;
+            }
+            pages.add(entries.subList(from, to));
+        }
+        return pages;
+    }
+
     /** Packs the entries, which are in key order and at least one. */
     public static Request.Builder request(List<Response.Entry> entries, long round) {
         return request(entries, 0, round);

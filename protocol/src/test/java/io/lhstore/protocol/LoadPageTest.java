@@ -42,6 +42,28 @@ class LoadPageTest {
                 .contains("out of order");
     }
 
+    @Test
+    void onlyAPageWithoutNoticesIsDividedByBucket() {
+        List<Response.Entry> rows = IntStream.range(0, 200)
+                .mapToObj(row -> Keys.encode(new byte[] {(byte) row}, new byte[0]))
+                .sorted(Keys.ORDER)
+                .map(key -> entries.get(0).toBuilder().setKey(key).build())
+                .toList();
+        List<List<Response.Entry>> pages = LoadPage.byBucket(rows, 5);
+        assertThat(pages.stream().flatMap(List::stream)).containsExactlyElementsOf(rows);
+        assertThat(pages.stream()
+                        .flatMap(page -> page.stream()
+                                .map(entry -> Lh.address(Keys.hash(entry.getKey()), 5))
+                                .distinct()))
+                .containsExactly(0, 4, 2, 1, 3);
+        assertThat(pages).hasSize(5);
+
+        ByteString notice = Notices.notice("o", rows.get(199).getKey());
+        List<Response.Entry> noticed =
+                List.of(rows.get(0), Response.Entry.newBuilder().setKey(notice).build());
+        assertThat(LoadPage.byBucket(noticed, 5)).containsExactly(noticed);
+    }
+
     private static ByteString page(List<Response.Entry> entries) {
         return LoadPage.request(entries, 1).getLoad().getPage();
     }

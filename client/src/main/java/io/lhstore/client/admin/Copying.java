@@ -127,7 +127,12 @@ public final class Copying {
      * that a refill has left out.
      */
     public CompletableFuture<List<Response.Entry>> load(List<Response.Entry> entries, long round) {
-        return load(entries, 0, round, new ArrayList<>());
+        int image = driver.awaitInTime(engine -> CompletableFuture.completedFuture(engine.image()));
+        CompletableFuture<List<Response.Entry>> loaded = CompletableFuture.completedFuture(new ArrayList<>());
+        for (List<Response.Entry> own : LoadPage.byBucket(entries, image)) {
+            loaded = loaded.thenCompose(leftOut -> load(own, 0, round, leftOut));
+        }
+        return loaded;
     }
 
     private CompletableFuture<List<Response.Entry>> load(
