@@ -58,7 +58,8 @@ class PackCommandTest {
             var first = CompletableFuture.supplyAsync(
                     () -> cli.run("pack", "earlier", "--to", "packed", "--machine", "1/3"), threads);
             var third = CompletableFuture.supplyAsync(
-                    () -> cli.run("pack", "earlier", "--to", "packed", "--machine", "3/3", "--table", "named"), threads);
+                    () -> cli.run("pack", "earlier", "--to", "packed", "--machine", "3/3", "--table", "named"),
+                    threads);
             cli.piped(later + "{\"row\":\"r\"}", "pack", "-", "--to", "packed", "--machine", "2/3")
                     .fails(2, "line " + (later.lines().count() + 1) + ": \"value\" is missing");
             cli.run("restore", "packed").fails(2, "never finished");

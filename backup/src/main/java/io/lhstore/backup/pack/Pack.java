@@ -221,6 +221,7 @@ public final class Pack {
                 .sorted(Comparator.comparingLong(Table::id))
                 .map(table -> new SavedTable(table.name(), TableIds.text(table.id()), 0, 0))
                 .toList();
-        return Contents.of(terms.plan(), terms.millis(), List.of(), List.of(), List.of(), tables, parts).seal(place.backup());
+        return Contents.of(terms.plan(), terms.millis(), List.of(), List.of(), List.of(), tables, parts)
+                .seal(place.backup());
     }
 }

@@ -123,7 +123,8 @@ public final class Sorter implements AutoCloseable {
         if (filling.size() > 0) {
             runs.add(write(filling));
         }
-        place.record(place.shared(), Workplace.lastReceipt(0, place.machine()), new Receipt(table, mark, additions, runs));
+        place.record(
+                place.shared(), Workplace.lastReceipt(0, place.machine()), new Receipt(table, mark, additions, runs));
     }
 
     private RunFile write(KeyBuffer keys) throws IOException {

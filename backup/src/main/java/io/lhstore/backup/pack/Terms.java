@@ -24,7 +24,7 @@ record Terms(long backup, long cluster, long millis, long firstTable, int machin
                 random.nextLong(1, Long.MAX_VALUE),
                 random.nextLong(1, Long.MAX_VALUE),
                 millis,
- TableIds.next(0, Timestamps.ofMillis(millis), random),
+                TableIds.next(0, Timestamps.ofMillis(millis), random),
                 machines,
                 sizes);
     }

@@ -186,7 +186,8 @@ final class ChunkedLines<T> {
                 parser.parse(
                         length <= MOST_BYTES_AT_ONCE
                                 ? new JsonLinesReader(ByteBuffer.wrap(bytes, 0, length), table, parser::endRound)
-                                : new JsonLinesReader(new ByteArrayInputStream(bytes, 0, length), table, parser::endRound));
+                                : new JsonLinesReader(
+                                        new ByteArrayInputStream(bytes, 0, length), table, parser::endRound));
             } catch (BadInputException e) {
                 bad = e;
             }

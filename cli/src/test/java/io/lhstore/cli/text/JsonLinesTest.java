@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.Key;
+import io.lhstore.client.Table;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -125,6 +128,31 @@ class JsonLinesTest {
     void aFileInUtf16IsRefusedByName() {
         assertThatThrownBy(() -> read(("\uFEFF" + CLEAN).getBytes(StandardCharsets.UTF_16LE)))
                 .hasMessageContaining("UTF-8");
+    }
+
+    @Test
+    void inputAtHandReadsAsAStreamDoes() throws IOException {
+        byte[] clean = ("\uFEFF" + CLEAN + "\r\n\uFEFF\uFEFF" + CLEAN).getBytes(StandardCharsets.UTF_8);
+        Random random = new Random(1);
+        for (int i = 0; i < 5000; i++) {
+            byte[] file = Arrays.copyOf(clean, i % 2 == 0 ? clean.length : 1 + random.nextInt(clean.length));
+            int at = random.nextInt(file.length);
+            file[at] = i % 3 == 0 ? (byte) random.nextInt() : clean[random.nextInt(clean.length)];
+            assertThat(outcome(new JsonLinesReader(ByteBuffer.wrap(file), Table.DEFAULT, () -> {})))
+                    .isEqualTo(outcome(new JsonLinesReader(new ByteArrayInputStream(file))));
+        }
+    }
+
+    private static String outcome(JsonLinesReader reader) throws IOException {
+        StringBuilder seen = new StringBuilder();
+        try {
+            for (Cell cell; (cell = reader.next()) != null; ) {
+                seen.append(reader.line()).append(cell.key()).append(Arrays.toString(cell.value()));
+            }
+            return seen + " " + reader.lineBreaks();
+        } catch (BadInputException e) {
+            return seen + " " + reader.line() + " " + e.getMessage();
+        }
     }
 
     private static List<Cell> read(byte[] file) throws IOException {
