@@ -41,7 +41,7 @@ public final class ZstdFrames {
         return withContext(context -> context.compress(bytes, level, into));
     }
 
-    /** @throws DataFormatException unless it is one whole frame of at most so many bytes. No more are ever produced */
+    /** Refuses all but one whole frame of at most so many bytes, and never produces more. */
     public static byte[] expand(ByteString frame, int mostBytes) throws DataFormatException {
         byte[] bytes = ZstdFrames.<byte @Nullable []>withContext(context -> context.expand(frame, mostBytes));
         if (bytes == null) {
