@@ -25,7 +25,7 @@ public final class Values {
             while (value.position() < BODY + half) {
                 value.putLong(random.nextLong());
             }
-            value.put(value.array(), BODY, value.remaining());
+            value.put(value.slice(BODY, value.remaining()));
         });
     }
 

@@ -151,7 +151,7 @@ class WorkloadChecksTest {
         assertThat(raw / bytes.applyAsDouble(ValueCodec::packWithZstd)).isCloseTo(6.44, withinPercentage(3));
 
         IntSummaryStatistics links = IntStream.range(0, 2000)
-                .mapToObj(id -> real.linksFrom(10 * id))
+                .mapToObj(id -> real.linksFrom(10L * id))
                 .flatMap(List::stream)
                 .mapToInt(link -> link.row().length + link.column().length + real.freshLink(link, random).length)
                 .summaryStatistics();
