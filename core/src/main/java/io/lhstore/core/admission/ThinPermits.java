@@ -65,7 +65,7 @@ public final class ThinPermits {
         return busiest(read) != 0;
     }
 
-    /** @param granted hears once whether it has got one, which it has not if the patience ends first */
+    /** Asks for one permit. {@code granted} hears once whether it has come, which it has not if the patience ends first. */
     public void ask(Request read, int patienceMillis, IntConsumer granted) {
         int node = busiest(read);
         int waitedMillis = read.getCoordinate().getWaitedMillis();
