@@ -14,5 +14,6 @@ The leader fetches it when a feed is created or acknowledged, at most once a sec
 | Acknowledge at once, and correct the lag afterwards | A busy reader's lag would flicker, and each acknowledgement would change the table twice. |
 
 **Tests.** Three in `FeedFaultsTest`, and the plant `feed-lag-goes-by-timestamp`.
+On three real nodes with TLS, whose clocks had been an hour ahead, a reader that was about 35 s behind showed 2.3 s before, and 32.9 s now (one run each).
 
 **Cost.** An acknowledgement now needs the oracle, as reading does. For timestamps that were ahead, the lag is short by the count's margin of about 5 s, and by any time that no oracle counted.

@@ -10,6 +10,10 @@
 The first form lowered the sample's capacity, which counts units of bytes and not entries. That made sizes coarse where large values left plenty of room, and `RocksRowsTest` failed. The limit is now on the entries themselves.
 With the first form, the same import spent 16 of 115 s collecting, in one run on a crowded machine.
 
+**Not enough.** With the present form the script still failed: 15 of 43, 15 of 44 and 14 of 49 s, on a crowded machine where 64 buckets took 8 of 34. The sample is no longer the cause.
+An idle bucket that is led takes about 7 KB, not the 5 that the budget assumes, in dozens of small objects. So about 100 of the old generation's 139 MB are live, and 30 full collections took 8 s.
+Two maps and five queues of each bucket now start empty. Two runs then had 12 of 57 s, with 21 full collections, and 13 of 45. The script allows a quarter, so it passes only at times.
+
 **Test.** `SizeSampleTest`.
 
 **Cost.** A node of 512 MiB with 8,192 buckets has 8 to 16 entries for each, so one bucket's size is known to about a third. The node's total is still within 1%, and splits go by totals.
