@@ -5,7 +5,7 @@ It supersedes [Urgent entries go to one follower](one-follower.md).
 ## The problem
 
 An entry went at once only to the heir. So a commit waited for one particular follower, and 10 to 20 ms more whenever that one was late. On 8 + 8 virtual machines at 30,000 commits a second,
-a trial that sent to both had 0.86 of the p50 and 0.78 of the p99. And a node that leads nothing still held up a third of its groups' commits, so setting a slow node aside hid only a part of it.
+a trial that sent to both had 0.86 of the p50 and 0.78 of the p99.
 
 ## Options
 
@@ -14,6 +14,11 @@ a trial that sent to both had 0.86 of the p50 and 0.78 of the p99. And a node th
 | One follower, and the other after 10 ms | Deleted, with `Fallbacks`, two of `RaftHost`'s callbacks, and the difference between entries that are held and those that lag. |
 | The same with a shorter wait | [Tried earlier](regulators.md#fallbacks-and-catchup): at 2 ms it sent most of the frames anyway. |
 | **Both at once** | Built. It has no state and no timer. |
+
+## What it gains by itself
+
+In the simulator, with seven nodes and 200 transactions a second, p99 fell from 5.9 to 5.6 ms. In the 3 s after one node's syncs began to take 50 ms, it was 43 ms before and is 6.4 now: the two followers are a majority without their leader.
+It does nothing for a node that pauses, whose own buckets wait for it. [That takes other leaders](prompt-leaders.md).
 
 ## What it costs
 

@@ -11,7 +11,7 @@
 | `SocketThreads` | 2,000 stores, coordinated: transactions a second | 26,000 to 28,000 | 16,000 to 18,000 | kept |
 | `FlushPolicy` | 33 machines: p99 ([crowd](crowd.md#when-to-send)). On one machine each wait gains 0 to 8%. | 160 ms | 252 ms | kept |
 | `PagesInFlight` | Simulated `init` of 40 nodes: bytes of pages in one turn ([founding](founding-at-size.md)) | 18,505 | 144,339 | kept |
-| `Fallbacks` | `crawl` at 17,000 a second: p50 and p99 | 6.1, 15.7 ms | 6.5, 16.9 ms | **deleted**: the period is 10 ms |
+| `Fallbacks` | `crawl` at 17,000 a second: p50 and p99 | 6.1, 15.7 ms | 6.5, 16.9 ms | **deleted**: the period is 10 ms, and later [all of it](both-followers.md) |
 | `CatchUp` | The same load: p99 of the second in which a node goes on after a pause of 6 s, three times each | 58, 34, 31 ms | 112, 59, 189 ms | kept |
 | `Backlog` | A simulated replica with a stalling disk ([tails](tails-on-disk.md#a-replica-that-never-catches-up)) | catches up | never does | **merged** into `CatchUp` |
 | `LeaderBalancer` | Simulated [weak node](falling-behind.md#the-start-delay-wound-up-on-a-weak-node): its delay after 25 s | 2.6 s, and falling | 9.0 s, and growing | kept |

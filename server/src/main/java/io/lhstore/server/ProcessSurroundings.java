@@ -13,6 +13,7 @@ import io.lhstore.server.output.NodeOutput;
 import io.lhstore.server.standby.SourceLink;
 import io.lhstore.transport.Tls;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ record ProcessSurroundings(
         DamagedDataWatch damagedData,
         @Nullable Tls tls) implements Surroundings {
     private static final Duration NOTICE = Duration.ofDays(30);
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     @Override
     public Response.Builder run(Errand errand) {
@@ -80,7 +82,7 @@ record ProcessSurroundings(
     /** From the node's loop. */
     @Override
     public long runningMicros() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() / 1000;
+        return THREADS.getCurrentThreadCpuTime() / 1000;
     }
 
     @Override

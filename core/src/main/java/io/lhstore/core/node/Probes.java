@@ -50,6 +50,8 @@ final class Probes {
     private long runningMicros;
     private int answered;
     private int stalledMillis;
+    private int stillMillis;
+    private long runningAtTick;
 
     Probes(Context context, Replicas replicas) {
         this.context = context;
@@ -64,6 +66,7 @@ final class Probes {
         int stall = (int) Math.max(0, context.now() - tickedAt - 2 * tickMillis);
         stalledMillis += stall;
         noteDelay(stall);
+        noteStillness();
         tickedAt = context.now();
         if (!probing.isDue()) {
             return;
@@ -110,6 +113,16 @@ final class Probes {
         }
     }
 
+    /** A long turn makes a tick late too, but uses the processor. */
+    private void noteStillness() {
+        long before = runningAtTick;
+        runningAtTick = context.surroundings.runningMicros();
+        long still = context.now() - tickedAt - tickMillis - (runningAtTick - before) / 1000;
+        if (still > context.settings.get(Setting.SLOW_MILLIS)) {
+            stillMillis += (int) still;
+        }
+    }
+
     private void noteDelay(long millis) {
         if (millis > context.settings.get(Setting.SLOW_MILLIS)) {
             alertUntil = context.now() + ALERT_MILLIS;
@@ -121,6 +134,7 @@ final class Probes {
         Vitals.Builder vitals = Vitals.newBuilder()
                 .setProbesAnswered(answered)
                 .setStalledMillis(stalledMillis)
+                .setStillMillis(stillMillis)
                 .setAllowanceMillis((int) (context.pace.diskAllowance() + context.pace.linkAllowance()))
                 .setSettling(replicas.isSettling())
                 .setWarming(context.now() < WARM_UP_MILLIS);
@@ -142,6 +156,7 @@ final class Probes {
         lags.clear();
         answered = 0;
         stalledMillis = 0;
+        stillMillis = 0;
         return vitals;
     }
 

@@ -20,7 +20,12 @@ public final class Limps {
 
     /** Its thread runs for a fifth of each period. */
     public Runnable starve(Host host, long period) {
-        return repeat(host::pause, period * 4 / 5, period / 5);
+        return stutter(host, period * 4 / 5, period);
+    }
+
+    /** Its thread stands still for so long in each period. */
+    public Runnable stutter(Host host, long pause, long period) {
+        return repeat(host::pause, pause, period - pause);
     }
 
     /** Its log syncs once in each period. */

@@ -27,6 +27,11 @@ record Effort(double busy, double running, double stalled) {
         return busy > SATURATED && !getsProcessor() && running < FAIR * usual.running;
     }
 
+    /** It may be late only because it has too much to do. */
+    boolean hasQueue() {
+        return busy > SATURATED && getsProcessor();
+    }
+
     boolean getsProcessor() {
         return running >= STARVED * busy;
     }

@@ -1,11 +1,16 @@
 package io.lhstore.core.control.members;
 
 import io.lhstore.protocol.wire.Vitals;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.ToDoubleFunction;
 
-/** What one window of reports says about one node's pace: its own word, and that of its peers. */
+/** What some reports say about one node's pace: its own word, and that of its peers. */
 final class Evidence {
     /** A window with fewer answers counts as if the rest had been prompt. */
     private static final int LEAST_ANSWERS = 6;
@@ -15,12 +20,14 @@ final class Evidence {
     private static final int RESEND_MILLIS = 200;
 
     /** What it says of its peers. */
-    final List<Vitals.Lag> seen = new ArrayList<>();
+    private final List<Vitals.Lag> seen = new ArrayList<>();
 
-    int answers;
+    private int answers;
     int stalledMillis;
+    int stillMillis;
+
     /** By the word of all its peers, slow ones included. */
-    long allegedSquares;
+    private long allegedSquares;
 
     private int reports;
     private double busy;
@@ -38,15 +45,54 @@ final class Evidence {
         seen.addAll(vitals.getLagsList());
         answers += vitals.getProbesAnswered();
         stalledMillis += vitals.getStalledMillis();
+        stillMillis += vitals.getStillMillis();
         segments += vitals.getSegments();
         resent += vitals.getResentSegments();
     }
 
-    void allege(Vitals.Lag lag) {
+    /**
+     * Adds to each node what the others say of it. To a slow node all others seem slow, so the word of those that look much
+     * worse than is usual does not count.
+     */
+    static void weighTestimony(Map<NodeLoad, Evidence> nodes, long floorMillis) {
+        Int2ObjectMap<Evidence> byId = new Int2ObjectOpenHashMap<>();
+        nodes.forEach((host, evidence) -> byId.put(host.id, evidence));
+        nodes.values().forEach(witness -> witness.testify(byId, Evidence::allege));
+        List<Evidence> heard = nodes.entrySet().stream()
+                .filter(node -> node.getValue().isHeard(node.getKey()))
+                .map(Map.Entry::getValue)
+                .toList();
+        double most = 1.5 * median(heard, node -> node.allegedSquares) + floorMillis * floorMillis;
+        nodes.forEach((host, witness) -> {
+            if (!host.isSlow() && witness.allegedSquares <= most) {
+                witness.testify(byId, Evidence::accept);
+            }
+        });
+    }
+
+    /** The lower of two middle ones, and 0 of none. */
+    static <T> double median(List<T> all, ToDoubleFunction<T> measure) {
+        return all.isEmpty() ? 0 : all.stream().mapToDouble(measure).sorted().toArray()[(all.size() - 1) / 2];
+    }
+
+    boolean isHeard(NodeLoad host) {
+        return answers > 0 && !host.warming;
+    }
+
+    private void testify(Int2ObjectMap<Evidence> nodes, BiConsumer<Evidence, Vitals.Lag> testimony) {
+        for (Vitals.Lag lag : seen) {
+            Evidence accused = nodes.get(lag.getNode());
+            if (accused != null) {
+                testimony.accept(accused, lag);
+            }
+        }
+    }
+
+    private void allege(Vitals.Lag lag) {
         allegedSquares += lag.getSquares();
     }
 
-    void accept(Vitals.Lag lag) {
+    private void accept(Vitals.Lag lag) {
         squares += lag.getSquares();
         lateMillis += lag.getMillis();
         diskMillis += lag.getDiskMillis();

@@ -20,6 +20,8 @@ public final class NodeLoad {
     public static final Comparator<NodeLoad> FITTEST_FIRST = Comparator.comparing((NodeLoad host) -> !host.live)
             .thenComparing(host -> !host.health().isFit());
 
+    static final Comparator<NodeLoad> BY_ID = Comparator.comparingInt(host -> host.id);
+
     /** One after another: for the order, the copy, each change of members, and the hand-over. */
     private static final int COMMITS_PER_MOVE = 12;
 
