@@ -48,6 +48,7 @@ public final class LocalCluster implements AutoCloseable {
         private @Nullable Long memory;
         private @Nullable Integer loops;
         private final Map<String, String> settings = new LinkedHashMap<>();
+        private Map<String, String> environment = Map.of();
         private @Nullable IntFunction<List<String>> jvmOptions;
         private @Nullable IntFunction<String> cpus;
         private @Nullable IntFunction<String> advertise;
@@ -128,6 +129,12 @@ public final class LocalCluster implements AutoCloseable {
 
         public Options jvmOptions(IntFunction<List<String>> byNode) {
             this.jvmOptions = byNode;
+            return this;
+        }
+
+        /** More variables for the nodes that this process starts. The cluster's folder does not keep them. */
+        public Options environment(Map<String, String> variables) {
+            this.environment = variables;
             return this;
         }
 
@@ -379,7 +386,7 @@ public final class LocalCluster implements AutoCloseable {
                     List.of("--end-with", Long.toString(ProcessHandle.current().pid())));
         }
         stopped.stream()
-                .map(node -> process(node).start(launch(node), shared, unlessRemoved))
+                .map(node -> process(node).start(launch(node), shared, options.environment, unlessRemoved))
                 .toList()
                 .forEach(Runnable::run);
     }

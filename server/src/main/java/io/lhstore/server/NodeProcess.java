@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -60,7 +61,7 @@ final class NodeProcess {
     }
 
     /** Returns at once, with the wait until the node listens. An {@code optional} one may prove to be removed. */
-    Runnable start(Launch launch, List<String> moreArguments, boolean optional) {
+    Runnable start(Launch launch, List<String> moreArguments, Map<String, String> environment, boolean optional) {
         recorded()
                 .filter(process -> read(proc(process).resolve("cmdline")).isEmpty())
                 .ifPresent(this::awaitExit);
@@ -84,6 +85,7 @@ final class NodeProcess {
         if (!launch.cpus().isEmpty()) {
             builder.command().addAll(0, List.of("taskset", "--cpu-list", launch.cpus()));
         }
+        builder.environment().putAll(environment);
         // In a session of its own, a node outlives the terminal that started it.
         builder.command().addFirst("setsid");
         try {

@@ -60,6 +60,11 @@ abstract class Experiment implements Callable<Integer> {
         return new LocalCluster.Options();
     }
 
+    /** More variables for the nodes. What they name may be put in this folder, which is deleted afterwards. */
+    Map<String, String> environment(Path folder) throws IOException {
+        return Map.of();
+    }
+
     /** The options of the clients that share the load. */
     Store.Builder client(Store.Builder builder) {
         return builder;
@@ -82,6 +87,7 @@ abstract class Experiment implements Callable<Integer> {
             options.jvmOptions(_ -> jvmOptions);
         }
         Path folder = Files.createTempDirectory(parent, "lhstore-" + spec.name() + "-");
+        options.environment(environment(folder));
         var scorecard = new Scorecard(spec.commandLine().getOut());
         try (LocalCluster cluster = LocalCluster.at(folder).up(options);
                 Lab lab = new Lab(cluster, scorecard, clients, seed, this::client)) {

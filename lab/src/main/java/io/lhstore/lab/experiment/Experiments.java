@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
             Growth.class,
             Steady.class,
             Failover.class,
+            OneBadNode.class,
             Copies.class,
             LargeRow.class,
             Overload.class,

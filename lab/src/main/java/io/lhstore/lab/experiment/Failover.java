@@ -9,14 +9,11 @@ import io.lhstore.client.admin.Status;
 import io.lhstore.server.LocalCluster;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,11 +24,7 @@ import picocli.CommandLine.Option;
 public final class Failover extends AtPeak {
     private static final int QUIET_SECONDS = 10;
     private static final int OUTAGE_SECONDS = 10;
-    private static final double RUNNING_SECONDS = 0.02;
     private static final Duration PATIENCE = Duration.ofMinutes(3);
-
-    /** p99 counts as back from the first of this many good seconds in a row. */
-    private static final int GOOD_SECONDS = 3;
 
     enum Fault {
         KILL_ORACLE,
@@ -129,7 +122,7 @@ public final class Failover extends AtPeak {
                 lab.score.atMost(fault + ": longest, ms", outage.total().maxMillis(), limitMillis);
                 lab.score.atMost(
                         fault + ": p99 within 50 ms after, s",
-                        secondsUntil(outage, second -> second.keeps(RateSearch.P99_LIMIT)),
+                        Faults.secondsUntil(outage, second -> second.keeps(RateSearch.P99_LIMIT)),
                         3);
                 lab.score.report(
                         fault + ": longest at its return, ms",
@@ -149,12 +142,7 @@ public final class Failover extends AtPeak {
                                     .anyMatch(node -> node.id() == victim.id()
                                             && node.trouble().contains("slow"))),
                     Thread::startVirtualThread);
-            for (long start = System.nanoTime(); Lab.secondsSince(start) < OUTAGE_SECONDS; ) {
-                lab.cluster.pause(number);
-                Lab.sleep(4 * RUNNING_SECONDS);
-                lab.cluster.resume(number);
-                Lab.sleep(RUNNING_SECONDS);
-            }
+            Faults.stutter(lab, number, 0.08, 0.1, OUTAGE_SECONDS);
             int cured = load.second();
             settle(victim);
             scores.add(all -> {
@@ -164,7 +152,7 @@ public final class Failover extends AtPeak {
                 lab.score.atMost(fault + ": named after, s", named.join(), 5);
                 lab.score.atMost(
                         fault + ": p99 within twice the quiet after, s",
-                        secondsUntil(
+                        Faults.secondsUntil(
                                 outage,
                                 second -> second.millisAt(99) <= limit
                                         && second.committed() * QUIET_SECONDS
@@ -195,16 +183,8 @@ public final class Failover extends AtPeak {
             });
         }
 
-        /** The oracle's leader, or else the node that leads the most. */
         private Status.Node victim(Fault fault) {
-            boolean oracle = fault.name().endsWith("ORACLE");
-            Status status = lab.admin.status();
-            Status.Node victim = status.nodes().stream()
-                    .filter(node -> (node.id() == status.oracleLeader()) == oracle)
-                    .max(Comparator.comparingInt(Status.Node::leaders))
-                    .orElseThrow();
-            lab.score.note("%s: node %d, which leads %d buckets".formatted(fault, victim.id(), victim.leaders()));
-            return victim;
+            return Faults.victim(lab, fault.toString(), fault.name().endsWith("ORACLE"));
         }
 
         /** Returns the second in which the node is ready again. */
@@ -224,15 +204,5 @@ public final class Failover extends AtPeak {
 
     private static Tally quiet(Measurement all) {
         return all.slice(0, QUIET_SECONDS).total();
-    }
-
-    /** Counted from the start of the second in which the fault struck. */
-    private static double secondsUntil(Measurement outage, Predicate<Tally> good) {
-        return IntStream.rangeClosed(0, outage.timeline().size() - GOOD_SECONDS)
-                .filter(first -> outage.timeline().subList(first, first + GOOD_SECONDS).stream()
-                        .allMatch(good))
-                .asDoubleStream()
-                .findFirst()
-                .orElse(Double.POSITIVE_INFINITY);
     }
 }
