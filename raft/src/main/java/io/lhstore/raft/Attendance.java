@@ -149,7 +149,7 @@ final class Attendance {
             long reached = isWithinLog(follower) ? log.offset(follower.match.any) : -1;
             long taken = follower.tallied < 0 ? 0 : Math.max(0, reached - follower.tallied);
             follower.tallied = reached;
-            boolean isGuessed = reached < 0 && follower.voter && !host.isFull(follower.node);
+            boolean isGuessed = reached < 0 && !host.isFull(follower.node);
             long guessed = isGuessed ? Math.max(snapshotBytes, log.bytes(log.oldest(), raft.commit())) : 0;
             tally.add(follower.node, follower.voter ? owedBytes(follower) : 0, taken, guessed);
         }

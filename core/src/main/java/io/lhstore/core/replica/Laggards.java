@@ -186,23 +186,30 @@ final class Laggards {
 
     /**
      * Whether a bench of that node should stay. One that has just returned, or that this node has just met, has had no
-     * time to earn a verdict, so it must show that it is not about to. The others' word counts only until this node's own
-     * beats have had time to meet their entries on the link, and for as long as they do.
+     * time to earn a verdict, so it must show that it is not about to.
      *
      * @param owedBytes to the group that asks, which the last count may have missed
      */
     boolean isCatchingUp(int node, long owedBytes) {
         Follower follower = follower(node);
-        long now = clock.getAsLong();
-        long momentAgo = now - momentMillis;
-        boolean isNamed = followers.values().stream()
-                .anyMatch(witness -> now - witness.namedAt < downMillis && witness.named.contains(node));
-        boolean isCalledBehind = (isNamed || follower.mayBeFarBehind())
-                && (now - follower.returnedAt < Absentees.SILENCE * downMillis || follower.outbound > momentMillis);
+        long momentAgo = clock.getAsLong() - momentMillis;
         boolean isLinkInDoubt = follower.timedAt == 0
                 || mayBeClogged(node)
                 || Math.max(follower.timedAt, follower.returnedAt) < momentAgo;
-        return follower.isFarBehind(owedBytes) || isCalledBehind || isLinkInDoubt;
+        return follower.isFarBehind(owedBytes) || isCalledBehind(node) || isLinkInDoubt;
+    }
+
+    /**
+     * Whether some leader has much to send it, which may clog its link. That counts only until this node's own beats have
+     * had time to meet those entries there, and for as long as they do.
+     */
+    boolean isCalledBehind(int node) {
+        Follower follower = follower(node);
+        long now = clock.getAsLong();
+        boolean isNamed = followers.values().stream()
+                .anyMatch(witness -> now - witness.namedAt < downMillis && witness.named.contains(node));
+        return (isNamed || follower.mayBeFarBehind())
+                && (now - follower.returnedAt < Absentees.SILENCE * downMillis || follower.outbound > momentMillis);
     }
 
     private int slot() {

@@ -34,7 +34,10 @@ final class Faults {
         long pid = lab.cluster.running(node).orElseThrow().pid();
         try {
             Process shell = new ProcessBuilder(
-                            "sh", "-c", "while read signal; do kill -$signal $0; done; kill -CONT $0", Long.toString(pid))
+                            "sh",
+                            "-c",
+                            "while read signal; do kill -$signal $0; done; kill -CONT $0",
+                            Long.toString(pid))
                     .start();
             try (Writer signals = shell.outputWriter(StandardCharsets.US_ASCII)) {
                 long start = System.nanoTime();

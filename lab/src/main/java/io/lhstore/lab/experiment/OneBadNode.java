@@ -97,10 +97,15 @@ public final class OneBadNode extends AtPeak {
             Lab.sleep(0.001);
         }
         Runnable scoreCluster = switch (fault) {
-            case PAUSES -> slowDown(lab, fault, victim, () -> Faults.stutter(lab, lab.number(victim), 0.04, 0.1, FAULT_SECONDS));
+            case PAUSES ->
+                slowDown(lab, fault, victim, () -> Faults.stutter(lab, lab.number(victim), 0.04, 0.1, FAULT_SECONDS));
             case SLOW_DISK ->
-                slowDown(lab, fault, victim, () -> Objects.requireNonNull(slowSyncs)
-                        .afflict(lab.cluster.running(lab.number(victim)).orElseThrow(), FAULT_SECONDS));
+                slowDown(
+                        lab,
+                        fault,
+                        victim,
+                        () -> Objects.requireNonNull(slowSyncs)
+                                .afflict(lab.cluster.running(lab.number(victim)).orElseThrow(), FAULT_SECONDS));
             case KILL_LEADER, KILL_ORACLE -> {
                 lab.cluster.kill(lab.number(victim));
                 Lab.sleep(FAULT_SECONDS);

@@ -16,11 +16,10 @@ class RestartBesideLaggardTest {
         RestartBesideLaggard.play(stage(seed));
     }
 
-    /** The node then hears nothing for seconds at a time. About one run in 70 fails, so these seeds may need renewing. */
+    /** The node then hears nothing for seconds at a time. About one run in 35 fails, and the first that does ends the test. */
     @KnownIssue("every bucket serves")
     void soItDoesIfOneValueTakesTwoSecondsOnTheLink() {
-        assertThatCode(() ->
-                        LongStream.of(1117, 1159, 1191).forEach(seed -> RestartBesideLaggard.play(stage(seed), 0.5)))
+        assertThatCode(() -> LongStream.range(1120, 1720).forEach(seed -> RestartBesideLaggard.play(stage(seed), 0.5)))
                 .as("every bucket serves")
                 .doesNotThrowAnyException();
     }

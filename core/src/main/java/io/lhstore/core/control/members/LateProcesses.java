@@ -51,7 +51,8 @@ final class LateProcesses {
 
         @Override
         public String toString() {
-            return "%d ms late, and still for %d%% of the time".formatted(Math.round(lateness), Math.round(100 * still));
+            return "%d ms late, and still for %d%% of the time"
+                    .formatted(Math.round(lateness), Math.round(100 * still));
         }
     }
 
@@ -90,7 +91,8 @@ final class LateProcesses {
             lateMillis.clear();
             return List.of();
         }
-        double stillLimit = Math.max(OFTEN_STILL, compares ? TIMES_THE_USUAL * Evidence.median(all, Figures::still) : 0);
+        double stillLimit =
+                Math.max(OFTEN_STILL, compares ? TIMES_THE_USUAL * Evidence.median(all, Figures::still) : 0);
         double lateLimit = Math.max((double) floorMillis, TIMES_THE_USUAL * Evidence.median(all, Figures::lateness));
         double usualRunning = Evidence.median(all, Figures::running);
         List<Verdict> verdicts = new ArrayList<>();
