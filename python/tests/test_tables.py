@@ -102,3 +102,22 @@ def test_a_table_that_is_made_again_is_a_new_one(cluster, store, command, row):
 
     assert asyncio.run(read()) is None
     command("feed", "drop", "again")
+
+
+@pytest.mark.parametrize("table", [None, "python"])
+def test_a_row_is_deleted_and_a_value_has_its_commit(store, name, row, table):
+    with store.begin() as tx:
+        for written, column in ((row, "ab"), (row, "b"), (row + "1", "b")):
+            tx.put(written, column, b"value", table=table)
+        commit = tx.commit()
+
+    with store.begin() as tx:
+        tx.put(row, "own", b"value", table=table)
+        entries = [tx.get_entry(row, column, table=table) for column in ("a", "ab", "own")]
+        assert entries == [None, lhstore.Entry(b"value", commit), lhstore.Entry(b"value", 0)]
+        assert list(tx.list(row, keys_only=True, table=table)) == [("ab", b""), ("b", b""), ("own", b"")]
+        assert tx.delete_row(row, table=table) == 3
+        tx.commit()
+
+    with store.snapshot() as now:
+        assert (list(now.list(row, table=table)), now.get(row + "1", "b", table=table)) == ([], b"value")

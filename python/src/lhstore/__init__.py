@@ -1,6 +1,7 @@
 """The client of lhstore: snapshot transactions across any keys. `lhstore.aio` has the same calls for asyncio."""
 
 from lhstore import aio, recipes
+from lhstore._attempt import Entry
 from lhstore._backlogs import ObserverFailure, ObserverStatus
 from lhstore._blocking import Feed, FeedBatch, Observers, Snapshot, Store, Transaction, Worker, connect
 from lhstore._errors import (
@@ -17,6 +18,7 @@ from lhstore._tables import Table
 
 __all__ = [
     "ConflictError",
+    "Entry",
     "Error",
     "Feed",
     "FeedBatch",

@@ -6,7 +6,7 @@ import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from itertools import islice
-from typing import Any, TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 from lhstore._columns import Columns, RowListing
 from lhstore._encoding import (
@@ -32,7 +32,7 @@ from lhstore._reads import Reads
 from lhstore._schema import OK, Message, Request
 from lhstore._tables import In
 from lhstore._turns import Turns
-from lhstore._writes import LARGE_BYTES, LOCK_BYTES, Writes
+from lhstore._writes import LARGE_BYTES, LOCK_BYTES, MOST_KEYS, Writes, refuse_reserved
 
 K = TypeVar("K", bound=tuple[Name, Name])
 T = TypeVar("T")
@@ -47,6 +47,13 @@ _FREE_FAILURES = 2
 _MOST_ROOM_BYTES = 8 << 20
 #: A transaction that has been open for longer takes a timestamp before it commits.
 _LONG_SECONDS = 2.0
+
+
+class Entry(NamedTuple):
+    """A value, and the timestamp of its commit. That is 0 for the transaction's own write."""
+
+    value: bytes
+    timestamp: int
 
 
 class Attempt:
@@ -115,6 +122,23 @@ class Attempt:
         (found,) = await self._read([key], deadline or self._cluster.deadline())
         self._depend_on([key])
         return self._value(key, found)
+
+    async def get_entry(self, row: Name, column: Name, table: In) -> Entry | None:
+        """It is a listing of one key, since the answer to a read has no commit."""
+        key = self._key(row, column, table)
+        if key in self._open_writes().values:
+            return None if (own := self._writes.values[key]) is None else Entry(own, 0)
+        span = {"from_column": key[1], "to_column": key[1] + b"\0", "dated": True}
+        wanted = {"table": self.table_id(table), "row": encode(row), **span}
+        page = await self._page(wanted, b"")
+        while page.resume and not page.coordinated.items:
+            page = await self._page(wanted, page.resume)
+        self._depend_on([key])
+        for item in page.coordinated.items:
+            if not item.commit:
+                raise RefusedError("this needs feature level 7: finish upgrading the nodes")
+            return Entry(unpack(item.value), item.commit)
+        return None
 
     async def get_once(self, key: tuple[bytes, bytes], deadline: float | None) -> bytes | None:
         """As `get`, but later calls give the first one's answer."""
@@ -225,6 +249,15 @@ class Attempt:
 
     def delete(self, row: Name, column: Name, table: In = None) -> None:
         self._open_writes().set(self._key(row, column, table), None)
+
+    async def delete_row(self, row: Name, table: In) -> int:
+        refuse_reserved(self._key(row, b"", table)[0])
+        listing = self.list_row(encode(row), Columns(keys_only=True, limit=MOST_KEYS + 1), table)
+        columns = [column async for column, _ in listing]
+        with self.all_or_none():
+            for column in columns:
+                self.delete(row, column, table)
+        return len(columns)
 
     def trigger(self, observer: str, row: Name, column: Name, table: In = None) -> None:
         self._open_writes().trigger(observer, self._key(row, column, table))

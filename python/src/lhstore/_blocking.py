@@ -6,7 +6,7 @@ from functools import partial
 from typing import AnyStr, Self, TypeVar, Unpack, overload
 
 from lhstore import aio
-from lhstore._attempt import Attempt, K
+from lhstore._attempt import Attempt, Entry, K
 from lhstore._columns import Bounds, Columns
 from lhstore._encoding import Key, Name, names_of
 from lhstore._feed import Round
@@ -63,6 +63,11 @@ class Snapshot:
         """None if the key is absent."""
         known = self._in(table)
         return self._loop.run(lambda: self._attempt.get(row, column, table=known))
+
+    def get_entry(self, row: Name, column: Name = b"", *, table: In = None) -> Entry | None:
+        """The value with its commit's timestamp. It costs the node more than `get`."""
+        known = self._in(table)
+        return self._loop.run(lambda: self._attempt.get_entry(row, column, known))
 
     def get_all(self, keys: Iterable[K], *, table: In = None) -> dict[K, bytes]:
         """Reads `(row, column)` tuples in parallel. Absent keys are left out."""
@@ -144,6 +149,14 @@ class Transaction(Snapshot):
 
     def delete(self, row: Name, column: Name = b"", *, table: In = None) -> None:
         self._attempt.delete(row, column, self._in(table))
+
+    def delete_row(self, row: Name, *, table: In = None) -> int:
+        """Deletes the columns that the row has in this transaction, all or none, and gives their number.
+
+        One that another transaction adds meanwhile stays, unless this one is serializable, in which case they conflict.
+        """
+        known = self._in(table)
+        return self._loop.run(lambda: self._attempt.delete_row(row, known))
 
     def trigger(self, observer: str, row: Name, column: Name = b"", *, table: In = None) -> None:
         """Notifies the observer of the key if this commits, without writing the key. Triggers never conflict."""

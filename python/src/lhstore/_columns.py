@@ -34,6 +34,8 @@ class Bounds(TypedDict, total=False):
     #: The highest column first.
     reverse: bool
     limit: int | None
+    #: Every value comes empty, and the nodes send none.
+    keys_only: bool
 
 
 class Columns:
@@ -48,9 +50,11 @@ class Columns:
         stop: Name | None = None,
         reverse: bool = False,
         limit: int | None = None,
+        keys_only: bool = False,
     ) -> None:
         self.prefix = encode(prefix)
         self.reverse = reverse
+        self.keys_only = keys_only
         self.limit = sys.maxsize if limit is None else operator.index(limit)
         if self.limit < 0:
             raise ValueError("the limit must not be negative")
@@ -80,11 +84,15 @@ class RowListing(Listing[tuple[Any, bytes]]):
         reads: Reads | None,
     ) -> None:
         own = writes.in_row(row, columns.low, columns.high, columns.reverse, columns.limit)
+        self._keys_only = columns.keys_only
+        if columns.keys_only:
+            own = {column: value and b"" for column, value in own.items()}
         self._own = OwnWrites(own, bytes, columns.reverse)
         super().__init__(self._fetch_page, self._merge, self._own.rest)
         self._source = fetch
         table, row_name = unscoped(row)
         self._wanted: dict[str, Any] = {"table": table, "row": row_name, "column_prefix": columns.prefix}
+        self._wanted["keys_only"] = columns.keys_only
         if columns.is_range:
             self._wanted |= {"from_column": columns.low, "to_column": columns.high, "backwards": columns.reverse}
         self._name = name
@@ -119,7 +127,7 @@ class RowListing(Listing[tuple[Any, bytes]]):
 
     def _merge(self, items: Message) -> Iterable[tuple[bytes, bytes]]:
         self._last_page_keys = len(items)
-        return self._own.into([(item.column, unpack(item.value)) for item in items])
+        return self._own.into([(item.column, b"" if self._keys_only else unpack(item.value)) for item in items])
 
     def take(self, end: type[Exception]) -> tuple[Any, bytes]:
         if not self._ready:

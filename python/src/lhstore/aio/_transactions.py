@@ -3,7 +3,7 @@
 from collections.abc import AsyncIterator, Generator, Iterable
 from typing import Any, AnyStr, Self, Unpack, overload
 
-from lhstore._attempt import Attempt, K
+from lhstore._attempt import Attempt, Entry, K
 from lhstore._columns import Bounds, Columns
 from lhstore._encoding import Name
 from lhstore._parts import Part
@@ -51,6 +51,9 @@ class Snapshot(Resource):
 
     async def get(self, row: Name, column: Name = b"", *, table: In = None) -> bytes | None:
         return await self._attempt.get(row, column, table=table)
+
+    async def get_entry(self, row: Name, column: Name = b"", *, table: In = None) -> Entry | None:
+        return await self._attempt.get_entry(row, column, table)
 
     async def get_all(self, keys: Iterable[K], *, table: In = None) -> dict[K, bytes]:
         return await self._attempt.get_all(keys, table)
@@ -110,6 +113,10 @@ class Transaction(Snapshot):
 
     def delete(self, row: Name, column: Name = b"", *, table: In = None) -> None:
         self._attempt.delete(row, column, table)
+
+    async def delete_row(self, row: Name, *, table: In = None) -> int:
+        """It lists the row, so it is awaited."""
+        return await self._attempt.delete_row(row, table)
 
     def trigger(self, observer: str, row: Name, column: Name = b"", *, table: In = None) -> None:
         self._attempt.trigger(observer, row, column, table)

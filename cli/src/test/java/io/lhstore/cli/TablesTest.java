@@ -1,5 +1,10 @@
 package io.lhstore.cli;
 
+import io.lhstore.client.DatedEntry;
+import io.lhstore.client.ConflictException;
+import io.lhstore.client.Columns;
+import io.lhstore.client.Transaction;
+import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -306,6 +311,47 @@ class TablesTest {
                         .orElseThrow()
                         .read())
                 .containsExactly(Scopes.of(store.table("typed").id(), ByteString.copyFromUtf8("ro")));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aColumnThatIsAddedBesideARowsDeletionStaysOrConflicts(Isolation isolation) {
+        Table table = tables.create("rows-" + isolation);
+        Stream.of(table.key("row", "a"), table.key("row", "b"), table.key("row1", "a")).forEach(key -> put(store, key));
+        try (Transaction tx = store.begin(isolation)) {
+            tx.put(table.key("row", "own"), bytes("own"));
+            assertThat(tx.list(table, "row", Columns.all().keysOnly())).map(Entry::value).hasSize(3).containsOnly(new byte[0]);
+            assertThat(tx.deleteRow(table, "row")).isEqualTo(3);
+            put(store, table.key("row", "late"));
+
+            if (isolation == Isolation.SERIALIZABLE) {
+                assertThatThrownBy(tx::commit).isInstanceOf(ConflictException.class);
+                command("delete", "--table=" + table, "row", "--all-columns").ok();
+                assertThat(keys(store, table.scan())).containsExactly(table.key("row1", "a"));
+            } else {
+                tx.commit();
+                assertThat(keys(store, table.scan())).containsExactlyInAnyOrder(table.key("row1", "a"), table.key("row", "late"));
+            }
+        }
+    }
+
+    @Test
+    void anEntryHasItsCommitAndCountsAsRead() {
+        Key key = Key.of("dated", "ab");
+        long commit;
+        try (Transaction tx = store.begin()) {
+            tx.put(key, bytes("value"));
+            assertThat(tx.getEntry(key)).contains(new DatedEntry(key, bytes("value"), 0));
+            commit = tx.commit();
+        }
+
+        try (Transaction tx = store.begin(Isolation.SERIALIZABLE)) {
+            assertThat(tx.getEntry(key)).contains(new DatedEntry(key, bytes("value"), commit));
+            assertThat(tx.getEntry(key.withColumn("a"))).isEmpty();
+            put(store, key.withColumn("a"));
+            tx.delete(Key.of("elsewhere"));
+            assertThatThrownBy(tx::commit).isInstanceOf(ConflictException.class);
+        }
     }
 
     private static Cli cli() {

@@ -23,15 +23,17 @@ public final class Columns {
     private final boolean backwards;
     private final long limit;
     private final int listings;
+    private final boolean keysOnly;
 
     private Columns(
-            ByteString prefix, ByteString from, @Nullable ByteString to, boolean backwards, long limit, int listings) {
+            ByteString prefix, ByteString from, @Nullable ByteString to, boolean backwards, long limit, int listings, boolean keysOnly) {
         this.prefix = prefix;
         this.from = from;
         this.to = to;
         this.backwards = backwards;
         this.limit = limit;
         this.listings = listings;
+        this.keysOnly = keysOnly;
     }
 
     public static Columns all() {
@@ -40,7 +42,7 @@ public final class Columns {
 
     public static Columns startingWith(byte[] prefix) {
         ByteString first = checked(prefix);
-        return new Columns(first, first, null, false, Long.MAX_VALUE, 0);
+        return new Columns(first, first, null, false, Long.MAX_VALUE, 0, false);
     }
 
     public static Columns startingWith(String prefix) {
@@ -70,7 +72,7 @@ public final class Columns {
         ByteString end = checked(column);
         return to != null && Keys.ORDER.compare(to, end) < 0
                 ? this
-                : new Columns(prefix, from, end, backwards, limit, listings);
+                : new Columns(prefix, from, end, backwards, limit, listings, keysOnly);
     }
 
     public Columns to(String column) {
@@ -79,7 +81,7 @@ public final class Columns {
 
     /** The highest column first. */
     public Columns backwards() {
-        return new Columns(prefix, from, to, true, limit, listings);
+        return new Columns(prefix, from, to, true, limit, listings, keysOnly);
     }
 
     /** At most so many. Unlike a stream's limit, it also spares the node the rest. */
@@ -87,7 +89,7 @@ public final class Columns {
         if (columns < 0) {
             throw new IllegalArgumentException("the limit must not be negative");
         }
-        return new Columns(prefix, from, to, backwards, columns, listings);
+        return new Columns(prefix, from, to, backwards, columns, listings, keysOnly);
     }
 
     /**
@@ -98,7 +100,16 @@ public final class Columns {
         if (listings < 1) {
             throw new IllegalArgumentException("there must be at least one listing");
         }
-        return new Columns(prefix, from, to, backwards, limit, listings);
+        return new Columns(prefix, from, to, backwards, limit, listings, keysOnly);
+    }
+
+    /** Every value comes empty. The nodes send none, and read no large one. */
+    public Columns keysOnly() {
+        return new Columns(prefix, from, to, backwards, limit, listings, true);
+    }
+
+    public boolean isKeysOnly() {
+        return keysOnly;
     }
 
     /** As given to {@link #oneOf}, or 0. */
@@ -133,7 +144,7 @@ public final class Columns {
     private Columns notBelow(ByteString column) {
         return Keys.ORDER.compare(column, from) <= 0
                 ? this
-                : new Columns(prefix, column, to, backwards, limit, listings);
+                : new Columns(prefix, column, to, backwards, limit, listings, keysOnly);
     }
 
     private static ByteString checked(byte[] column) {

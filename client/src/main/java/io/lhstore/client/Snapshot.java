@@ -21,6 +21,9 @@ public interface Snapshot extends AutoCloseable {
 
     Optional<byte[]> get(Key key);
 
+    /** The value with its commit's timestamp. It costs the node more than {@link #get}. */
+    Optional<DatedEntry> getEntry(Key key);
+
     /** Reads the keys in parallel. Absent keys are left out; the others keep their order. */
     Map<Key, byte[]> getAll(Collection<Key> keys);
 

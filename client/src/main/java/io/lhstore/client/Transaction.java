@@ -1,5 +1,9 @@
 package io.lhstore.client;
 
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Keys;
+import java.util.List;
 /**
  * A snapshot, and writes that commit together or not at all. Its reads see its own writes. Of two concurrent
  * transactions that write one key, at most one commits; keys that are only read are checked only if it is
@@ -14,6 +18,32 @@ public interface Transaction extends Snapshot {
     void put(Key key, byte[] value);
 
     void delete(Key key);
+
+    /**
+     * Deletes the columns that the row has in this transaction, and returns their number. It lists them without their values. A
+     * column that another transaction adds meanwhile stays, unless this one is {@linkplain Isolation#SERIALIZABLE
+     * serializable}, in which case they conflict.
+     *
+     * @throws LimitExceededException if the transaction has no room for all of them. Then none is deleted.
+     */
+    default int deleteRow(Table table, byte[] row) {
+        ReservedRows.refuse(table.key(row).encoded());
+        List<Key> keys = list(table, row, Columns.all().keysOnly().limit(Limits.TRANSACTION_KEYS + 1)).map(Entry::key).toList();
+        allOrNone(() -> keys.forEach(this::delete));
+        return keys.size();
+    }
+
+    default int deleteRow(Table table, String row) {
+        return deleteRow(table, Keys.utf8(row));
+    }
+
+    default int deleteRow(byte[] row) {
+        return deleteRow(Table.DEFAULT, row);
+    }
+
+    default int deleteRow(String row) {
+        return deleteRow(Table.DEFAULT, row);
+    }
 
     /**
      * Notifies the observer of the key if and when this transaction commits, without writing the key. Any number of

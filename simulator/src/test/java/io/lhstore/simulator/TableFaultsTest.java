@@ -1,5 +1,6 @@
 package io.lhstore.simulator;
 
+import io.lhstore.protocol.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -122,6 +123,20 @@ class TableFaultsTest extends SweepScript {
 
         assertThat(allKeys()).hasSize(3);
         assertThat(values(kept)).containsOnly("new");
+    }
+
+    @Test
+    void aListingOfKeysBringsNoValue() {
+        start(3, 1);
+        ByteString key = Recorded.encode(Recorded.in(create("pages")) + "row/");
+        store("value", List.of(Recorded.in(Keys.table(key)) + "row/"));
+
+        Response page = send(Request.newBuilder()
+                .setKey(key)
+                .setTimestamp(timestamp())
+                .setScan(Request.Scan.newBuilder().setPrefix(key).setKeysOnly(true)));
+
+        assertThat(page.getEntriesList()).containsExactly(Response.Entry.newBuilder().setKey(key).build());
     }
 
     private long create(String name) {

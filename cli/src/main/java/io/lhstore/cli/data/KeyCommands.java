@@ -1,5 +1,9 @@
 package io.lhstore.cli.data;
 
+import io.lhstore.client.LimitExceededException;
+import io.lhstore.client.Entry;
+import io.lhstore.client.Columns;
+import io.lhstore.client.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.bench.ClusterOptions;
@@ -138,19 +142,27 @@ public final class KeyCommands {
 
     @Command(
             name = "delete",
-            description = "Delete one key, whether or not it exists, or all the keys with a prefix.",
+            description = "Delete one key, whether or not it exists, a row, or all the keys with a prefix.",
             customSynopsis = {
                 "lhstore delete [OPTIONS] ROW [COLUMN]",
+                "   or: lhstore delete [OPTIONS] ROW --all-columns",
                 "   or: lhstore delete [OPTIONS] [--row-prefix P] [--column-prefix P]"
             },
             footer = {
                 "  lhstore delete example.org/ title",
+                "  lhstore delete example.org/ --all-columns",
                 "  lhstore delete --row-prefix example.org/ --dry-run",
                 "  lhstore delete --row-prefix example.org/"
             })
     public static final class Delete implements Callable<Integer> {
+        /** So many of the longest keys fit a transaction. */
+        private static final int PIECE_COLUMNS = 4000;
+
         @Parameters(hidden = true)
         List<String> words = new ArrayList<>();
+
+        @Option(names = "--all-columns", description = "Delete the whole row: at once, unless no transaction can hold it.")
+        boolean allColumns;
 
         @Mixin
         final SweepOptions keys = new SweepOptions();
@@ -160,20 +172,44 @@ public final class KeyCommands {
 
         @Override
         public Integer call() {
-            if (words.size() > 2 || words.isEmpty() != keys.isGiven()) {
+            if (allColumns && (words.size() != 1 || keys.isGiven())) {
+ throw new BadInputException("--all-columns takes one ROW, and no column, prefix or --dry-run");
+ } else if (words.size() > 2 || words.isEmpty() != keys.isGiven()) {
                 throw new BadInputException(
                         "delete takes either ROW [COLUMN], or a --row-prefix or --column-prefix that is not empty");
             }
             try (Store store = cluster.connect()) {
                 if (words.isEmpty()) {
                     return keys.run(store.admin(), Sweep.Task.delete(), "delete", "deleted");
-                }
+                } else if (allColumns) {
+ deleteRow(store, keys.table.in(store), words.getFirst());
+ return Exit.DONE;
+ }
                 Key key = keys.table.in(store).key(words.get(0), words.size() == 2 ? words.get(1) : "");
                 return store.transact(tx -> {
                     tx.delete(key);
                     return Exit.DONE;
                 });
             }
+        }
+
+        private static void deleteRow(Store store, Table table, String row) {
+            try {
+                store.transact(tx -> tx.deleteRow(table, row));
+            } catch (LimitExceededException tooLarge) {
+                Columns piece = Columns.all().keysOnly().limit(PIECE_COLUMNS);
+                for (List<Key> done = delete(store, table, row, piece); done.size() == PIECE_COLUMNS; ) {
+                    done = delete(store, table, row, piece.after(done.getLast().column()));
+                }
+            }
+        }
+
+        private static List<Key> delete(Store store, Table table, String row, Columns columns) {
+            return store.transact(tx -> {
+                List<Key> listed = tx.list(table, row, columns).map(Entry::key).toList();
+                listed.forEach(tx::delete);
+                return listed;
+            });
         }
     }
 

@@ -35,6 +35,10 @@ public abstract class ListingCommand implements Callable<Integer> {
 
     abstract void print(Entry entry, Stdout out) throws IOException;
 
+    void write(Entry entry, JsonLinesWriter lines) throws IOException {
+ lines.write(entry.key(), entry.value());
+ }
+
     @Override
     public Integer call() throws IOException {
         if (limit < 0) {
@@ -48,7 +52,7 @@ public abstract class ListingCommand implements Callable<Integer> {
             for (Iterator<Entry> entries = stream.limit(limit).iterator(); entries.hasNext(); ) {
                 Entry entry = entries.next();
                 if (lines != null) {
-                    lines.write(entry.key(), entry.value());
+                    write(entry, lines);
                 } else {
                     print(entry, out);
                 }
@@ -83,20 +87,37 @@ public abstract class ListingCommand implements Callable<Integer> {
         @Option(names = "--backwards", description = "Print the highest column first. --from is still the lowest.")
         boolean backwards;
 
+        @Option(names = "--keys-only", description = "Print only the columns. The nodes send no values.")
+        boolean keysOnly;
+
         @Mixin
         final TableOption table = new TableOption();
 
         @Override
         Stream<Entry> entries(Store store, Snapshot snapshot) {
             Columns columns = Columns.startingWith(prefix).limit(limit);
+            columns = keysOnly ? columns.keysOnly() : columns;
             columns = from == null ? columns : columns.from(from);
             columns = to == null ? columns : columns.to(to);
             return snapshot.list(table.in(store), row, backwards ? columns.backwards() : columns);
         }
 
-        @Override
+                @Override
+        void write(Entry entry, JsonLinesWriter lines) throws IOException {
+            if (keysOnly) {
+                lines.writeKey(entry.key());
+            } else {
+                super.write(entry, lines);
+            }
+        }
+
+@Override
         void print(Entry entry, Stdout out) throws IOException {
+if (keysOnly) {
+ out.fields(entry.key().column());
+ } else {
             out.fields(entry.key().column(), entry.value());
+ }
         }
     }
 

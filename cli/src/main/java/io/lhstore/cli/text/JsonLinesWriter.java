@@ -26,6 +26,12 @@ public final class JsonLinesWriter implements Closeable {
         end();
     }
 
+    /** With no value, so an import refuses it. */
+    public void writeKey(Key key) throws IOException {
+        begin(key);
+        end();
+    }
+
     public void writeDeletion(Key key) throws IOException {
         begin(key);
         json.writeBooleanField("deleted", true);

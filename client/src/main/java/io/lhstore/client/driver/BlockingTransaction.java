@@ -1,5 +1,8 @@
 package io.lhstore.client.driver;
 
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.client.DatedEntry;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Change;
 import io.lhstore.client.Columns;
@@ -189,6 +192,33 @@ public final class BlockingTransaction implements Transaction {
         return found;
     }
 
+    /** It is a listing of one key, since the answer to a get has no commit. */
+    @Override
+    public Optional<DatedEntry> getEntry(Key key) {
+        checkOpen();
+        ByteString encoded = key.encoded();
+        if (writes.view().containsKey(encoded)) {
+            return get(key).map(value -> new DatedEntry(key, value, 0));
+        }
+        RowPages pages = new RowPages(
+                RowSpan.rowOf(encoded),
+                new RowSpan(encoded, RowSpan.after(encoded)),
+                Columns.all().limit(1),
+                (from, scan) -> session.submit(engine -> txn.scan(from, scan.setDated(true))));
+        pages.open(0);
+        List<Response.Entry> page;
+        do {
+            page = pages.next();
+        } while (page != null && page.isEmpty());
+        Optional<Response.Entry> found = page == null ? Optional.empty() : Optional.of(page.get(0));
+        if (found.isPresent() && found.get().getCommit() == 0) {
+            throw new RefusedException(FeatureLevel.advice(FeatureLevel.DATED_LISTINGS));
+        } else if (reads != null) {
+            reads.got(List.of(encoded));
+        }
+        return found.map(entry -> new DatedEntry(key, ValueCodec.unpack(entry.getValue()), entry.getCommit()));
+    }
+
     @Override
     public Stream<Entry> list(Table table, byte[] row, Columns columns) {
         checkOpen();
@@ -213,7 +243,7 @@ public final class BlockingTransaction implements Transaction {
                 own(span.from(), key -> key.startsWith(prefix) && span.contains(key), key -> true);
         pages.open(own.size());
         Consumer<@Nullable ByteString> trail = reads == null ? key -> {} : reads.new Trail(listed, backwards)::reached;
-        return StreamSupport.stream(new Listing(pages::next, own, backwards, columns.limit(), trail), false);
+        return StreamSupport.stream(new Listing(pages::next, own, columns, trail), false);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.lhstore.client.driver;
 
+import io.lhstore.client.Columns;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
@@ -22,6 +23,7 @@ final class Listing extends BoundedSplits<Entry> {
     private final Supplier<@Nullable List<Response.Entry>> pages;
     private final Comparator<ByteString> direction;
     private final Consumer<@Nullable ByteString> trail;
+    private final boolean keysOnly;
     private long left;
     private final Deque<Map.Entry<ByteString, Optional<ByteString>>> own;
     private Iterator<Response.Entry> page = Collections.emptyIterator();
@@ -29,7 +31,7 @@ final class Listing extends BoundedSplits<Entry> {
 
     /** Both are in key order. */
     Listing(Pager pages, List<Map.Entry<ByteString, Optional<ByteString>>> own) {
-        this(pages::next, own, false, Long.MAX_VALUE, key -> {});
+        this(pages::next, own, Columns.all(), key -> {});
     }
 
     /**
@@ -39,16 +41,17 @@ final class Listing extends BoundedSplits<Entry> {
     Listing(
             Supplier<@Nullable List<Response.Entry>> pages,
             List<Map.Entry<ByteString, Optional<ByteString>>> own,
-            boolean backwards,
-            long limit,
+            Columns columns,
             Consumer<@Nullable ByteString> trail) {
         super(ORDERED | DISTINCT | NONNULL, BoundedSplits::sizeOf);
         this.pages = pages;
+        boolean backwards = columns.isBackwards();
+        keysOnly = columns.isKeysOnly();
         this.own = new ArrayDeque<>(own.size());
         own.forEach(backwards ? this.own::addFirst : this.own::addLast);
         this.trail = trail;
         direction = backwards ? Keys.ORDER.reversed() : Keys.ORDER;
-        left = limit;
+        left = columns.limit();
     }
 
     @Override
@@ -82,12 +85,12 @@ final class Listing extends BoundedSplits<Entry> {
                 stored = null;
             }
             if (next != null && order < 0) {
-                return new Entry(Key.decode(next.getKey()), ValueCodec.unpack(next.getValue()));
+                return new Entry(Key.decode(next.getKey()), keysOnly ? new byte[0] : ValueCodec.unpack(next.getValue()));
             }
             Map.Entry<ByteString, Optional<ByteString>> written = own.remove();
             if (written.getValue().isPresent()) {
                 return new Entry(
-                        Key.decode(written.getKey()), written.getValue().get().toByteArray());
+                        Key.decode(written.getKey()), keysOnly ? new byte[0] : written.getValue().get().toByteArray());
             }
         }
     }

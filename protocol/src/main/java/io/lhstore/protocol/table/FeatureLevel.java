@@ -40,6 +40,9 @@ public final class FeatureLevel {
     /** From here on, coordinators send their steps as flat records. */
     public static final int STEPS = 7;
 
+    /** From here on, a listing can have its keys' commits. */
+    public static final int DATED_LISTINGS = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */
