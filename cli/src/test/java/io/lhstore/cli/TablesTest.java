@@ -1,10 +1,5 @@
 package io.lhstore.cli;
 
-import io.lhstore.client.DatedEntry;
-import io.lhstore.client.ConflictException;
-import io.lhstore.client.Columns;
-import io.lhstore.client.Transaction;
-import org.junit.jupiter.params.provider.EnumSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +7,10 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Change;
+import io.lhstore.client.Columns;
+import io.lhstore.client.ConflictException;
 import io.lhstore.client.Cursor;
+import io.lhstore.client.DatedEntry;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
@@ -23,6 +21,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
+import io.lhstore.client.Transaction;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.Sweeps;
 import io.lhstore.client.admin.Tables;
@@ -48,6 +47,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables through the Java client and the command, on real nodes with TLS. The tests share a cluster, and each has tables of its own. */
@@ -317,10 +317,14 @@ class TablesTest {
     @EnumSource
     void aColumnThatIsAddedBesideARowsDeletionStaysOrConflicts(Isolation isolation) {
         Table table = tables.create("rows-" + isolation);
-        Stream.of(table.key("row", "a"), table.key("row", "b"), table.key("row1", "a")).forEach(key -> put(store, key));
+        Stream.of(table.key("row", "a"), table.key("row", "b"), table.key("row1", "a"))
+                .forEach(key -> put(store, key));
         try (Transaction tx = store.begin(isolation)) {
             tx.put(table.key("row", "own"), bytes("own"));
-            assertThat(tx.list(table, "row", Columns.all().keysOnly())).map(Entry::value).hasSize(3).containsOnly(new byte[0]);
+            assertThat(tx.list(table, "row", Columns.all().keysOnly()))
+                    .map(Entry::value)
+                    .hasSize(3)
+                    .containsOnly(new byte[0]);
             assertThat(tx.deleteRow(table, "row")).isEqualTo(3);
             put(store, table.key("row", "late"));
 
@@ -330,7 +334,8 @@ class TablesTest {
                 assertThat(keys(store, table.scan())).containsExactly(table.key("row1", "a"));
             } else {
                 tx.commit();
-                assertThat(keys(store, table.scan())).containsExactlyInAnyOrder(table.key("row1", "a"), table.key("row", "late"));
+                assertThat(keys(store, table.scan()))
+                        .containsExactlyInAnyOrder(table.key("row1", "a"), table.key("row", "late"));
             }
         }
     }

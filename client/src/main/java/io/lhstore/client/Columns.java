@@ -26,7 +26,13 @@ public final class Columns {
     private final boolean keysOnly;
 
     private Columns(
-            ByteString prefix, ByteString from, @Nullable ByteString to, boolean backwards, long limit, int listings, boolean keysOnly) {
+            ByteString prefix,
+            ByteString from,
+            @Nullable ByteString to,
+            boolean backwards,
+            long limit,
+            int listings,
+            boolean keysOnly) {
         this.prefix = prefix;
         this.from = from;
         this.to = to;

@@ -1,7 +1,7 @@
 package io.lhstore.client;
 
-import java.util.Objects;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
 public record DatedEntry(Key key, byte[] value, long timestamp) {
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof DatedEntry entry && key.equals(entry.key) && timestamp == entry.timestamp && Arrays.equals(value, entry.value);
+        return other instanceof DatedEntry entry
+                && key.equals(entry.key)
+                && timestamp == entry.timestamp
+                && Arrays.equals(value, entry.value);
     }
 
     @Override

@@ -1,9 +1,10 @@
 package io.lhstore.client;
 
-import io.lhstore.protocol.ReservedRows;
-import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.ReservedRows;
 import java.util.List;
+
 /**
  * A snapshot, and writes that commit together or not at all. Its reads see its own writes. Of two concurrent
  * transactions that write one key, at most one commits; keys that are only read are checked only if it is
@@ -28,7 +29,9 @@ public interface Transaction extends Snapshot {
      */
     default int deleteRow(Table table, byte[] row) {
         ReservedRows.refuse(table.key(row).encoded());
-        List<Key> keys = list(table, row, Columns.all().keysOnly().limit(Limits.TRANSACTION_KEYS + 1)).map(Entry::key).toList();
+        List<Key> keys = list(table, row, Columns.all().keysOnly().limit(Limits.TRANSACTION_KEYS + 1))
+                .map(Entry::key)
+                .toList();
         allOrNone(() -> keys.forEach(this::delete));
         return keys.size();
     }

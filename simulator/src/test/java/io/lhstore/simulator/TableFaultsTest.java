@@ -1,6 +1,5 @@
 package io.lhstore.simulator;
 
-import io.lhstore.protocol.Keys;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +8,8 @@ import io.lhstore.checker.History;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -26,14 +27,16 @@ import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
-/** Tables beside late commits, failovers, lagging nodes and a promotion. */
+/** Tables beside late commits, failovers, lagging nodes, a promotion and recoveries. */
 @NullMarked
-class TableFaultsTest extends SweepScript {
+class TableFaultsTest extends LostSweepsScript {
     @Test
     void aCommitThatOutlastsTheDropsFirstSweepLeavesNothing() {
         retentionMillis = 2000;
@@ -116,13 +119,63 @@ class TableFaultsTest extends SweepScript {
         sweep.release();
         cluster = standby;
         someone = new Client(standby, new History(), "promoted", Options.DEFAULT);
-        until(
-                "the old table is swept",
-                () -> standby.layout.catalog().set().getEntriesList().stream()
-                        .anyMatch(table -> table.getSwept() != 0));
+        awaitFirstSweep();
 
         assertThat(allKeys()).hasSize(3);
         assertThat(values(kept)).containsOnly("new");
+    }
+
+    @Test
+    void aSurvivorThatMissedADropBringsNoKeyBack() {
+        controlNodes = 3;
+        start(5, 1);
+        List<String> kept = keys(Recorded.in(create("kept")) + "site", 3);
+        List<String> gone = keys(Recorded.in(create("gone")) + "site", 10);
+        store("old", kept);
+        store("old", gone);
+        List<Host> doomed = List.of(
+                leader(0),
+                followers(0).getLast(),
+                cluster.hosts().get(0),
+                cluster.hosts().get(1));
+        List<Integer> lost = doomed.stream().map(this::id).toList();
+        Host survivor = followers(0).getFirst();
+        seconds(2);
+        survivor.crash();
+        drop("gone");
+        awaitFirstSweep();
+        Set<ByteString> deleted = watchDeletions();
+
+        doomed.forEach(Host::destroy);
+        survivor.start();
+        new Rescuer(cluster).recover(lost);
+        keepAll();
+        someone = client();
+
+        until(
+                "they are deleted again",
+                () -> deleted.containsAll(gone.stream().map(Recorded::encode).toList()));
+        assertThat(values(kept)).containsOnly("old");
+        assertThatThrownBy(() -> values(gone)).hasMessageContaining("has been dropped");
+    }
+
+    @Test
+    void aRefillLeavesOutTheTablesThatWereDroppedSinceItsBackup() {
+        controlNodes = 3;
+        start(3, 1);
+        List<String> kept = keys(Recorded.in(create("kept")) + "site", 3);
+        List<String> gone = keys(Recorded.in(create("gone")) + "site", 10);
+        long backup = timestamp();
+        drop("gone");
+        awaitFirstSweep();
+        loseWithoutSurvivor();
+
+        refill(Range.ALL, backup, Stream.concat(kept.stream(), gone.stream()).toList());
+        keepAll();
+
+        assertThat(allKeys())
+                .containsExactlyInAnyOrderElementsOf(
+                        kept.stream().map(Recorded::encode).toList());
     }
 
     @Test
@@ -136,7 +189,15 @@ class TableFaultsTest extends SweepScript {
                 .setTimestamp(timestamp())
                 .setScan(Request.Scan.newBuilder().setPrefix(key).setKeysOnly(true)));
 
-        assertThat(page.getEntriesList()).containsExactly(Response.Entry.newBuilder().setKey(key).build());
+        assertThat(page.getEntriesList())
+                .containsExactly(Response.Entry.newBuilder().setKey(key).build());
+    }
+
+    private void awaitFirstSweep() {
+        until(
+                "the dropped table is swept",
+                () -> cluster.layout.catalog().set().getEntriesList().stream()
+                        .anyMatch(table -> table.getSwept() != 0));
     }
 
     private long create(String name) {

@@ -1,9 +1,5 @@
 package io.lhstore.cli.data;
 
-import io.lhstore.client.LimitExceededException;
-import io.lhstore.client.Entry;
-import io.lhstore.client.Columns;
-import io.lhstore.client.Table;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.bench.ClusterOptions;
@@ -13,9 +9,13 @@ import io.lhstore.cli.shared.Stdout;
 import io.lhstore.cli.shared.SweepOptions;
 import io.lhstore.cli.shared.TableOption;
 import io.lhstore.cli.text.BadInputException;
+import io.lhstore.client.Columns;
+import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
+import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.admin.Sweep;
 import io.lhstore.protocol.Limits;
 import java.io.IOException;
@@ -161,7 +161,9 @@ public final class KeyCommands {
         @Parameters(hidden = true)
         List<String> words = new ArrayList<>();
 
-        @Option(names = "--all-columns", description = "Delete the whole row: at once, unless no transaction can hold it.")
+        @Option(
+                names = "--all-columns",
+                description = "Delete the whole row: at once, unless no transaction can hold it.")
         boolean allColumns;
 
         @Mixin
@@ -173,8 +175,8 @@ public final class KeyCommands {
         @Override
         public Integer call() {
             if (allColumns && (words.size() != 1 || keys.isGiven())) {
- throw new BadInputException("--all-columns takes one ROW, and no column, prefix or --dry-run");
- } else if (words.size() > 2 || words.isEmpty() != keys.isGiven()) {
+                throw new BadInputException("--all-columns takes one ROW, and no column, prefix or --dry-run");
+            } else if (words.size() > 2 || words.isEmpty() != keys.isGiven()) {
                 throw new BadInputException(
                         "delete takes either ROW [COLUMN], or a --row-prefix or --column-prefix that is not empty");
             }
@@ -182,9 +184,9 @@ public final class KeyCommands {
                 if (words.isEmpty()) {
                     return keys.run(store.admin(), Sweep.Task.delete(), "delete", "deleted");
                 } else if (allColumns) {
- deleteRow(store, keys.table.in(store), words.getFirst());
- return Exit.DONE;
- }
+                    deleteRow(store, keys.table.in(store), words.getFirst());
+                    return Exit.DONE;
+                }
                 Key key = keys.table.in(store).key(words.get(0), words.size() == 2 ? words.get(1) : "");
                 return store.transact(tx -> {
                     tx.delete(key);

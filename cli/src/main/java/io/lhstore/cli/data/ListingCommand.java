@@ -36,8 +36,8 @@ public abstract class ListingCommand implements Callable<Integer> {
     abstract void print(Entry entry, Stdout out) throws IOException;
 
     void write(Entry entry, JsonLinesWriter lines) throws IOException {
- lines.write(entry.key(), entry.value());
- }
+        lines.write(entry.key(), entry.value());
+    }
 
     @Override
     public Integer call() throws IOException {
@@ -102,7 +102,7 @@ public abstract class ListingCommand implements Callable<Integer> {
             return snapshot.list(table.in(store), row, backwards ? columns.backwards() : columns);
         }
 
-                @Override
+        @Override
         void write(Entry entry, JsonLinesWriter lines) throws IOException {
             if (keysOnly) {
                 lines.writeKey(entry.key());
@@ -111,13 +111,13 @@ public abstract class ListingCommand implements Callable<Integer> {
             }
         }
 
-@Override
+        @Override
         void print(Entry entry, Stdout out) throws IOException {
-if (keysOnly) {
- out.fields(entry.key().column());
- } else {
-            out.fields(entry.key().column(), entry.value());
- }
+            if (keysOnly) {
+                out.fields(entry.key().column());
+            } else {
+                out.fields(entry.key().column(), entry.value());
+            }
         }
     }
 

@@ -1,14 +1,12 @@
 package io.lhstore.client.driver;
 
-import io.lhstore.protocol.wire.Response;
-import io.lhstore.protocol.table.FeatureLevel;
-import io.lhstore.client.DatedEntry;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Change;
 import io.lhstore.client.Columns;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
 import io.lhstore.client.Cursor;
+import io.lhstore.client.DatedEntry;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Isolation;
 import io.lhstore.client.Key;
@@ -32,6 +30,8 @@ import io.lhstore.client.process.Threads;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;

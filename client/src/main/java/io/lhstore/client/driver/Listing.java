@@ -1,7 +1,7 @@
 package io.lhstore.client.driver;
 
-import io.lhstore.client.Columns;
 import com.google.protobuf.ByteString;
+import io.lhstore.client.Columns;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.protocol.Keys;
@@ -85,12 +85,14 @@ final class Listing extends BoundedSplits<Entry> {
                 stored = null;
             }
             if (next != null && order < 0) {
-                return new Entry(Key.decode(next.getKey()), keysOnly ? new byte[0] : ValueCodec.unpack(next.getValue()));
+                return new Entry(
+                        Key.decode(next.getKey()), keysOnly ? new byte[0] : ValueCodec.unpack(next.getValue()));
             }
             Map.Entry<ByteString, Optional<ByteString>> written = own.remove();
             if (written.getValue().isPresent()) {
                 return new Entry(
-                        Key.decode(written.getKey()), keysOnly ? new byte[0] : written.getValue().get().toByteArray());
+                        Key.decode(written.getKey()),
+                        keysOnly ? new byte[0] : written.getValue().get().toByteArray());
             }
         }
     }

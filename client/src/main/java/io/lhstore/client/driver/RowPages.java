@@ -69,7 +69,8 @@ final class RowPages {
                     Request.Scan.newBuilder()
                             .setPrefix(prefix)
                             .setEnd(end)
-                            .setBackwards(columns.isBackwards()).setKeysOnly(columns.isKeysOnly())
+                            .setBackwards(columns.isBackwards())
+                            .setKeysOnly(columns.isKeysOnly())
                             .setBytes(columns.listings() > 1 ? SHARED_BYTES / columns.listings() : 0)
                             .setLimit((int) Math.min(expected > 0 ? expected : needed, pageKeys)));
         }

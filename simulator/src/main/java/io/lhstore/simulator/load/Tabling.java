@@ -168,11 +168,14 @@ public final class Tabling {
     private void work(long gap) {
         if (calm) {
             return;
-        } else if (!known.isEmpty() && worker.hasRoom()) {
-            List<Long> recent =
-                    known.keySet().stream().skip(Math.max(0, known.size() - 3)).toList();
+        }
+        boolean mayBeStale = dice.chance(0.15);
+        List<Long> usable = known.keySet().stream()
+                .filter(table -> mayBeStale || !dropped.contains(table))
+                .toList();
+        if (!usable.isEmpty() && worker.hasRoom()) {
             List<Long> tables =
-                    Stream.generate(() -> dice.pick(recent)).limit(2).distinct().toList();
+                    Stream.generate(() -> dice.pick(usable)).limit(2).distinct().toList();
             launch(user -> judged(tables, use(user, tables)), () -> {});
         }
         world.after(dice.nextLong(2 * gap), () -> work(gap));

@@ -323,8 +323,11 @@ public final class EngineCoordinator implements Coordinator.General {
 
     private CompletableFuture<Response.Builder> page(
             Coordinate.Page page, ByteString client, long timestamp, long deadline) {
-        Request.Scan.Builder scan =
-                Request.Scan.newBuilder().setLimit(page.getLimit()).setBytes(page.getBytes()).setKeysOnly(page.getKeysOnly()).setDated(page.getDated());
+        Request.Scan.Builder scan = Request.Scan.newBuilder()
+                .setLimit(page.getLimit())
+                .setBytes(page.getBytes())
+                .setKeysOnly(page.getKeysOnly())
+                .setDated(page.getDated());
         ByteString first = Keys.startOf(0);
         if (page.hasRow()) {
             first = Keys.encode(
@@ -363,7 +366,8 @@ public final class EngineCoordinator implements Coordinator.General {
                                 .setRow(ByteString.copyFrom(Keys.row(entry.getKey())))
                                 .setColumn(ByteString.copyFrom(Keys.column(entry.getKey())))
                                 .setValue(entry.getValue())
-                                .setDeleted(entry.getDeleted()).setCommit(page.getDated() ? entry.getCommit() : 0)
+                                .setDeleted(entry.getDeleted())
+                                .setCommit(page.getDated() ? entry.getCommit() : 0)
                                 .build());
                     }
                     return Response.newBuilder()
