@@ -159,7 +159,7 @@ public final class Admission {
         return !shares.mayHold(step.client) && requests.take(step);
     }
 
-    /** @param served otherwise it will come again as a call */
+    /** A step that was not served will come again as a call. */
     public void leave(Step step, boolean served) {
         requests.giveBack(step);
         if (served) {
