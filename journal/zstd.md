@@ -49,3 +49,4 @@ A frame must state its size, which is checked before anything is allocated. Pyth
 ## Backups
 
 Runs of small entries become blocks of 32 KiB at level 1. One stream for the whole file would have compressed the pages again, and would keep a window for each of the hundreds of files that a restore has open.
+A backup of 760,000 keys of [generated pages and links](real-pages.md), whose pages had zstd either way, went from 375 to 285 MB.
