@@ -47,6 +47,59 @@ Seven ways took turns in one C program, 800 times each, with 4 KiB on ext4 on a 
 
 Two copies side by side in the segment would be one write. But one lost write, or a file whose end is zeroed, would take both, which the mark noticed. That was not built.
 
-Copying every batch would double the log's bytes. At the peak a batch has about 100 KB, so it keeps its mark, and the second sync only makes it larger.
+Copying every batch would double the log's bytes, so one over 16 KiB kept its mark [at first](#one-sync-under-load).
 
 The copies hold users' values, so erasure has to reach them. And a copy below a mark is never used: it may be of a torn batch whose number another took.
+
+## One sync under load
+
+Under load half of the batches were over 16 KiB, so a commit mostly waited for four syncs in a row. A design study left the mark out, which is unsafe, and p50 fell from 12.7 to 9.6 ms.
+
+Whatever one sync leaves on the disk, a power loss could have left any part of it. So what is lost later can't be *noticed*, only *replaced*, and to replace a whole batch takes a whole copy. Only the last option was built.
+
+| option | verdict |
+|---|---|
+| A mark under the same sync, and the node distrusts itself if it finds the mark alone | A power loss under load would leave most replicas so. They would have to serve all the same, and one replica has nobody to ask. |
+| The mark rides with the next batch's sync, and the answers wait for that | One sync a batch and no more bytes, but a commit still waits for two in a row at each step. |
+| A second, permanent file for each segment, and no parity | The fewest bytes for short batches, and it would survive a missing segment. But it doubles the log's room, and each file that grows needs its own sync. |
+| **Two more slots in `LOG_END`, of 256 KiB** | Frames are as they were, and an older file only lacks the slots. |
+
+Both builds took turns in one process, 500 to 1,500 appends each, on ext4 on a shared virtual disk, at a load of 89 on 32 cores. For this the slots had 1 MiB. These are medians.
+
+| batch, KB | with a mark: µs | its thread's CPU, µs | KiB written | with a copy: µs | CPU, µs | KiB |
+|--:|--:|--:|--:|--:|--:|--:|
+| 15 | 785 | 248 | 24 | 466 | 190 | 40 |
+| 60 | 901 | 251 | 68 | 580 | 207 | 128 |
+| 120 | 909 | 271 | 128 | 639 | 240 | 248 |
+| 250 | 1,106 | 375 | 256 | 893 | 376 | 504 |
+| 500 | 1,175 | 506 | 500 | 1,134 | 529 | 992 |
+| 1,000 | 1,403 | 603 | 988 | 1,682 | 779 | 1,968 |
+
+So a frame over 256 KiB keeps its mark. That also limits the harm on a disk that is short of bandwidth: its batches grow, and are then written once. No such disk was timed.
+
+Three nodes then ran `crawl` with 400 at once, on four cores with the generator, and with `checkpoint-bytes=128MiB`. These are 20 s after 70 s of warming, once each. `perf` counted the syncs.
+
+| | commits | batches | `fdatasync`s | a batch takes, ms | bytes written ÷ bytes of entries |
+|---|--:|--:|--:|--:|--:|
+| Before | 106,696 | 21,115 | 35,151 | 1.25 | 1.39 |
+| After | 111,883 | 25,669 | 25,942 | 0.86 | 2.35 |
+
+Two pairs after 20 s of warming had 1.72 and 1.76 syncs a batch before, and 1.03 after. The kernel's `write_bytes` is now another 15% higher. It may count whole folios of the page cache, which was not checked.
+
+**What passes for torn** is still only a last batch that is damaged in both files. That took two blocks of the frame and the mark's one. It now takes two of the frame and two of the copy.
+
+## The bytes of a quiet log
+
+At 250 commits a second a design study saw the log write ten times its entries. We saw 6.3 times on three nodes, with slower syncs and so larger batches, and about 5 once segments were used again.
+A third of the first figure is the zeros with which a new log grows. The rest is by the batch: one of 2 KB took four blocks, since the frame and its copy each had a block of parity.
+
+A short copy now has format 5's parity of 512 bytes, which mostly fits in its padding. So that batch takes three blocks. In two pairs with `checkpoint-bytes=16MiB`, a batch took 23.1 and 22.0 KB before, and 20.2 in both runs after.
+The price: if the frame is lost, one lost block of its copy now hides that, where it took two. One block did so for a mark too.
+
+**That is a tenth to a quarter, and not the large cut that we wanted.** The floor is two blocks for each sync, one in each file. Beyond that only fewer syncs help. These would reach it, and were not built:
+
+| option | why not |
+|---|---|
+| A short frame carries the one before in its padding, in place of a parity | The last frame would need sealing at each start, erasure and new segment. It helps only where two batches fit one block. |
+| Short copies stay until the checkpoint, in a long ring, and their frames have no parity | A second log to grow, scan, mend and erase, for an eighth of the bytes in these runs. |
+| One parity for several frames | Two lost blocks anywhere among them would empty the node. |

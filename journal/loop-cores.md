@@ -40,6 +40,18 @@ These are single runs of `crawl` with 200 clients, on a machine that did other w
 | Two nodes on four cores, with the generator on one of those | They took different cores, and waited 0 to 3% of the time, where it had been 6 to 8%. One later fell below 40%, and then waited 12 to 21% while the other kept its core. |
 | The looks themselves | 1 to 4 ms of CPU a second |
 
+## Its own gain
+
+Three nodes on six cores ran `crawl` with 384 at once for 35 s, after 35 s of warming, in turn with the commit before, alone on a machine.
+
+| | without: a second | CPU a commit, µs | with: a second | CPU, µs | seconds of CPU that the host withheld |
+|---|--:|--:|--:|--:|---|
+| First pair | 14,512 | 325 | 16,373 | 267 | few |
+| Second | 7,159 | 414 | 12,359 | 339 | 464 and 182 |
+| Third | 11,715 | 357 | 15,628 | 282 | 175 and 12 |
+
+Only the first pair had a quiet host, and it gained 1.13 times. The others flatter it.
+
 ## What is left
 
 - Two loops may be on the two threads of one physical core. The machines that we had show none.

@@ -194,7 +194,8 @@ class FailingDeviceTest {
             }
         }),
         A_LOG_THAT_CANNOT_BE_READ_IS_NOT_GIVEN_UP(node -> {
-            node.restart().log().append(batch(2, 100_000));
+            // Too large for a copy, from which it would come back.
+            node.restart().log().append(batch(2, 300_000));
             spoil(node.largest(".segment"), 9);
             Path sector = node.switchOn("sector", ".segment");
             assertThatThrownBy(node::restart).hasMessageContaining("The data was kept");

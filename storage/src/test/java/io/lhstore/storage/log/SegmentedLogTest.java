@@ -1,6 +1,7 @@
 package io.lhstore.storage.log;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -29,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SegmentedLogTest extends LogContract {
     private static final long SALT = 0x1234_5678_9abc_def0L;
     private static final int SECTOR = 512;
+
+    /** It gets a long copy. */
+    private static final int MEDIUM = 30_000;
 
     /** It gets a mark, and no copy. */
     private static final int LARGE = LogEnd.COPY_BYTES;
@@ -220,19 +225,21 @@ class SegmentedLogTest extends LogContract {
 
     /** What was replayed stays, and what was dropped never comes back in place of its successor. */
     @Test
-    void aSmallBatchAndItsCopyMayBothBeTorn() throws IOException {
+    void aBatchAndItsCopyMayBothBeTorn() throws IOException {
         Random random = new Random(3);
-        Path segment = path.resolve("0.segment");
         List<LogBatch> kept = new ArrayList<>();
         Log log = started(kept);
-        for (int crash = 0; crash < 40; crash++) {
-            kept.add(withText(kept.size() + 1, "k".repeat(crash % 8 == 0 ? LARGE : 100)));
+        for (int crash = 0; crash < 80; crash++) {
+            kept.add(withText(kept.size() + 1, "k".repeat(crash % 16 == 0 ? LARGE : crash % 3 == 0 ? MEDIUM : 100)));
             log.append(kept.getLast());
-            Map<Path, byte[]> before = Map.of(segment, Files.readAllBytes(segment), end, Files.readAllBytes(end));
-            LogBatch torn = batch(kept.size() + 1, 3000);
+            Map<Path, byte[]> before = contents();
+            before.put(end, Files.readAllBytes(end));
+            LogBatch torn = batch(kept.size() + 1, crash % 2 == 0 ? 3000 : MEDIUM);
             log.append(torn);
-            for (Path file : List.of(segment, end)) {
-                Files.write(file, tear(before.get(file), Files.readAllBytes(file), random.nextDouble(0.6), random));
+            for (Path file : Stream.concat(Disk.list(path).stream().sorted(), Stream.of(end))
+                    .toList()) {
+                double loss = random.nextDouble(crash % 2 == 0 ? 0.6 : 0.1);
+                Files.write(file, tear(before.getOrDefault(file, new byte[0]), Files.readAllBytes(file), loss, random));
             }
             log = restart();
             List<LogBatch> replayed = replay(log, 0);
@@ -241,27 +248,71 @@ class SegmentedLogTest extends LogContract {
             }
             assertThat(replayed.equals(kept)).as("crash %d", crash).isTrue();
         }
-        assertThat(kept).hasSizeBetween(50, 75);
+        assertThat(kept).hasSizeBetween(100, 150);
     }
 
-    @Test
-    void aSmallBatchTakesOneSyncWhereFilesAreOverwrittenInPlace() throws IOException {
-        Log log = started(batches(1, 2, 100));
-        disk.syncs.set(0);
-        log.append(batch(3, 10_000));
-        assertThat(disk.syncs).hasValue(Files.getFileStore(path).type().matches("ext4|xfs") ? 1 : 2);
-    }
-
-    /** The segment goes back to how it was some acknowledged batches ago. S is a small one, and L a large one. */
     @ParameterizedTest
-    @CsvSource({"S, true", "SS, true", "SSS, false", "L, false", "LS, false", "SL, false"})
+    @CsvSource({"100, 3", "3500, 3", "10000, 7", "100000, 52", "250000, 126"})
+    void aBatchTakesOneSyncWhereFilesAreOverwrittenInPlace(int bytes, int blocks) throws IOException {
+        // They make room, so that it writes no zeros.
+        Log log = started(batches(1, 2, 1 << 20));
+        log.dropThrough(2);
+        disk.syncs.set(0);
+        long before = open.bytesWritten();
+        log.append(batch(3, bytes));
+        assertThat(disk.syncs).hasValue(Files.getFileStore(path).type().matches("ext4|xfs") ? 1 : 2);
+        assertThat(open.bytesWritten() - before).isEqualTo((long) blocks * LogFrame.BLOCK);
+    }
+
+    /** Format 6 had only the short slots, and whole frames in them. */
+    @Test
+    void aCopyOfFormat6ComesBackAndIsFollowedByLongOnes() throws IOException {
+        ByteBuffer slots = ByteBuffer.allocate(2 * LogEnd.SHORT_COPY_BYTES);
+        LogFrame.encode(batch(1, 10_000), SALT, slots.slice(LogEnd.SHORT_COPY_BYTES, LogEnd.SHORT_COPY_BYTES));
+        Files.write(end, slots.array(), APPEND);
+        Log log = restart();
+        assertThat(replay(log, 0)).containsExactly(batch(1, 10_000));
+        byte[] before = Files.readAllBytes(path.resolve("0.segment"));
+        log.append(batch(2, MEDIUM));
+        Files.write(path.resolve("0.segment"), before);
+        assertThat(replay(restart(), 0)).containsExactly(batch(1, 10_000), batch(2, MEDIUM));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3000, MEDIUM})
+    void aLostBatchComesBackFromACopyWithAFlippedBit(int bytes) throws IOException {
+        started(List.of(withText(1, "k".repeat(bytes))));
+        Files.delete(path.resolve("0.segment"));
+        FaultyDisk.flipBit(end, Files.readString(end, ISO_8859_1).lastIndexOf("k".repeat(bytes)) + 1000, 3);
+        assertThat(replay(restart(), 0)).containsExactly(withText(1, "k".repeat(bytes)));
+    }
+
+    /** The segment goes back to how it was some acknowledged batches ago. They are small, medium or large. */
+    @ParameterizedTest
+    @CsvSource({
+        "S, true",
+        "SS, true",
+        "SSS, false",
+        "L, false",
+        "LS, false",
+        "SL, false",
+        "M, true",
+        "MM, true",
+        "SM, true",
+        "MS, true",
+        "MMM, false",
+        "SMM, true",
+        "ML, false",
+        "LM, false"
+    })
     void lostBatchesComeBackOrAreDamage(String lost, boolean comeBack) throws IOException {
         Path segment = path.resolve("0.segment");
         List<LogBatch> batches = new ArrayList<>(batches(1, 3, 100));
         Log log = started(batches);
         byte[] before = Files.readAllBytes(segment);
         for (int i = 0; i < lost.length(); i++) {
-            batches.add(batch(batches.size() + 1, lost.charAt(i) == 'S' ? 10_000 : LARGE));
+            batches.add(
+                    batch(batches.size() + 1, Map.of('S', 10_000, 'M', MEDIUM).getOrDefault(lost.charAt(i), LARGE)));
             log.append(batches.getLast());
         }
         Files.write(segment, before);
@@ -275,7 +326,8 @@ class SegmentedLogTest extends LogContract {
 
     @Test
     void aFreshStartErasesTheCopies() throws IOException {
-        Log log = started(List.of(withText(1, "secret".repeat(2000)), withText(2, "secret")));
+        Log log = started(List.of(
+                withText(1, "secret".repeat(2000)), withText(2, "secret".repeat(MEDIUM)), withText(3, "secret")));
         assertThat(Files.readString(end, ISO_8859_1)).contains("secret");
         log.startAfresh();
         assertThat(Files.readString(end, ISO_8859_1)).doesNotContain("secret");
@@ -404,6 +456,8 @@ class SegmentedLogTest extends LogContract {
     void moreThanItsParityRepairsInAnyBatchIsDamage() throws IOException {
         List<LogBatch> batches = batches(1, 30, 100_000);
         started(batches);
+        // Until a start has erased their copies, the last two would come back.
+        replay(restart(), 0);
         for (Place place : places()) {
             for (boolean inHeader : List.of(true, false)) {
                 place.spoil(inHeader);
