@@ -16,10 +16,14 @@ class RestartBesideLaggardTest {
         RestartBesideLaggard.play(stage(seed));
     }
 
-    /** The node then hears nothing for seconds at a time. About one run in 35 fails, and the first that does ends the test. */
+    /**
+     * The node then hears nothing for seconds at a time. About one run in 50 fails, and ends the test. If it takes long, renew
+     * the first seeds.
+     */
     @KnownIssue("every bucket serves")
     void soItDoesIfOneValueTakesTwoSecondsOnTheLink() {
-        assertThatCode(() -> LongStream.range(1120, 1720).forEach(seed -> RestartBesideLaggard.play(stage(seed), 0.5)))
+        LongStream seeds = LongStream.concat(LongStream.of(1336, 1303, 1313, 1356, 1358), LongStream.range(1400, 1900));
+        assertThatCode(() -> seeds.forEach(seed -> RestartBesideLaggard.play(stage(seed), 0.5)))
                 .as("every bucket serves")
                 .doesNotThrowAnyException();
     }
