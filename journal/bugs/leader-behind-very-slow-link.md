@@ -8,4 +8,5 @@
 
 **Fix.** None. Making it give up the control group once most nodes' beats come late did not help: the last beat of each burst looks punctual.
 
-**Test.** `RestartBesideLaggardTest.soItDoesIfOneValueTakesTwoSecondsOnTheLink` is expected to fail.
+**Test.** `LaggardTest.aLeaderThatHearsNoAcknowledgementsLeavesItsBucketToTheOthers` is expected to fail. It holds back only the acknowledgements, so it needs no lucky seed.
+The random runs were those of `RestartBesideLaggard`, with values eight times as large.

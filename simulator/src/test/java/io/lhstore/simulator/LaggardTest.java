@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.PeerMessage;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,6 +86,23 @@ class LaggardTest extends LaggardScript {
 
         assertThat(leads).as("it leads the oracle").isFalse();
         eventually("it has the oracle back", () -> cluster.leader(Groups.ORACLE).equals(Optional.of(far)));
+    }
+
+    /** As behind a link on which one value takes seconds: acknowledgements wait behind one, and votes come between two. */
+    @KnownIssue("its bucket serves")
+    void aLeaderThatHearsNoAcknowledgementsLeavesItsBucketToTheOthers() {
+        controlNodes = 3;
+        start(3);
+        Hold<RaftMessage> answers = hold(
+                        RaftMessage.class,
+                        message -> message.getGroup() == 0 && message.getKind() == RaftMessage.Kind.APPENDED)
+                .to(leader(0).port());
+        CompletableFuture<Long> write = write(client(), "later", everyBucket[0]);
+        boolean serves = world.runUntil(write::isDone, 15 * SECOND);
+        answers.release();
+        await(write);
+
+        assertThat(serves).as("its bucket serves").isTrue();
     }
 
     @Test

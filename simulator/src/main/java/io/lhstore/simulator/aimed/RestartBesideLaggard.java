@@ -20,14 +20,12 @@ final class RestartBesideLaggard {
     private static final int SECONDS_BEHIND = 60;
     private static final long LONGEST_STALL = 15 * SECOND;
 
+    /** How many of the values that are written the slow link can carry. */
+    private static final int PAGES_PER_SECOND = 4;
+
     private RestartBesideLaggard() {}
 
     static void play(Stage stage) {
-        play(stage, 4);
-    }
-
-    /** @param pagesPerSecond how many of the values that are written the slow link can carry */
-    static void play(Stage stage, double pagesPerSecond) {
         World world = stage.world;
         Dice dice = stage.dice;
         long bytesPerSecond = dice.scaled(50_000, 100_000);
@@ -52,7 +50,7 @@ final class RestartBesideLaggard {
                 laggard.kill();
                 world.run(5 * SECOND);
             }
-            writePages(stage, (int) (SECONDS_BEHIND * pagesPerSecond), (int) (bytesPerSecond / pagesPerSecond));
+            writePages(stage, SECONDS_BEHIND * PAGES_PER_SECOND, (int) (bytesPerSecond / PAGES_PER_SECOND));
             laggard.start();
             world.run(returns ? dice.scaled(SECOND / 10, 20 * SECOND) : dice.scaled(15 * SECOND, 25 * SECOND));
         }
