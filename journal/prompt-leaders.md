@@ -48,5 +48,18 @@ We had expected a pause to be hidden only by both changes together, as in a bare
 
 ## On real processes
 
-`bin/lab one-bad-node` ran seven nodes at 1,000 direct commits a second, on a machine of 32 cores with a load average of 45 to 90. `status` showed the paused node without leaders after 1.0 s, and so it did the one with slow syncs.
-No sound node was set aside in those 160 s of load, though the p99 of calm seconds reached 120 ms.
+`bin/lab one-bad-node --pages 20000` ran seven nodes at 600 or 1,000 direct commits a second. The machine had 32 cores and a load average of 45 to 115, so no run met all its targets, and only the first row says much about latency.
+Each row is one run. The later p99 leaves out the fault's first 2 s.
+
+| fault | `status` shows no leaders after | calm p99, ms | later p99 | longest |
+|---|--:|--:|--:|--:|
+| Pauses | 1.0 s | 15 | 23 | 86 |
+| Pauses, with far more load on the machine | 1.0 s | 140 | 85 | 270 |
+| The same at the same moment, with `slow-millis=0` | never | 128 | 132 | 235 |
+| Syncs of 50 ms | 1.0 s | The run was cut short | | |
+| A leader is killed | | 416 | 55 | 205 |
+| The oracle's leader is killed | | 43 | 258 | 406 |
+
+No transaction failed in the runs that ended, and no request needed a third forward during the pauses. In the first run p99 was back after 3 s, where 2 are the target. The experiment has yet to run on unshared cores.
+
+In about five minutes of such load, one node was set aside that had no fault. It was 44 ms late, at a load average of about 100.
