@@ -76,7 +76,7 @@ final class CommitOrder extends Order {
             lock.link = links.length == 0 ? 0 : links[i];
             lock.value = write.hasValue() ? write.getValue() : null;
             steps[i] = lock;
-            holdKey(lock.key.size() + write.getValue().size());
+            holdKey(lock.key.size());
             coordinator.send(lock, false);
         }
     }
@@ -161,7 +161,9 @@ final class CommitOrder extends Order {
                     stop.run();
                     reply.accept(response);
                 };
-        if (conflict == null) {
+        if (decision != null) {
+            coordinator.general.repeat(rest, decision.toRequest().getCommit(), then);
+        } else if (conflict == null) {
             coordinator.general.serve(rest, then);
         } else {
             coordinator.general.giveUp(rest, conflict, then);

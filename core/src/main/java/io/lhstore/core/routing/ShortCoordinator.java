@@ -62,6 +62,7 @@ final class ShortCoordinator implements Coordinator {
         order.number = ++lastNumber;
         orders.put(order.number, order);
         heldKeys += order.heldKeys();
+        order.hold(request.getSerializedSize());
         order.begin();
     }
 

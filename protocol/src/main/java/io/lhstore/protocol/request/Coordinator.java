@@ -24,6 +24,9 @@ public interface Coordinator {
         /** As {@link #serve}, for a commit that has sent all its prewrites, and no decision. */
         void giveUp(Request commit, Conflict conflict, Consumer<Response.Builder> answer);
 
+        /** As {@link #serve}, for a commit whose decision has been sent, and may have taken effect. */
+        void repeat(Request commit, Request.Commit decision, Consumer<Response.Builder> answer);
+
         /** Keeps the primary lock of a commit that began at that time from expiring, until the result is run. */
         Runnable renew(ByteString primary, long start, ByteString client, long sinceMillis);
 

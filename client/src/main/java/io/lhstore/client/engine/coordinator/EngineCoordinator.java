@@ -108,6 +108,12 @@ public final class EngineCoordinator implements Coordinator.General {
     }
 
     @Override
+    public void repeat(Request request, Request.Commit decision, Consumer<Response.Builder> answer) {
+        new Step(request, answer)
+                .commit(request.getCoordinate(), request.getTimestamp(), commit -> commit.runFrom(decision));
+    }
+
+    @Override
     public Runnable renew(ByteString primary, long start, ByteString client, long sinceMillis) {
         return engine.renew(primary, start, client, sinceMillis);
     }
