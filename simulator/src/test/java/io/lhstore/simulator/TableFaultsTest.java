@@ -74,6 +74,19 @@ class TableFaultsTest extends LostSweepsScript {
     }
 
     @Test
+    void whatADroppedTableStillTakesMayBeForwardedTwice() {
+        start(3, 1);
+        String key = Recorded.in(create("pages")) + "row/";
+        drop("pages");
+
+        Response answer =
+                await(ask(followers(0).getFirst(), rollback(key, timestamp()).setForwards(1)));
+
+        assertThat(answer.getCode()).isEqualTo(Response.Code.OK);
+        assertThat(answer.getForwards()).isEqualTo(2);
+    }
+
+    @Test
     void aNodeThatHasNotHeardOfATableOnlyWaits() {
         start(3, 1);
         long table = create("pages");

@@ -24,6 +24,9 @@ final class Screening {
             return refusal(Code.UNSUPPORTED, Loops.name(self, table) + " does not support this operation");
         } else if (unchecked && operation.featureLevel() > table.featureLevel()) {
             return untilUpgraded(operation.featureLevel(), table);
+        } else if (source == Source.PEER && request.getAnnounces()) {
+            // It looks like a get, but may stand for a commit or a sweep, which a dropped table still takes.
+            return null;
         }
         String problem = source.actsForClient() ? operation.problem(request) : null;
         return problem == null ? TableCheck.refusal(request, table) : refusal(Code.INVALID, problem);
