@@ -302,8 +302,7 @@ class DataFolderTest {
         byte[] oldEnd = Files.readAllBytes(end);
         DataFolder open = folder.reopen(path);
         replay(open.log(), 1);
-        // Too large for a copy, from which it would come back.
-        open.log().append(batch(2, 300_000));
+        open.log().append(batch(2, 100_000));
         open.rows().write(2, List.of());
         open.rows().flush();
         folder.close();

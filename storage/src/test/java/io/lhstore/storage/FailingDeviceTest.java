@@ -194,8 +194,7 @@ class FailingDeviceTest {
             }
         }),
         A_LOG_THAT_CANNOT_BE_READ_IS_NOT_GIVEN_UP(node -> {
-            // Too large for a copy, from which it would come back.
-            node.restart().log().append(batch(2, 300_000));
+            node.restart().log().append(batch(2, 100_000));
             spoil(node.largest(".segment"), 9);
             Path sector = node.switchOn("sector", ".segment");
             assertThatThrownBy(node::restart).hasMessageContaining("The data was kept");

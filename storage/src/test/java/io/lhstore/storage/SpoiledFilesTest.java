@@ -23,7 +23,6 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -136,25 +135,15 @@ class SpoiledFilesTest {
     }
 
     @Test
-    void twoLostSectorsInTheLastBatchAreMendedFromItsCopyAndAreDamageOnceThatIsGone() throws IOException {
-        loseTwoSectorsOfTheLastBatch();
-        assertHoldsEveryCommit("two lost sectors");
-        folder.close();
-        loseTwoSectorsOfTheLastBatch();
-        assertThatThrownBy(() -> assertHoldsEveryCommit("two more")).isInstanceOf(DamagedException.class);
-    }
-
-    private void loseTwoSectorsOfTheLastBatch() throws IOException {
+    void twoLostSectorsInTheLastBatchAreDamage() throws IOException {
         String last = new String(batch(BATCHES, BATCH_BYTES).toByteArray(), ISO_8859_1);
-        List<Path> holders = new ArrayList<>();
-        for (Path file : files()) {
-            int at = Files.readString(file, ISO_8859_1).indexOf(last);
-            if (at >= 0 && file.toString().endsWith(".segment")) {
-                FaultyDisk.overwrite(file, at + BATCH_BYTES / 2, new byte[8192]);
-                holders.add(file);
+        for (Map.Entry<Path, byte[]> file : intact.entrySet()) {
+            int at = new String(file.getValue(), ISO_8859_1).indexOf(last);
+            if (at >= 0) {
+                FaultyDisk.overwrite(file.getKey(), at + BATCH_BYTES / 2, new byte[8192]);
             }
         }
-        assertThat(holders).hasSize(1);
+        assertThatThrownBy(() -> assertHoldsEveryCommit("a lost sector")).isInstanceOf(DamagedException.class);
     }
 
     /** RocksDB would take a record that seems to reach beyond the file for a torn one, and delete its tables. */

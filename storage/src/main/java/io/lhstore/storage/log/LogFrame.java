@@ -25,7 +25,7 @@ public record LogFrame(long sequence, int length, int checksum, Layout layout) {
     enum Layout {
         /** Before format 5. */
         PLAIN,
-        /** A {@link Parity} of 512 bytes follows the payload, as in format 5 and in short copies. */
+        /** A {@link Parity} of 512 bytes follows the payload, as in format 5. */
         SMALL_PARITY,
         /** The first two blocks each begin with the header, and share the parity of a whole block. Any one may be lost. */
         BLOCK_PARITY
@@ -73,8 +73,8 @@ public record LogFrame(long sequence, int length, int checksum, Layout layout) {
         return ~salt;
     }
 
-    /** Fills the start of the buffer, but not the padding. */
-    static LogFrame encode(LogBatch batch, long salt, ByteBuffer buffer) throws IOException {
+    /** Fills the start of the buffer, and returns how many bytes that took without the padding. */
+    static int encode(LogBatch batch, long salt, ByteBuffer buffer) throws IOException {
         int length = batch.getSerializedSize();
         CodedOutputStream out = CodedOutputStream.newInstance(buffer.slice(PAYLOAD_AT, length));
         batch.writeTo(out);
@@ -82,18 +82,7 @@ public record LogFrame(long sequence, int length, int checksum, Layout layout) {
         LogFrame frame = new LogFrame(
                 batch.getSequence(), length, Parity.checksum(buffer.slice(PAYLOAD_AT, length)), Layout.BLOCK_PARITY);
         frame.putHeadersAndParity(salt, buffer);
-        return frame;
-    }
-
-    /** Puts the payload of this frame's blocks into one with a small parity, which is mostly a block shorter. */
-    ByteBuffer withSmallParity(long salt, ByteBuffer blocks, ByteBuffer into) {
-        LogFrame frame = new LogFrame(sequence, length, checksum, Layout.SMALL_PARITY);
-        ByteBuffer payload = blocks.slice(payloadAt(), length);
-        frame.putHeader(salt, into.clear());
-        return into.put(HEADER_BYTES, payload, 0, length)
-                .put(HEADER_BYTES + length, Parity.of(payload, Parity.BYTES))
-                .put(frame.bytes(), new byte[frame.span() - frame.bytes()])
-                .limit(frame.span());
+        return frame.bytes();
     }
 
     /** For a frame with a block's parity, whose payload is in the buffer. */

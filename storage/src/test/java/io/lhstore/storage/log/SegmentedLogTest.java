@@ -235,7 +235,7 @@ class SegmentedLogTest extends LogContract {
             Map<Path, byte[]> before = contents();
             before.put(end, Files.readAllBytes(end));
             LogBatch torn = batch(kept.size() + 1, crash % 2 == 0 ? 3000 : MEDIUM);
-            log.append(torn);
+            appendUntilItsSync(log, torn);
             for (Path file : Stream.concat(Disk.list(path).stream().sorted(), Stream.of(end))
                     .toList()) {
                 double loss = random.nextDouble(crash % 2 == 0 ? 0.6 : 0.1);
@@ -252,7 +252,7 @@ class SegmentedLogTest extends LogContract {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 3", "3500, 3", "10000, 7", "100000, 52", "250000, 126"})
+    @CsvSource({"100, 4", "3500, 4", "10000, 8", "100000, 53", "250000, 127"})
     void aBatchTakesOneSyncWhereFilesAreOverwrittenInPlace(int bytes, int blocks) throws IOException {
         // They make room, so that it writes no zeros.
         Log log = started(batches(1, 2, 1 << 20));
@@ -273,21 +273,60 @@ class SegmentedLogTest extends LogContract {
         Log log = restart();
         assertThat(replay(log, 0)).containsExactly(batch(1, 10_000));
         byte[] before = Files.readAllBytes(path.resolve("0.segment"));
-        log.append(batch(2, MEDIUM));
+        appendUntilItsSync(log, batch(2, MEDIUM));
         Files.write(path.resolve("0.segment"), before);
         assertThat(replay(restart(), 0)).containsExactly(batch(1, 10_000), batch(2, MEDIUM));
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {3000, MEDIUM})
-    void aLostBatchComesBackFromACopyWithAFlippedBit(int bytes) throws IOException {
-        started(List.of(withText(1, "k".repeat(bytes))));
-        Files.delete(path.resolve("0.segment"));
-        FaultyDisk.flipBit(end, Files.readString(end, ISO_8859_1).lastIndexOf("k".repeat(bytes)) + 1000, 3);
-        assertThat(replay(restart(), 0)).containsExactly(withText(1, "k".repeat(bytes)));
+    /** A power loss follows the sync at once, so a mark that has no sync of its own is lost. */
+    private void appendUntilItsSync(Log log, LogBatch batch) throws IOException {
+        byte[] marks = Arrays.copyOf(Files.readAllBytes(end), 2 * LogFrame.BLOCK);
+        log.append(batch);
+        FaultyDisk.overwrite(end, 0, marks);
     }
 
-    /** The segment goes back to how it was some acknowledged batches ago. They are small, medium or large. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 10_000, MEDIUM})
+    void aLostBatchComesBackFromACopyThatHasLostAnyBlock(int bytes) throws IOException {
+        Log log = started(List.of());
+        byte[] empty = Files.readAllBytes(end);
+        appendUntilItsSync(log, batch(1, bytes));
+        byte[] sound = Files.readAllBytes(end);
+        int copy = Arrays.mismatch(empty, sound);
+        for (int at = copy; at < copy + LogFrame.span(bytes); at += LogFrame.BLOCK) {
+            Files.delete(path.resolve("0.segment"));
+            Files.write(end, sound);
+            FaultyDisk.overwrite(end, at, new byte[LogFrame.BLOCK]);
+            assertThat(replay(restart(), 0)).as("byte %d", at).containsExactly(batch(1, bytes));
+        }
+    }
+
+    @Test
+    void aLongBatchThatIsLostWithItsCopyIsDamage() throws IOException {
+        started(batches(1, 3, MEDIUM));
+        FaultyDisk.truncate(path.resolve("0.segment"), places().getLast().offset);
+        FaultyDisk.truncate(end, 2 * LogFrame.BLOCK);
+        assertThatThrownBy(() -> replay(restart(), 0)).isInstanceOf(DamagedException.class);
+    }
+
+    /** One power loss may tear all that was written since the last sync of that file. */
+    @Test
+    void marksWithoutASyncLeaveTheDurableOne() throws IOException {
+        Log log = started(List.of(batch(1, LARGE)));
+        byte[] durable = Files.readAllBytes(end);
+        for (int sequence = 2; sequence <= 4; sequence++) {
+            log.append(batch(sequence, MEDIUM));
+            int marked = Arrays.mismatch(durable, Files.readAllBytes(end));
+            assertThat(marked).isLessThan(2 * LogFrame.BLOCK);
+            FaultyDisk.overwrite(end, marked, new byte[SECTOR]);
+        }
+        assertThat(replay(restart(), 0)).hasSize(4);
+    }
+
+    /**
+     * The segment goes back to how it was some acknowledged batches ago. They are small, medium or large, and m is a
+     * medium one whose mark a power loss has taken.
+     */
     @ParameterizedTest
     @CsvSource({
         "S, true",
@@ -296,14 +335,14 @@ class SegmentedLogTest extends LogContract {
         "L, false",
         "LS, false",
         "SL, false",
-        "M, true",
-        "MM, true",
-        "SM, true",
-        "MS, true",
-        "MMM, false",
-        "SMM, true",
-        "ML, false",
-        "LM, false"
+        "M, false",
+        "MS, false",
+        "SM, false",
+        "Mm, false",
+        "m, true",
+        "Sm, true",
+        "SSSm, false",
+        "Lm, false"
     })
     void lostBatchesComeBackOrAreDamage(String lost, boolean comeBack) throws IOException {
         Path segment = path.resolve("0.segment");
@@ -311,9 +350,14 @@ class SegmentedLogTest extends LogContract {
         Log log = started(batches);
         byte[] before = Files.readAllBytes(segment);
         for (int i = 0; i < lost.length(); i++) {
+            char kind = lost.charAt(i);
             batches.add(
-                    batch(batches.size() + 1, Map.of('S', 10_000, 'M', MEDIUM).getOrDefault(lost.charAt(i), LARGE)));
-            log.append(batches.getLast());
+                    batch(batches.size() + 1, Map.of('S', 10_000, 'L', LARGE).getOrDefault(kind, MEDIUM)));
+            if (kind == 'm') {
+                appendUntilItsSync(log, batches.getLast());
+            } else {
+                log.append(batches.getLast());
+            }
         }
         Files.write(segment, before);
         if (comeBack) {
@@ -456,8 +500,6 @@ class SegmentedLogTest extends LogContract {
     void moreThanItsParityRepairsInAnyBatchIsDamage() throws IOException {
         List<LogBatch> batches = batches(1, 30, 100_000);
         started(batches);
-        // Until a start has erased their copies, the last two would come back.
-        replay(restart(), 0);
         for (Place place : places()) {
             for (boolean inHeader : List.of(true, false)) {
                 place.spoil(inHeader);
