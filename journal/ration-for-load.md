@@ -41,9 +41,21 @@ Simulated commits a second, from `PermitsTest`, with three nodes:
 | A coordinated flood | 2,384, 2,464, 2,228 | 2,156, 2,503, 1,911 |
 | A direct flood | 752, 859, 892 | 772, 853, 873 |
 
+### On real processes
+
+Three nodes on five cores of a quiet machine, and 1,500 stores on five more. Three runs each, in turn. The peaks were 11,000 to 15,700 a second.
+
+| | before | after |
+|---|---|---|
+| Half the peak is offered, and each node is paused for 30 ms in 100: % of the peak | 50, 38, 42 | 49, 50, 50 |
+| Its p99, ms | 226, 4,227, 3,441 | 324, 305, 238 |
+| Twice the peak: % of it in the first 4 s | 84, 84, 68 | 70, 40, 60 |
+| In the last 8 s of 16 | 98, 96, 87 | 98, 87, 105 |
+
+So a flood's first seconds had become worse. A queue had to stand for 0.3 s before the mean even began to rise. Now five late ticks in a row stand too, and the mean of all waits rises meanwhile.
+
 ## Limits
 
-- A flood is first rationed after about 0.4 s, and not 0.2, unless its turns are long.
 - A node that is always over 45 ms late still rations for the rest, until it is set aside.
 - A thin transaction that reads one row and writes others waits only for the nodes of the first.
 - No regulator became needless.

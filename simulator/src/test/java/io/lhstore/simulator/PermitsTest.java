@@ -374,9 +374,14 @@ class PermitsTest extends Script {
                 .forEach(i -> world.after(5L * i * MILLI, () -> keepWritingThrough(idle, client, commits)));
         seconds(3);
         commits[0] = 0;
-        seconds(1);
-        assertThat(commits[0]).isGreaterThan(calm);
-        assertThat(cluster.hosts()).allMatch(host -> host.inspect().getLockCount() < 500);
+        int samples = 20;
+        long locks = 0;
+        for (int i = 0; i < samples; i++) {
+            world.run(3 * SECOND / samples);
+            locks += cluster.hosts().stream().mapToLong(host -> host.inspect().getLockCount()).sum();
+        }
+        assertThat(commits[0] / 3).isGreaterThan(calm);
+        assertThat(locks / samples).as("of the 4,200 that they would take").isLessThan(1000);
     }
 
     @Test

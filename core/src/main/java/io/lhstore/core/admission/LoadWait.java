@@ -18,6 +18,9 @@ final class LoadWait {
     /** So that one pause, however long, is no standing queue. */
     private static final int MOST_TICKS_PER_SAMPLE = TICKS / 2;
 
+    /** A pause and the work that it leaves make fewer late ticks in a row. So a flood shows before it fills the window. */
+    private static final int IN_A_ROW = 5;
+
     /** Turns vary, so a full node's single waits reach several times the one that stands. */
     private static final int MOST_TIMES_STANDING = 4;
 
@@ -32,7 +35,9 @@ final class LoadWait {
     /** One for each tick that was due. */
     private final long[] waits = new long[TICKS];
 
+    private final long[] latest = new long[IN_A_ROW];
     private int next;
+    private int nextLatest;
     private double workPerTick;
 
     /** The most work since the last relief, and the least wait since then. */
@@ -74,11 +79,21 @@ final class LoadWait {
         return Plants.isOn("pauses-are-rationed") ? wait : Math.clamp(wait - excused, 0, most);
     }
 
-    private long standingWith(long latest, double ticks) {
+    private long standingWith(long last, double ticks) {
         for (int i = Math.clamp(Math.round(ticks), 1, MOST_TICKS_PER_SAMPLE); i > 0; i--) {
-            waits[next] = latest;
+            waits[next] = last;
             next = (next + 1) % TICKS;
         }
+        latest[nextLatest] = last;
+        nextLatest = (nextLatest + 1) % IN_A_ROW;
+        long inARow = last;
+        for (long wait : latest) {
+            inARow = Math.min(inARow, wait);
+        }
+        return Math.max(inARow, lowerQuartile());
+    }
+
+    private long lowerQuartile() {
         int onTime = 0;
         for (long wait : waits) {
             onTime += wait == 0 ? 1 : 0;

@@ -49,8 +49,9 @@ final class NodeQueue {
         return (int) shownMillis;
     }
 
+    /** The mean of the load's waits alone would rise only once a queue stands, and a flood costs more the longer it runs. */
     boolean isLong() {
-        return loadMillis > longMillis();
+        return meanMillis > longMillis() && lastLoadMillis > longMillis() && isFull();
     }
 
     /** Whether its load leaves it no time to spare. */
