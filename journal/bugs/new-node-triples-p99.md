@@ -1,6 +1,6 @@
 # Copies triple p99 on small or busy nodes
 
-It is still open, though [the least rate is lower now](#a-lower-least-rate).
+[The pace has been redesigned since](../copies-for-a-process.md).
 
 **Found by** running [copy-pace.sh](../copy-pace.md) under load, in the [check of sharing](../independent-check-sharing.md). At full size, a repair at 25 MB/s a machine raised p99 fivefold.
 

@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.backup.NodeErrands;
 import io.lhstore.client.engine.coordinator.EngineCoordinator;
 import io.lhstore.core.io.Environment;
@@ -41,13 +42,15 @@ final class LoopServer implements AutoCloseable {
     private final ThreadWorkers workers;
     private final DamagedDataWatch damagedData;
     private final LiveProcess process;
+    private final CopyRegulator copies;
     private final NodeErrands errands;
     private final SourceLink source;
 
     @SuppressWarnings("NullAway.Init") // Set by the first task of the loop.
     private Node node;
 
-    LoopServer(NodeConfig config, int index, DataFolder folder, NodeLoop loop, LoopNetwork network, Metrics metrics) {
+    LoopServer(NodeConfig config, int index, DataFolder folder, NodeLoop loop, LoopNetwork network, Metrics metrics, CopyRegulator copies) {
+        this.copies = copies;
         this.config = config;
         this.self = config.member(index);
         this.path = config.folders().of(index);
@@ -112,6 +115,7 @@ final class LoopServer implements AutoCloseable {
         loop.scheduleWithFixedDelay(source::sweep, 1, 1, TimeUnit.MINUTES);
         node.surroundWith(new ProcessSurroundings(
                 process, errands, source, damagedData, config.network().tls()));
+        node.paceCopiesWith(copies);
         node.coordinateWith(EngineCoordinator::new);
         network.receiveWith((frame, connection) -> node.receive(connection, frame), node::lost);
     }

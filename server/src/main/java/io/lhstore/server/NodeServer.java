@@ -1,5 +1,6 @@
 package io.lhstore.server;
 
+import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.client.Priority;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.node.MisconfiguredException;
@@ -67,8 +68,9 @@ final class NodeServer {
         this.config = config;
         threads = NodeLoop.forLoops(config.loops(), Runtime.getRuntime().availableProcessors());
         network = new NettyNetwork(threads, config.network(), metrics::requestTook);
+        CopyRegulator copies = new CopyRegulator();
         folders.forEach(
-                (i, folder) -> loops.add(new LoopServer(config, i, folder, threads.get(i), network.of(i), metrics)));
+                (i, folder) -> loops.add(new LoopServer(config, i, folder, threads.get(i), network.of(i), metrics, copies)));
         monitor = new Monitor(
                 metrics,
                 this::read,

@@ -8,7 +8,6 @@ import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Host;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.NullMarked;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** An emptied node gets 20 MB back. */
@@ -16,12 +15,11 @@ import org.junit.jupiter.api.Test;
 class CopyPaceFaultsTest extends Script {
     private boolean stopped;
 
-    @BeforeEach
-    void fill() {
+    private void fill(int buckets) {
         settings = settings.with(Setting.SPLITS_AT_ONCE, 0);
         controlNodes = 3;
-        start(3, 1);
-        IntStream.range(0, 400).forEach(i -> put("k/", i + "v".repeat(50_000)));
+        start(3, buckets);
+        IntStream.range(0, 400).forEach(i -> put(keyIn(0, buckets, "k"), i + "v".repeat(50_000)));
     }
 
     private long megabytesPerSecondOfRefill() {
@@ -29,7 +27,7 @@ class CopyPaceFaultsTest extends Script {
         restartEmpty(followers(0).getFirst());
         eventually("it begins", () -> counter("snapshot_bytes") > 0);
         long began = world.now();
-        eventually("it ends", () -> sender.inspect().getCountersOrThrow("snapshots_sent") > 0);
+        eventually("it ends", () -> sender.inspect().getCountersOrThrow("snapshot_bytes") > 20_000_000);
         return counter("snapshot_bytes") / Math.max(MILLI, world.now() - began);
     }
 
@@ -42,16 +40,34 @@ class CopyPaceFaultsTest extends Script {
 
     @Test
     void aCalmNodeIsNotHeldBack() {
+        fill(1);
         seconds(1);
         assertThat(megabytesPerSecondOfRefill()).isGreaterThan(300);
     }
 
     @Test
     void oneWithWritersBeginsSlowly() {
+        fill(1);
         keepWriting(client(), "w/");
         seconds(1);
         long rate = megabytesPerSecondOfRefill();
         stopped = true;
         assertThat(rate).isBetween(5L, 10L);
+    }
+
+    @Test
+    void soDoesOneWhoseWritersAreOnAnotherLoop() {
+        loopsEach = 2;
+        int buckets = 12;
+        fill(buckets);
+        int beside = IntStream.range(1, buckets)
+                .filter(bucket -> !leader(bucket).equals(leader(0)) && leader(0).loops().contains(leader(bucket)))
+                .findFirst()
+                .orElseThrow();
+        keepWriting(client(), keyIn(beside, buckets, "w"));
+        seconds(1);
+        long rate = megabytesPerSecondOfRefill();
+        stopped = true;
+        assertThat(rate).isBetween(4L, 12L);
     }
 }

@@ -3,6 +3,7 @@ package io.lhstore.core.replica;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Mending.Keeping;
 import io.lhstore.core.pace.Allowance;
+import io.lhstore.core.pace.CopyPace;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.SnapshotRoom;
 import io.lhstore.core.runtime.Context;
@@ -213,6 +214,7 @@ final class SnapshotReceiver {
                 Kind.SNAPSHOTS,
                 () -> "taking a snapshot of about %d bytes from node %d, at entry %d"
                         .formatted(offer.getBytes(), from, offer.getPoint().getIndex()));
+        context.copyPace.offered(offer.getUsualWait());
         replica.beginInstall(offer.getLevel());
         Range range = replica.range();
         if (range != null) {
@@ -270,7 +272,8 @@ final class SnapshotReceiver {
         if (!part.getRows().isEmpty()) {
             replica.log(LogRecord.newBuilder().setRows(part.getRows()));
             write(replica, part.getRows());
-            context.copyPace.copied(part.getRows().size());
+            context.copyPace.copied(
+                    part.getRows().size(), CopyPace.isRepair(context.layout, replica.group(), context.self()));
         }
         if (part.getLast()) {
             installs.remove(replica.group());

@@ -3,6 +3,7 @@ package io.lhstore.core.replica;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.pace.Allowance;
+import io.lhstore.core.pace.CopyPace;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.RowFeed;
 import io.lhstore.core.runtime.Context;
@@ -187,7 +188,7 @@ final class SnapshotSender {
             context.unsentLockBytes += transfer.unsentState.keptBytes();
         }
         context.disk.observeCopyAge(oldestMillis());
-        context.copyPace.tick(1 + context.siblings.ids().size());
+        context.copyPace.tick();
         long limit = context.settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND);
         allowance.earn(context.now(), Math.min(limit, context.copyPace.bytesPerSecond()), partBytes);
         if (!waiting.isEmpty()) {
@@ -259,6 +260,7 @@ final class SnapshotSender {
                     .setLevel(machine.level())
                     .setBytes(replica.bytes())
                     .setLockBytes(machine.lockBytes())
+                    .setUsualWait(context.copyPace.usualWait())
                     .setMissed(leader.misses(destination.node))
                     .addAllSplits(machine.splits()));
         }
@@ -381,7 +383,8 @@ final class SnapshotSender {
             sentAt = context.now();
             bytesSent += part.getSerializedSize();
             allowance.spend(part.getSerializedSize());
-            context.copyPace.copied(part.getSerializedSize());
+            context.copyPace.copied(
+                    part.getSerializedSize(), CopyPace.isRepair(context.layout, destination.group, destination.node));
             context.counters.add(Counter.SNAPSHOT_BYTES, part.getSerializedSize());
             context.outbox.send(
                     destination.node,

@@ -2,15 +2,18 @@ package io.lhstore.core.pace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.testing.KnownIssue;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Queue;
 import java.util.function.DoubleUnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 
 @NullMarked
 class CopyPaceTest {
     private long now;
-    private int loops = 1;
+    private boolean isRepair;
     private final CopyPace pace = new CopyPace(() -> now);
 
     /** Copies as fast as it may, up to {@code most} MiB/s. The rate decides how long locks take. Returns the limit. */
@@ -19,18 +22,19 @@ class CopyPaceTest {
             now += 10;
             long rate = Math.min(most, pace.bytesPerSecond() >> 20);
             if (rate > 0) {
-                pace.copied((rate << 20) / 100);
+                pace.copied((rate << 20) / 100, isRepair);
             }
             for (int i = 0; i < locksPerTick; i++) {
                 pace.lockTook((long) (millis.applyAsDouble((double) rate) + (double) i / locksPerTick));
             }
-            pace.tick(loops);
+            pace.tick();
         }
         return pace.bytesPerSecond() >> 20;
     }
 
     @Test
     void itRisesUntilWritersFeelItAndIsFreeOnceTheyAreGone() {
+        isRepair = true;
         DoubleUnaryOperator sharedDisk = rate -> 5 / (1 - rate / 500);
         run(20, 0, 10, sharedDisk);
         assertThat(run(10, 490, 10, sharedDisk)).isBetween(75L, 110L);
@@ -40,6 +44,7 @@ class CopyPaceTest {
 
     @Test
     void itSoonLeavesTheLeastRateOnADiskWithRoomToSpare() {
+        isRepair = true;
         DoubleUnaryOperator fastDisk = rate -> 5 / (1 - rate / 800);
         run(20, 0, 10, fastDisk);
 
@@ -49,11 +54,11 @@ class CopyPaceTest {
 
     @Test
     void aLoadThatGrowsHoldsCopiesToTheLeastRateOfAProcessOnlyForAWhile() {
-        loops = 4;
+        isRepair = true;
         run(20, 0, 10, _ -> 3);
         run(10, 300, 10, _ -> 3);
-        assertThat(run(5, 300, 10, _ -> 9)).isEqualTo(1);
-        assertThat(run(30, 300, 10, _ -> 9)).isEqualTo(1);
+        assertThat(run(5, 300, 10, _ -> 9)).isEqualTo(4);
+        assertThat(run(30, 300, 10, _ -> 9)).isEqualTo(4);
         assertThat(run(120, 300, 10, _ -> 9)).isGreaterThan(100);
     }
 
@@ -66,13 +71,34 @@ class CopyPaceTest {
         }
     }
 
-    @KnownIssue("the writers' wait")
+    @Test
     void theLeastRateDoesNotDoubleTheWait() {
         DoubleUnaryOperator nearlyFull = rate -> 5 / (1 - rate / 7);
         run(20, 0, 10, nearlyFull);
         assertThat(nearlyFull.applyAsDouble((double) run(20, 6, 10, nearlyFull)))
                 .as("the writers' wait")
                 .isLessThan(10.0);
+    }
+
+    @Test
+    void aMoveDoesNotOvershootThoughItsHarmShowsLate() {
+        Queue<Double> rates = new ArrayDeque<>(Collections.nCopies(1000, 0.0));
+        DoubleUnaryOperator aSecondLate = rate -> {
+            rates.add(rate);
+            return 5 / (1 - Math.min(rates.remove(), 39) / 40);
+        };
+        run(20, 0, 10, aSecondLate);
+        assertThat(LongStream.generate(() -> run(1, 500, 10, aSecondLate))
+                        .limit(60)
+                        .max()
+                        .orElseThrow())
+                .isBetween(5L, 10L);
+    }
+
+    @Test
+    void aNewNodeDoesNotTakeTheHarmOfItsFillingForUsual() {
+        pace.offered(1 + 5 * 5);
+        assertThat(run(20, 300, 10, _ -> 15)).isEqualTo(1);
     }
 
     @Test

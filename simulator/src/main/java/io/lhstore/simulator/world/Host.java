@@ -1,5 +1,6 @@
 package io.lhstore.simulator.world;
 
+import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.client.engine.coordinator.EngineCoordinator;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
@@ -67,6 +68,9 @@ public final class Host implements Wires.Endpoint {
     private List<Host> loops = List.of(this);
     private @Nullable Boot boot;
     private @Nullable Processor processor;
+
+    /** The first loop's serves its process. */
+    private CopyRegulator copies = new CopyRegulator();
 
     public Host(
             World world, Wires wires, Member self, Supplier<List<String>> seeds, Settings settings, Hardware hardware) {
@@ -492,6 +496,10 @@ public final class Host implements Wires.Endpoint {
                     settings,
                     new Environment(this, lanes, disk.log(), disk.rows(), spill, dice.split()));
             node.surroundWith(surroundings);
+            if (Host.this == loops.getFirst()) {
+                copies = new CopyRegulator();
+            }
+            node.paceCopiesWith(loops.getFirst().copies);
             node.coordinateWith(EngineCoordinator::new);
             Runnable tick = () -> exitIfRemoved(() -> node.tick(clock.monotonicMillis(), clock.wallMillis()));
             // A real node also ticks before it reads a frame.
