@@ -196,6 +196,7 @@ class RightsTest {
                         Page.column_prefix Page.row_prefix Page.resume Write.key Write.value Outcome.primary
                         Release.turns Renew.turns AskRoom.key Scan.end Recheck.end Page.from_column Page.to_column
                         Seen.key Seen.to_column Commit.read_turns Prewrite.rows Commit.rows Prewrite.footprint
+                        Read.written_rows
                         """.split("\\s+"));
     }
 
