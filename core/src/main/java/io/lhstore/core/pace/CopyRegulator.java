@@ -15,14 +15,15 @@ public final class CopyRegulator {
      * @param least bytes a second, at which copies also begin
      * @param tolerance of the mean squared wait, to its usual value
      * @param leastRise and {@code steepestRise} of the rate in a window, while the waits allow it
+     * @param fall the power of the room by which it falls otherwise. With a slow rise, noise would else keep it down.
      */
-    private record Gait(long least, double tolerance, double leastRise, double steepestRise) {}
+    private record Gait(long least, double tolerance, double leastRise, double steepestRise, double fall) {}
 
     /** It must end however busy the cluster is. */
-    private static final Gait REPAIR = new Gait(4 << 20, 1.5, 1.05, 1.2);
+    private static final Gait REPAIR = new Gait(4 << 20, 1.5, 1.05, 1.2, 1);
 
     /** A copy's harm shows about a second late, and the worst seconds make the p99. The least rate moves 600 GB in a week. */
-    private static final Gait MOVE = new Gait(1 << 20, 1.4, 1.02, 1.06);
+    private static final Gait MOVE = new Gait(1 << 20, 1.4, 1.02, 1.06, 0.5);
 
     private static final long WINDOW_MILLIS = 250;
     /** Fewer locks in a window are no load to yield to. */
@@ -84,7 +85,7 @@ public final class CopyRegulator {
         }
         int sharing = 1;
         for (Tally other : loops) {
-            sharing += other != loop && now < other.sharesUntil ? 1 : 0;
+            sharing += !other.equals(loop) && now < other.sharesUntil ? 1 : 0;
         }
         return bytesPerSecond / sharing;
     }
@@ -139,7 +140,7 @@ public final class CopyRegulator {
         double room = Math.sqrt(gait.tolerance * usual / wait);
         double factor = room > 1
                 ? Math.clamp(room, gait.leastRise, gait.steepestRise)
-                : Math.max(gait == MOVE ? Math.sqrt(room) : room, STEEPEST_FALL);
+                : Math.max(StrictMath.pow(room, gait.fall), STEEPEST_FALL);
         // A rate that was not used says nothing, so it does not rise.
         double base = bytesPerSecond != UNLIMITED ? bytesPerSecond : reached;
         return Math.max(least, (long) (base * (base > 2.0 * reached ? Math.min(1, factor) : factor)));

@@ -26,6 +26,9 @@ public final class Copies extends AtPeak {
     @Option(names = "--nodes", description = "Before the new one.")
     private int nodes = 7;
 
+    @Option(names = "--loops", description = "Of each node.")
+    private int loops = 2;
+
     @Option(names = "--no-repair", description = "End once the new node is full.")
     private boolean noRepair;
 
@@ -35,6 +38,11 @@ public final class Copies extends AtPeak {
     @Override
     LocalCluster.Options shape() {
         return super.shape().nodes(nodes).set(Map.of("repair-millis", "5000"));
+    }
+
+    @Override
+    int loops() {
+        return loops;
     }
 
     @Override

@@ -70,12 +70,16 @@ abstract class Experiment implements Callable<Integer> {
         return builder;
     }
 
+    /** Of each node. Most experiments find a process by the id that the table has, and so need one. */
+    int loops() {
+        return 1;
+    }
+
     abstract void conduct(Lab lab);
 
     @Override
     public final Integer call() throws IOException {
-        // Experiments find a process by the id that the table has.
-        LocalCluster.Options options = shape().loops(1)
+        LocalCluster.Options options = shape().loops(loops())
                 .port(port)
                 .temporary()
                 .cpus(node -> cores.get((node - 1) % cores.size()))
