@@ -443,7 +443,7 @@ class Attempt:
     async def _read_first(self, request: Message, deadline: float) -> Message:
         self._open_writes()
         written = islice(self._writes.values, _ROWS_FOR_PERMIT)
-        request.coordinate.read.written_rows.extend(row for row, _ in written if row != OBSERVERS_ROW)
+        request.coordinate.read.written_rows.extend(unscoped(row)[1] for row, _ in written if row != OBSERVERS_ROW)
         turns = self._turns
         if turns and turns.wanted:
             request.coordinate.ticket = turns.ticket

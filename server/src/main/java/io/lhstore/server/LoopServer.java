@@ -1,10 +1,10 @@
 package io.lhstore.server;
 
-import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.backup.NodeErrands;
 import io.lhstore.client.engine.coordinator.EngineCoordinator;
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.node.Node;
+import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.Member;
@@ -49,7 +49,14 @@ final class LoopServer implements AutoCloseable {
     @SuppressWarnings("NullAway.Init") // Set by the first task of the loop.
     private Node node;
 
-    LoopServer(NodeConfig config, int index, DataFolder folder, NodeLoop loop, LoopNetwork network, Metrics metrics, CopyRegulator copies) {
+    LoopServer(
+            NodeConfig config,
+            int index,
+            DataFolder folder,
+            NodeLoop loop,
+            LoopNetwork network,
+            Metrics metrics,
+            CopyRegulator copies) {
         this.copies = copies;
         this.config = config;
         this.self = config.member(index);

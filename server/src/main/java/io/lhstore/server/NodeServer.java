@@ -1,9 +1,9 @@
 package io.lhstore.server;
 
-import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.client.Priority;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.node.MisconfiguredException;
+import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.server.monitor.Metrics;
@@ -69,8 +69,8 @@ final class NodeServer {
         threads = NodeLoop.forLoops(config.loops(), Runtime.getRuntime().availableProcessors());
         network = new NettyNetwork(threads, config.network(), metrics::requestTook);
         CopyRegulator copies = new CopyRegulator();
-        folders.forEach(
-                (i, folder) -> loops.add(new LoopServer(config, i, folder, threads.get(i), network.of(i), metrics, copies)));
+        folders.forEach((i, folder) ->
+                loops.add(new LoopServer(config, i, folder, threads.get(i), network.of(i), metrics, copies)));
         monitor = new Monitor(
                 metrics,
                 this::read,

@@ -61,7 +61,8 @@ class CopyPaceFaultsTest extends Script {
         int buckets = 12;
         fill(buckets);
         int beside = IntStream.range(1, buckets)
-                .filter(bucket -> !leader(bucket).equals(leader(0)) && leader(0).loops().contains(leader(bucket)))
+                .filter(bucket ->
+                        !leader(bucket).equals(leader(0)) && leader(0).loops().contains(leader(bucket)))
                 .findFirst()
                 .orElseThrow();
         keepWriting(client(), keyIn(beside, buckets, "w"));

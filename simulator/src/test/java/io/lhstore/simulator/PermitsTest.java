@@ -378,7 +378,9 @@ class PermitsTest extends Script {
         long locks = 0;
         for (int i = 0; i < samples; i++) {
             world.run(3 * SECOND / samples);
-            locks += cluster.hosts().stream().mapToLong(host -> host.inspect().getLockCount()).sum();
+            locks += cluster.hosts().stream()
+                    .mapToLong(host -> host.inspect().getLockCount())
+                    .sum();
         }
         assertThat(commits[0] / 3).isGreaterThan(calm);
         assertThat(locks / samples).as("of the 4,200 that they would take").isLessThan(1000);

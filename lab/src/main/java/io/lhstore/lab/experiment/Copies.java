@@ -18,7 +18,8 @@ import picocli.CommandLine.Option;
 /** {@code bin/lab copies}. */
 @Command(
         name = "copies",
-        description = "Fills a new node under direct commits at half their peak: p99 must not show it. Then repairs a lost one.")
+        description =
+                "Fills a new node under direct commits at half their peak: p99 must not show it. Then repairs a lost one.")
 public final class Copies extends AtPeak {
     private static final int CALM_SECONDS = 10;
     private static final Duration PATIENCE = Duration.ofMinutes(10);
@@ -74,10 +75,8 @@ public final class Copies extends AtPeak {
                             .map(second -> Math.round(second.millisAt(99)))
                             .toList());
             lab.score.report(copy.name + ": MB", copy.megabytes);
-            lab.score.atMost(
-                    copy.name + ": p99, ms",
-                    during.total().millisAt(99),
-                    Math.min(2 * calm, (double) RateSearch.P99_LIMIT.toMillis()));
+            lab.score.atMost(copy.name + ": p99, ms", during.total().millisAt(99), Math.min(2 * calm, (double)
+                    RateSearch.P99_LIMIT.toMillis()));
         }
         lab.score.none("failed or dropped", all.total().failed() + all.total().dropped());
     }
@@ -91,7 +90,7 @@ public final class Copies extends AtPeak {
             private long bytes;
             private long movedAt = System.nanoTime();
 
-            /** A lost node takes its count along. */
+            // A lost node takes its count along.
             @Override
             public boolean test(Status status) {
                 bytes += Math.max(0, copied(status) - last);

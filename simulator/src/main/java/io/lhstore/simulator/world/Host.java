@@ -1,6 +1,5 @@
 package io.lhstore.simulator.world;
 
-import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.client.engine.coordinator.EngineCoordinator;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Environment;
@@ -12,6 +11,7 @@ import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.node.Node;
 import io.lhstore.core.node.Refill;
 import io.lhstore.core.node.RestartException;
+import io.lhstore.core.pace.CopyRegulator;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.KeyKind;
