@@ -32,3 +32,8 @@ An eighth node joined seven, each with two loops on two cores of a quiet machine
 
 **We had guessed that those two would be enough, and they gained nothing there.** All senders together went from 8 MB/s to 50 or 75 and back, twice in each run. Most seconds under 25 MB/s had a p99 near the calm one, and those above 35 had up to five times as much.
 The other two changes came from that. Some runs also had 144 to 251 ms in the first two seconds, at 3 to 15 MB/s. No pace explains that. Code that runs for the first time might.
+
+## Open
+
+**The last two changes have not run on a quiet machine, so the aim is not shown.** One run of `bin/lab copies --pages 60000 --peak 3000 --stores 50` with all four, on crowded cores and with one loop a node,
+had a calm p99 of 49 ms. It was 82 while 102 MB filled the new node in 13 s, and 243 during a repair of 7 s. The entries after a copy, and hand-overs to a cold node, are still not paced.

@@ -52,7 +52,7 @@ Three nodes on five cores of a quiet machine, and 1,500 stores on five more. Thr
 | Twice the peak: % of it in the first 4 s | 84, 84, 68 | 70, 40, 60 |
 | In the last 8 s of 16 | 98, 96, 87 | 98, 87, 105 |
 
-So a flood's first seconds had become worse. A queue had to stand for 0.3 s before the mean even began to rise. Now five late ticks in a row stand too, and the mean of all waits rises meanwhile.
+So a flood's first seconds had become worse. A queue had to stand for 0.3 s before the mean even began to rise. Now five late ticks in a row stand too, and the mean of all waits rises meanwhile. That has run only in the simulator.
 
 ## Limits
 
