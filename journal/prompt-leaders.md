@@ -24,12 +24,14 @@ Leaders leave by the table as before, so no request needs a third forward.
 | what keeps it calm | against |
 |---|---|
 | Three times the median process, and no verdict while over two in five stand still | Machines that are all crowded. The plant `crowded-machines-are-set-aside` takes both away. |
-| Three reports | One long pause |
+| Worse than the median process's worst moment, which halves in 10 s | [Pauses that all machines have now and then](bugs/sound-processes-set-aside.md) |
+| Three reports | One long pause, or two |
 | One place in six, kept for 5 s at least | Lateness that wanders, and a cascade in which the takers are late in turn |
 | A process that leads nothing still reports its pauses | Handing its leaders back while it is no better |
 | A saturated loop that has its processor is left to [relief](headroom.md) | Calling load a sickness |
 
-A cluster of under six processes has no such place, since the others would lead a quarter more or worse. There a process must stand still for half of the time, as before.
+A cluster of under six processes has no such place, since the others would lead a quarter more or worse. A process needs none if load can't be the cause: it stands still for half of the time, as before, or
+[for 15% of about ten seconds](bugs/pausing-process-finds-no-place.md) while it has no more to do than the others, and they are at most half busy.
 
 ## What it gains by itself
 

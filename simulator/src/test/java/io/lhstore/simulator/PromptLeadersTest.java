@@ -5,6 +5,7 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.simulator.cluster.Client;
@@ -23,7 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Seven processes, of which some are late, under transactions that arrive at random and write three buckets each. */
+/** Processes, of which some are late, under transactions that arrive at random and write three buckets each. */
 @NullMarked
 class PromptLeadersTest extends Script {
     private static final int PER_SECOND = 100;
@@ -33,7 +34,11 @@ class PromptLeadersTest extends Script {
     private boolean stopped;
 
     private void startLoad() {
-        start(7, 42);
+        startLoad(7);
+    }
+
+    private void startLoad(int nodes) {
+        start(nodes, 6 * nodes);
         seconds(10);
         arrive(world.newDice(), Stream.generate(this::client).limit(4).toList());
         seconds(1);
@@ -147,6 +152,57 @@ class PromptLeadersTest extends Script {
         seconds(6);
 
         assertThat(counter("leader_transfers")).isEqualTo(transfers);
+    }
+
+    @Test
+    void pausesThatAllMachinesHaveNowAndThenMoveNoLeader() {
+        startLoad();
+        cluster.hosts().forEach(host -> pauseNowAndThen(host, world.newDice()));
+        // Until the others have had theirs, the first to pause may be the only one.
+        seconds(2);
+        Set<Host> everAside = new HashSet<>(setAside());
+        int atFirst = everAside.size();
+        for (int i = 0; i < 15; i++) {
+            seconds(1);
+            everAside.addAll(setAside());
+        }
+
+        assertThat(everAside).hasSize(atFirst);
+    }
+
+    private void pauseNowAndThen(Host host, Dice dice) {
+        if (!stopped) {
+            long length = dice.nextLong(150 * MILLI);
+            world.after(length, host.pause());
+            world.after(length + 1 + dice.nextLong(1200 * MILLI), () -> pauseNowAndThen(host, dice));
+        }
+    }
+
+    @Test
+    void aSmallClusterSetsAsideAProcessThatKeepsPausing() {
+        startLoad(3);
+        long calm = p99In(2);
+        List<Host> paused = leader(5).loops();
+        pause(paused, 40, 100);
+
+        assertThat(millisUntilItLeadsNothing(paused)).isLessThanOrEqualTo(8000);
+        world.run(500 * MILLI);
+        assertThat(p99In(2)).isLessThan(2 * calm);
+        assertThat(setAside()).isEqualTo(paused);
+    }
+
+    /** Only the nodes that serve time their peers, so nothing shows that the other links are no better. */
+    @KnownIssue("no node is set aside")
+    void theOnlyNodesThatServeAreNotBlamedForLinksThatAreAllLong() {
+        start(15, 15);
+        seconds(10);
+        cluster.hosts().forEach(host -> cures.add(new Limps(cluster).delay(host, 20 * MILLI, 1)));
+        for (long end = world.now() + 10 * SECOND;
+                world.now() < end && setAside().isEmpty(); ) {
+            get("only/");
+        }
+
+        assertThat(setAside()).as("no node is set aside").isEmpty();
     }
 
     @Test

@@ -135,7 +135,7 @@ public final class Controller {
         advanceClock(nowMillis);
         boolean tooOld = report.getMember().getFeatureLevel() < layout.featureLevel();
         if (!tooOld && roster.hear(report, now)) {
-            slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals());
+            slowNodes.hear(roster.get(report.getMember().getId()), report.getVitals(), now);
             collectable.hear(report);
             clock.hear(report, nowMillis);
             jobs.hear(report);
