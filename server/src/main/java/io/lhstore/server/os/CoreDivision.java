@@ -52,8 +52,9 @@ final class CoreDivision {
         }
         held.values().forEach(common::clear);
         for (Look look : wanting) {
+            boolean leavesHalf = 2 * (common.cardinality() - 1) >= all.cardinality();
             // It stays where Linux has put it, which is hardly where the busy loop of an unknown node is.
-            if (!held.containsKey(look.thread) && common.get(look.core) && claims.take(look.core)) {
+            if (leavesHalf && !held.containsKey(look.thread) && common.get(look.core) && claims.take(look.core)) {
                 held.put(look.thread, look.core);
                 common.clear(look.core);
             }

@@ -60,6 +60,16 @@ class CoreDivisionTest {
         }
     }
 
+    /** As when nodes are started again in the folder of an earlier release, which has no count of loops. */
+    @Test
+    void halfOfTheCoresStayCommonHoweverManyLoopsAreBusy() throws IOException {
+        loops = 0;
+        for (int core = 0; core < 3; core++) {
+            assertThat(new Node().busyOn(core).loops()).hasSize(1);
+        }
+        assertThat(new Node().busyOn(3)).isEqualTo(new Layout(all, Map.of(), cores(3, 4, 5)));
+    }
+
     @Test
     void busyLoopsGetACoreEachAndEvenAnIdleNodeKeepsOffThose() throws IOException {
         assertThat(new Node().busyOn(4).loops()).isEqualTo(Map.of(LOOP, 4));
