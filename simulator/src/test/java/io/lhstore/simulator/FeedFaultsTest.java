@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.feed.FeedHealth;
+import io.lhstore.core.oracle.Ages;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
@@ -17,6 +18,7 @@ import io.lhstore.protocol.wire.FeedPart;
 import io.lhstore.protocol.wire.FeedReading;
 import io.lhstore.protocol.wire.FeedReading.Step;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
@@ -150,6 +152,38 @@ class FeedFaultsTest extends Script {
 
         assertThat(create(since, HOUR, false).getCode()).isEqualTo(Code.OK);
         assertThat(lag()).isBetween(14_000L, 21_000L);
+    }
+
+    @Test
+    void anAcknowledgementGoesThroughOnceTheOracleIsBack() {
+        start(3, 1);
+        long since = timestamp();
+        create(since, HOUR, false);
+        seconds(2);
+        long later = timestamp();
+        Hold<RaftMessage> oracle = hold(RaftMessage.class, sent -> sent.getGroup() == Groups.ORACLE);
+        seconds(8);
+        assertThat(positions()).as("a question needs no oracle").containsExactly(since);
+
+        world.after(10_000 * World.MILLI, oracle::stopCatching);
+        assertThat(acknowledge(Range.ALL, since, later).getCode()).isEqualTo(Code.OK);
+        assertThat(positions()).containsExactly(later);
+        assertThat(lag()).isBetween(17_000L, 25_000L);
+    }
+
+    @Test
+    void belowTheFeatureLevelOfAgesNobodyAsksForThem() {
+        featureLevel = Ages.FEATURE_LEVEL - 1;
+        start(3, 1);
+        long since = timestamp();
+        long later = timestamp();
+        Hold<RaftMessage> oracle = hold(RaftMessage.class, sent -> sent.getGroup() == Groups.ORACLE);
+        seconds(3);
+
+        assertThat(create(since, HOUR, false).getCode()).isEqualTo(Code.OK);
+        assertThat(acknowledge(Range.ALL, since, later).getCode()).isEqualTo(Code.OK);
+        assertThat(positions()).containsExactly(later);
+        oracle.stopCatching();
     }
 
     private long lag() {
