@@ -86,17 +86,30 @@ Three nodes then ran `crawl` with 400 at once, on four cores with the generator,
 
 Two pairs after 20 s of warming had 1.72 and 1.76 syncs a batch before, and 1.03 after. The kernel's `write_bytes` is now another 15% higher. It may count whole folios of the page cache, which was not checked.
 
-**What passes for torn** is still only a last batch that is damaged in both files. That took two blocks of the frame and the mark's one. It now takes two of the frame and two of the copy.
+**The mark came back, without its sync.** A copy alone [let faults pass](bugs/last-batch-lost-with-its-copy.md) that the mark had caught. So a long copy's batch is marked after its sync, and nobody waits for that. It adds a block to the figures above.
+
+### Its own gain
+
+Three nodes on six cores ran `crawl` with 2,000 clients and 384 at once for 35 s, after 35 s of warming, alone on a machine, in turn with the commit before. Both had cores for their loops, and this side had the mark. The host withheld at most 4.1 s of CPU in a run.
+
+| | two syncs: a second | p50, p99, ms | CPU a commit, µs | one sync: a second | p50, p99, ms | CPU, µs |
+|---|--:|--:|--:|--:|--:|--:|
+| First pair | 15,095 | 24.3, 50.4 | 308 | 17,439 | 21.3, 38.7 | 260 |
+| Second | 17,282 | 21.5, 38.1 | 256 | 17,662 | 21.1, 39.7 | 252 |
+| Third | 16,519 | 22.5, 40.4 | 275 | 18,329 | 20.4, 36.1 | 241 |
+
+The median rose 1.07 times, and the slowest run with it was just above the fastest without. That is a small gain for the bytes. A disk with slower syncs should gain more, and one short of bandwidth less. Neither was timed.
+On other file systems than ext4 and XFS the copy needs its own sync, so there it only costs bytes.
 
 ## The bytes of a quiet log
 
 At 250 commits a second a design study saw the log write ten times its entries. We saw 6.3 times on three nodes, with slower syncs and so larger batches, and about 5 once segments were used again.
 A third of the first figure is the zeros with which a new log grows. The rest is by the batch: one of 2 KB took four blocks, since the frame and its copy each had a block of parity.
 
-A short copy now has format 5's parity of 512 bytes, which mostly fits in its padding. So that batch takes three blocks. In two pairs with `checkpoint-bytes=16MiB`, a batch took 23.1 and 22.0 KB before, and 20.2 in both runs after.
-The price: if the frame is lost, one lost block of its copy now hides that, where it took two. One block did so for a mark too.
+A short copy with format 5's parity of 512 bytes, which mostly fits in its padding, made that three blocks. In two pairs with `checkpoint-bytes=16MiB`, a batch took 23.1 and 22.0 KB before, and 20.2 in both runs after.
+**It was taken back:** if the frame was lost, [one lost block of its copy hid that](bugs/last-batch-lost-with-its-copy.md), where it had taken two.
 
-**That is a tenth to a quarter, and not the large cut that we wanted.** The floor is two blocks for each sync, one in each file. Beyond that only fewer syncs help. These would reach it, and were not built:
+**So a quiet log writes as much as it did.** The floor is two blocks for each sync, one in each file. Beyond that only fewer syncs help. These would reach it, and were not built:
 
 | option | why not |
 |---|---|

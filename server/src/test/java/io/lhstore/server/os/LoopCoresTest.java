@@ -20,7 +20,8 @@ class LoopCoresTest {
         BitSet one = all.get(0, all.nextSetBit(0) + 1);
         LoopCores cores = new LoopCores(CoreClaims.ALONE);
         try (ExecutorService other = Executors.newSingleThreadExecutor()) {
-            LinuxThread thread = CompletableFuture.supplyAsync(LinuxThread::current, other).join();
+            LinuxThread thread =
+                    CompletableFuture.supplyAsync(LinuxThread::current, other).join();
 
             cores.place(new Layout(all, Map.of(), one), List.of(thread));
             assertThat(Affinity.of(thread.id())).isEqualTo(one);
