@@ -44,12 +44,14 @@ final class Load implements AutoCloseable {
         hire("frozen", cluster.get().timeout(PATIENT).hints(false).frozenImage(true));
     }
 
+    /** No store chooses its way: so few would never use a coordinator, and the checker must know of those that do. */
     private void hire(String kind, Store.Builder builder) {
         for (int number = 0; number < STORES_PER_KIND; number++) {
-            Store store = builder.connect();
+            boolean coordinated = number % 2 == 1;
+            Store store = builder.coordinated(coordinated).connect();
             stores.add(store);
             for (int i = 0; i < (number == 0 ? WORKERS_IN_FIRST_STORE : 1); i++) {
-                workers.add(new Worker(kind + "-" + number + "-" + i, store, history, keys, journal));
+                workers.add(new Worker(kind + "-" + number + "-" + i, store, coordinated, history, keys, journal));
             }
             oneOfEachStore.add(workers.getLast());
         }
@@ -95,7 +97,7 @@ final class Load implements AutoCloseable {
         }
         stores.forEach(
                 store -> history.forwarded("a request", store.statistics().maxForwards()));
-        new Worker("last", patient, history, keys, journal).scan();
+        new Worker("last", patient, false, history, keys, journal).scan();
         report(history.finish());
     }
 

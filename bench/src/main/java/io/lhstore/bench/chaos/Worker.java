@@ -33,15 +33,17 @@ final class Worker {
 
     private final String name;
     private final Store store;
+    private final boolean coordinated;
     private final History history;
     private final KeySpace keys;
     private final Journal journal;
     private final Deque<Unsettled> unsettled = new ArrayDeque<>();
     private long lastCommit;
 
-    Worker(String name, Store store, History history, KeySpace keys, Journal journal) {
+    Worker(String name, Store store, boolean coordinated, History history, KeySpace keys, Journal journal) {
         this.name = name;
         this.store = store;
+        this.coordinated = coordinated;
         this.history = history;
         this.keys = keys;
         this.journal = journal;
@@ -166,6 +168,9 @@ final class Worker {
     /** Any error but "unknown" promises that nothing was committed. */
     private void failed(Attempt attempt, RuntimeException error) {
         if (error instanceof CommitUnknownException unknown) {
+            if (coordinated) {
+                attempt.handedOver();
+            }
             attempt.unknown();
             unsettled.add(new Unsettled(attempt, unknown.handle()));
         } else {

@@ -23,6 +23,7 @@ class ChaosTest {
         assertThat(output.toString())
                 .contains("is back with another disk")
                 .containsPattern("[0-9]{3,} reads checked")
+                .containsPattern("coordinated_commits=[1-9]")
                 .containsPattern("verified [0-9]{2,} keys");
     }
 
