@@ -616,3 +616,14 @@ A model that had written none of them read these changes.
 | `SlowClusterFaultsTest`, the first commit | Its expected failure went from syncs of 2 s to 3 s, with no note. The old case was tried as an ordinary test, and passed under only 3 of 8 seeds. So the change hid no fix, but the README's "over 2 s" was too kind, and is corrected. |
 
 It also read 05de14a9, and found no fault. A bucket's decoder copies what it keeps, so nothing points into a checkpoint's buffer afterwards. The sharing encoder wraps only arrays that are longer than its own buffer. A batch of marks has no keys or values, and the two ways to compare keys meet at 128 bytes.
+
+## Two checkers that changed with tables
+
+A model that had not written them read these changes.
+
+| checker | verdict |
+|---|---|
+| `ObserverCheck` | As strict. It owes no notification for a named table's key, since its observer is the default table's. It has no observer of a table, so only tests on real processes cover those. |
+| `Sites` | Stricter: it compares the keys of all tables. |
+
+`TablesTest` runs six commands inside its own process, and six others side by side. It no longer asserts that `delete --table` prints nothing.

@@ -62,4 +62,4 @@ No cost shows. But runs differ by a tenth, so these can't prove the goal of at m
 ## Not done
 
 - The simulator's random runs with tables have no restores, sweeps of users, lost disks or standbys. Scripted tests and tests on real processes cover some of those.
-- `locks`, `observers` and `backup` of 0.6.0 don't know tables. The first two can fail at a table's key, and the last leaves tables out. Its `top` shows tables' rows as if they were the default one's.
+- `locks` and `observers` of 0.6.0 can fail at a table's key. Its `top` shows tables' rows as if they were the default one's.

@@ -77,6 +77,14 @@ def test_observers_and_recipes_work_in_a_table(store, name, row):
     store.observers.drop(row + "-sums")
 
 
+def test_a_record_of_additions_is_too_short_to_be_misread_by_a_worker_without_tables(store, name, row):
+    with store.begin() as tx:
+        amounts = {(f"{number:08192}", "c" * 8192 if number % 2 else ""): 1 for number in range(8)}
+        recipes.Combiner(store, row, queues=1).add(tx, amounts, table=store.table(name))
+
+        assert max(len(record) for _, record in tx.list(f"combiner:{row}:0")) < 1 << 15
+
+
 def test_a_table_that_is_made_again_is_a_new_one(cluster, store, command, row):
     with pytest.raises(lhstore.RefusedError, match="no table named again"):
         store.transact(lambda tx: tx.put(row, "", b"", table="again"))

@@ -22,6 +22,8 @@ from lhstore.aio.recipes._shared import Reader, Writer, long_bytes, unique
 
 _MOST_QUEUES = 4096
 _RECORD_BYTES = 64 << 10
+#: A worker that knows no tables takes such a key's row for 32 KiB long. It fails only if the record is shorter.
+_TABLES_RECORD_BYTES = 15 << 10
 _KEYS_PER_FOLD = 5000
 #: Other workers may finish the slots that this one has halved.
 _SIZES_KEPT = 100_000
@@ -64,11 +66,12 @@ class Combiner:
     def add(self, tx: Writer, amounts: Mapping[K, int], *, table: In = None) -> None:
         """Adds to each `(row, column)` if the transaction commits. If it raises, it has added to none."""
         queues: dict[int, list[bytearray]] = defaultdict(lambda: [bytearray()])
+        table_id = tx._attempt.table_id(table)
         for name, amount in amounts.items():
-            row, column = key_of(name, tx._attempt.table_id(table))
+            row, column = key_of(name, table_id)
             refuse_reserved(row)
             records = queues[hash_of_row(row) % self._queues]
-            if len(records[-1]) >= _RECORD_BYTES:
+            if len(records[-1]) >= (_TABLES_RECORD_BYTES if table_id else _RECORD_BYTES):
                 records.append(bytearray())
             records[-1] += stored_row(row) + len(column).to_bytes(2) + column + long_bytes(amount)
         with tx._attempt.all_or_none():

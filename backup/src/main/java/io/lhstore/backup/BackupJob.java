@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import io.lhstore.protocol.TableIds;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.archive.Durable;
 import io.lhstore.backup.format.Backfill;
@@ -21,7 +22,6 @@ import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
-import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -126,6 +126,8 @@ final class BackupJob {
             throw notEmpty("it has a finished backup, and another needs a new or empty place");
         } else if (plan.cluster() != layout.parameters().getCluster()) {
             throw notEmpty("a backup of another cluster was begun there");
+        } else if (!plan.allTables() && layout.catalog().hasAnyAt(plan.timestamp())) {
+            throw notEmpty("a command of an earlier release began a backup there, without the tables");
         } else if (plan.job() != job.getId() && !job.getResume()) {
             throw notEmpty("a backup was begun there; if that was interrupted, --resume finishes it");
         } else if (asked != 0 && asked != plan.timestamp()) {
@@ -193,7 +195,8 @@ final class BackupJob {
                 earlier == null ? null : Parent.of(earlier.links().getFirst(), archive),
                 backfills(layout, snapshot),
                 observers.getBirthsMap(),
-                layout.parameters().getZstd());
+                layout.parameters().getZstd(),
+                layout.featureLevel() >= TableIds.LEVEL);
     }
 
     private List<Backfill> backfills(Layout layout, Snapshot snapshot) {
@@ -214,7 +217,7 @@ final class BackupJob {
 
     private static void requireTables(Chain chain, Layout layout) {
         if (chain.newest().tables() == null
-                && layout.catalog().at(chain.newest().timestamp()).stream().anyMatch(Catalog::exists)) {
+                && layout.catalog().hasAnyAt(chain.newest().timestamp())) {
             throw chain.cannotFollow("lacks the tables, since a command of an earlier release took it");
         }
     }
@@ -225,7 +228,7 @@ final class BackupJob {
         if (since > snapshot.timestamp()) {
             throw chain.cannotFollow("is of a later snapshot than this one");
         }
-        Scan first = Scan.all().positions(0, 0);
+        Scan first = Scan.all().allTables().positions(0, 0);
         // If it is the snapshot that is too old, this says so.
         store.admin().copying().pages(snapshot.timestamp(), first).next();
         try {

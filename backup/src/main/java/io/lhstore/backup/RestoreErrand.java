@@ -1,5 +1,6 @@
 package io.lhstore.backup;
 
+import io.lhstore.client.Scan;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
@@ -211,7 +212,7 @@ final class RestoreErrand {
     /** The buckets look for themselves too. Asking first spares a cluster that is in use from being closed for that. */
     private static boolean hasKeys(Store store) {
         try (Snapshot now = store.snapshot();
-                Stream<Entry> entries = now.scan()) {
+                Stream<Entry> entries = now.scan(Scan.all().allTables())) {
             return entries.findAny().isPresent();
         } catch (UnavailableException e) {
             if (isRunning(store.admin().restores().newest().orElse(null))) {

@@ -1,5 +1,13 @@
 package io.lhstore.cli;
 
+import io.lhstore.backup.format.Contents;
+import java.util.Random;
+import io.lhstore.cli.bulk.ImportedAdditions;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.backup.format.Plan;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -134,6 +142,7 @@ class TablesTest {
             cursor = batch.cursor();
         }
 
+        long before = store.timestamp();
         tables.drop("again");
         Table fresh = tables.create("again");
 
@@ -153,6 +162,7 @@ class TablesTest {
                     .isInstanceOf(SnapshotTooOldException.class)
                     .hasMessageContaining("created again");
         }
+        assertRefused("created again", () -> store.admin().sweeps().start(Sweep.Task.rewind(before).table(fresh)));
         try (Store team = builder(certificate).connect()) {
             assertRefused("forbidden", () -> put(team, team.table("again").key("row")));
         }
@@ -214,6 +224,13 @@ class TablesTest {
             assertRefused("forbidden", () -> keys(team, Scan.all().allTables()));
             assertRefused("admin", () -> team.admin().tables().drop("granted"));
         }
+        try (Store old = builder(issue("old", Table.DEFAULT)).connect()) {
+            put(old, Key.of("row"));
+
+            assertThat(keys(old, Scan.all())).contains(Key.of("row"));
+            assertRefused("all rows in the default table", () -> put(old, own.key("row")));
+            assertRefused("forbidden", () -> keys(old, own.scan()));
+        }
     }
 
     @Test
@@ -232,6 +249,47 @@ class TablesTest {
             await().atMost(PATIENCE).until(() -> store.transact(tx -> combiner.get(tx, kept.key("n"))) == 1);
         }
         assertThat(store.<Long>transact(tx -> combiner.get(tx, Key.of("n")))).isEqualTo(3);
+    }
+
+    @Test
+    void aRecordOfAdditionsIsTooShortToBeMisreadByAWorkerWithoutTables() {
+        Table table = new Table("any", TableIds.next(0, store.timestamp(), new Random(1)));
+        try (Transaction tx = store.begin()) {
+            Map<Key, Long> amounts = IntStream.range(0, 2000)
+                    .mapToObj(number -> table.key("row", "%020d".formatted(number)))
+                    .collect(Collectors.toMap(key -> key, _ -> 1L));
+            new Combiner(store, "long").add(tx, amounts);
+
+            assertThat(tx.scan(Scan.all().rowPrefix("combiner:long:")))
+                    .isNotEmpty()
+                    .allMatch(record -> record.value().length < 1 << 15);
+        }
+    }
+
+    @Test
+    void anImportRefusesAdditionsToAnotherClustersTable() {
+        Table own = tables.create("added");
+        Key record = Key.of(CombinerQueues.row("foreign", 0), new byte[CombinerQueues.COLUMN_BYTES]);
+        Key foreign = new Table(own.name(), own.id() - 1).key("n");
+        store.transact(tx -> {
+            tx.put(record, CombinerQueues.parked(CombinerQueues.addition(foreign.encoded(), 1)));
+            return true;
+        });
+
+        assertThatThrownBy(() -> ImportedAdditions.finish(store, null)).hasMessageContaining("another cluster");
+        store.transact(tx -> tx.deleteRow(record.row()));
+    }
+
+    @Test
+    void aBackupThatWasBegunWithoutTablesIsNotResumed() throws IOException {
+        tables.create("unsaved");
+        Path place = Files.createDirectory(folder.resolve("begun"));
+        long id = store.admin().table().getParameters().getCluster();
+        Plan plan = new Plan(1, id, 0, store.timestamp(), 4, List.of(), null, null, null, false, false);
+        Files.write(place.resolve(Plan.FILE), Contents.JSON.writeValueAsBytes(plan));
+
+        assertThatThrownBy(() -> store.admin().backups().resuming(true).save(place.toUri().toString()))
+                .hasMessageContaining("without the tables");
     }
 
     @Test
@@ -260,9 +318,12 @@ class TablesTest {
             copy.admin().standby().abandon();
 
             store.admin().backups().save(backup, held);
-            copy.admin().tables().create("copied");
+            Table own = copy.admin().tables().create("copied");
             assertRefused(
                     "drop this cluster's first", () -> copy.admin().backups().restore(backup));
+            put(copy, own.key("row"));
+            assertThatThrownBy(() -> copy.admin().backups().restore(backup)).hasMessageContaining("not empty");
+            copy.transact(tx -> tx.deleteRow(own, "row"));
             copy.admin().tables().drop("copied");
             copy.admin().backups().restore(backup);
 
@@ -281,7 +342,7 @@ class TablesTest {
 
     @Test
     void theCommandTakesATableWhereverItTakesKeys() throws IOException {
-        command("table", "create", "typed").ok();
+        quietly("table", "create", "typed");
         cli().piped(
                         "put row c default\ntable typed\nput row c typed\nput old c typed\ncommit\n",
                         "txn",
@@ -290,27 +351,29 @@ class TablesTest {
         Table copy = tables.create("imported");
         Path file = folder.resolve("typed.jsonl");
 
-        assertThat(command("delete", "--table=typed", "old", "c").ok()).isEmpty();
-        assertThat(command("get", "--table=typed", "row", "c").ok()).isEqualTo("typed\n");
-        command("get", "--table=tpyed", "row", "c").fails(2, "no table named tpyed");
-        command("delete", "--table=typed").fails(2, "--row-prefix");
-        command("export", "--table=typed", file.toString()).ok();
-        command("import", "--table=imported", file.toString()).ok();
+        quietly("delete", "--table=typed", "old", "c");
+        quietly("export", "--table=typed", file.toString());
+        quietly("import", "--table=imported", "--state=" + folder, file.toString());
         assertThat(keys(store, copy.scan())).containsExactly(copy.key("row", "c"));
-        assertThat(command("changes", "--table=imported", "--from=0").ok()).isEqualTo(Files.readString(file));
-        assertThat(command("status", "--table=typed").ok())
-                .contains("typed: 1 keys")
-                .containsPattern("tables .*imported");
-        assertThat(command("table", "list", "--json").ok())
-                .contains("{\"name\":\"imported\",\"id\":\"" + TableIds.text(copy.id()));
+        var got = started("get", "--table=typed", "row", "c");
+        var mistyped = started("get", "--table=tpyed", "row", "c");
+        var unlimited = started("delete", "--table=typed");
+        var changes = started("changes", "--table=imported", "--from=0");
+        var status = started("status", "--table=typed");
+        var list = started("table", "list", "--json");
+        assertThat(got.join().ok()).isEqualTo("typed\n");
+        mistyped.join().fails(2, "no table named tpyed");
+        unlimited.join().fails(2, "--row-prefix");
+        assertThat(changes.join().ok()).isEqualTo(Files.readString(file));
+        assertThat(status.join().ok()).contains("typed: 1 keys").containsPattern("tables .*imported");
+        assertThat(list.join().ok()).contains("{\"name\":\"imported\",\"id\":\"" + TableIds.text(copy.id()));
 
-        command("certs", "--dir=" + admin().resolveSibling(""), "--client=typist", "--read-table=typed:ro")
-                .ok();
+        quietly("certs", "--dir=" + admin().resolveSibling(""), "--client=typist", "--read-table=typed:ro", "--read-table=default");
         assertThat(Tls.load(admin().resolveSibling("client-typist"))
                         .rights()
                         .orElseThrow()
                         .read())
-                .containsExactly(Scopes.of(store.table("typed").id(), ByteString.copyFromUtf8("ro")));
+                .containsExactly(Scopes.of(store.table("typed").id(), ByteString.copyFromUtf8("ro")), Scopes.of(TableIds.DEFAULT, ByteString.EMPTY));
     }
 
     @ParameterizedTest
@@ -330,7 +393,7 @@ class TablesTest {
 
             if (isolation == Isolation.SERIALIZABLE) {
                 assertThatThrownBy(tx::commit).isInstanceOf(ConflictException.class);
-                command("delete", "--table=" + table, "row", "--all-columns").ok();
+                quietly("delete", "--table=" + table, "row", "--all-columns");
                 assertThat(keys(store, table.scan())).containsExactly(table.key("row1", "a"));
             } else {
                 tx.commit();
@@ -363,9 +426,18 @@ class TablesTest {
         return new Cli(folder, cluster.addresses());
     }
 
-    private static Cli.Result command(String... arguments) {
-        return cli().run(Stream.concat(Stream.of(arguments), Stream.of("--tls=" + admin()))
-                .toArray(String[]::new));
+    private static CompletableFuture<Cli.Result> started(String... arguments) {
+        return CompletableFuture.supplyAsync(() -> cli().run(inCluster(arguments)), Thread.ofVirtual()::start);
+    }
+
+    /** A command whose output doesn't matter runs in this process, which spares it the seconds of a new one. */
+    private static void quietly(String... arguments) {
+        assertThat(Main.commandLine(arguments[0]).execute(inCluster(arguments))).isZero();
+    }
+
+    private static String[] inCluster(String... arguments) {
+        return Stream.concat(Stream.of(arguments), Stream.of("--tls=" + admin(), "--cluster=" + cluster.addresses()))
+                .toArray(String[]::new);
     }
 
     private static void awaitCopy(Store standby) {

@@ -32,6 +32,11 @@ public final class TableIds {
         return PLAIN | Math.max(lastSerial + 1, serial);
     }
 
+    /** Below the serial of any table that is created from that timestamp on. */
+    public static long serialBefore(long timestamp) {
+        return (timestamp >>> (Long.SIZE - SERIAL_BITS + RANDOM_BITS) << RANDOM_BITS) - 1;
+    }
+
     public static long serial(long id) {
         return id & ((1L << SERIAL_BITS) - 1);
     }

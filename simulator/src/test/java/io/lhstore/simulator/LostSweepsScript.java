@@ -86,7 +86,7 @@ abstract class LostSweepsScript extends SweepScript {
                     .setKey(from)
                     .setTimestamp(timestamp)
                     .setScan(Request.Scan.newBuilder()
-                            .setFilter(ScanFilter.newBuilder().setDated(true))));
+                            .setFilter(ScanFilter.newBuilder().setDated(true).setAllTables(true))));
             entries.addAll(page.getEntriesList());
             from = page.getResume();
         }

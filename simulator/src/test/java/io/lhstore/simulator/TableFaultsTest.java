@@ -1,5 +1,14 @@
 package io.lhstore.simulator;
 
+import io.lhstore.protocol.LoadPage;
+import java.util.Random;
+import io.lhstore.protocol.wire.TableEntry;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.table.StandbyFeeds;
+import io.lhstore.protocol.wire.FeedPart;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.ScanFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -206,6 +215,82 @@ class TableFaultsTest extends LostSweepsScript {
                 .containsExactly(Response.Entry.newBuilder().setKey(key).build());
     }
 
+    @Test
+    void aBackupOrACheckThatKnowsNoTablesIsRefusedOnceThereAreAny() {
+        start(3, 1);
+        long before = timestamp();
+        create("pages");
+        long after = timestamp();
+
+        for (ScanFilter.Builder filter : List.of(ScanFilter.newBuilder().setDated(true), ScanFilter.newBuilder().setDigest(true))) {
+            assertThat(scan(before, filter).getCode()).isEqualTo(Response.Code.OK);
+            assertThat(scan(after, filter).getDetail()).contains("would leave out");
+            assertThat(scan(after, filter.setAllTables(true)).getCode()).isEqualTo(Response.Code.OK);
+        }
+        assertThat(scan(after, ScanFilter.newBuilder()).getCode()).isEqualTo(Response.Code.OK);
+    }
+
+    @Test
+    void tablesAndAStandbyThatKnowsNoneExcludeEachOther() {
+        start(3, 1);
+        long generation = cluster.layout.parameters().getCluster();
+        FeedOrder.Builder feed = FeedOrder.newBuilder().setName(StandbyFeeds.name(1, 1)).setGeneration(generation);
+        FeedOrder.Builder another = feed.clone().setName(StandbyFeeds.name(2, 1));
+        FeedOrder.Create.Builder create = FeedOrder.Create.newBuilder().setLimitMillis(3_600_000);
+        give(AdminRequest.newBuilder().setFeed(feed.setCreate(create.setTimestamp(timestamp()))));
+
+        assertThatThrownBy(() -> create("pages")).hasMessageContaining(feed.getName());
+
+        FeedPart.Builder all = FeedPart.newBuilder().setLast(Range.ALL.last()).setTimestamp(timestamp());
+        give(AdminRequest.newBuilder().setFeed(feed.setAcknowledge(all).setCopiesTables(true)));
+        create("pages");
+
+        another.setCreate(create.setTimestamp(timestamp()));
+        assertThatThrownBy(() -> give(AdminRequest.newBuilder().setFeed(another))).hasMessageContaining("would not copy");
+    }
+
+    @Test
+    void anAbandonedRestoreTakesItsTablesBack() {
+        start(3, 1);
+        long table = TableIds.next(0, timestamp(), new Random(1));
+        ClusterJob job = beginRestoreOf(table);
+        until("it has the table", () -> cluster.layout.catalog().exists(table));
+        ByteString key = Recorded.encode(Recorded.in(table) + "row/");
+        send(LoadPage.request(List.of(Response.Entry.newBuilder().setKey(key).setValue(ByteString.fromHex("0001")).build()), 0, job.getRound()));
+
+        stop(job);
+
+        until("it has no table", () -> cluster.layout.catalog().existing().isEmpty());
+        assertThat(allKeys()).isEmpty();
+    }
+
+    @Test
+    void aTableThatARestoreDidNotBringIsGoneAndNotAwaited() {
+        start(3, 1);
+        long brought = TableIds.next(0, timestamp(), new Random(1));
+        long later = TableIds.next(TableIds.serial(brought), timestamp(), new Random(2));
+        seconds(1);
+
+        finishLoading(beginRestoreOf(brought), List.of());
+
+        store("new", keys(Recorded.in(brought), 1));
+        assertThatThrownBy(() -> store("new", keys(Recorded.in(later), 1))).hasMessageContaining("has been dropped");
+        assertThat(create("later")).isGreaterThan(later);
+    }
+
+    private ClusterJob beginRestoreOf(long table) {
+        RestorePlan.Builder plan = RestorePlan.newBuilder()
+                .setUrl("file:///backup")
+                .setBackup("backup")
+                .addTables(TableEntry.newBuilder().setId(table).setName("pages").setCreated(1));
+        ClusterJob job = submit(ClusterJob.newBuilder().setAttended(true).setRestore(plan));
+        return reach(job, now -> now.getRestore().getPhase() == RestorePlan.Phase.LOADING);
+    }
+
+    private Response scan(long timestamp, ScanFilter.Builder filter) {
+        return await(ask(leader(0), Request.newBuilder().setKey(Keys.startOf(0)).setTimestamp(timestamp).setScan(Request.Scan.newBuilder().setFilter(filter))));
+    }
+
     private void awaitFirstSweep() {
         until(
                 "the dropped table is swept",
@@ -224,9 +309,11 @@ class TableFaultsTest extends LostSweepsScript {
     }
 
     private void give(TableOrder.Builder order) {
-        AdminRequest request =
-                AdminRequest.newBuilder().setTable(order.setNow(timestamp())).build();
-        await(on(someone, () -> new Orders(someone.engine, 30_000).give(request, world.newDice())));
+        give(AdminRequest.newBuilder().setTable(order.setNow(timestamp())));
+    }
+
+    private void give(AdminRequest.Builder order) {
+        await(on(someone, () -> new Orders(someone.engine, 30_000).give(order.build(), world.newDice())));
     }
 
     private List<ByteString> allKeys() {

@@ -56,23 +56,27 @@ public final class Subjects {
     private static String units(String right, List<ByteString> prefixes) {
         return prefixes.stream()
                 .map(scope -> ",OU=" + right + ":"
-                        + (Scopes.table(scope) == TableIds.DEFAULT ? "" : TableIds.text(Scopes.table(scope)) + ".")
+                        + (scope.equals(Scopes.of(Scopes.row(scope))) ? "" : TableIds.text(Scopes.table(scope)) + ".")
                         + HexFormat.of().formatHex(Scopes.row(scope).toByteArray()))
                 .collect(Collectors.joining());
     }
 
-    private static long table(@Nullable String id) {
-        if (id != null && !TableIds.isValid(HexFormat.fromHexDigitsToLong(id))) {
+    private static ByteString scope(@Nullable String id, ByteString prefix) {
+        if (id == null) {
+            return Scopes.of(prefix);
+        }
+        long table = HexFormat.fromHexDigitsToLong(id);
+        if (table != TableIds.DEFAULT && !TableIds.isValid(table)) {
             throw new IllegalArgumentException(id + " is no table's id");
         }
-        return id == null ? TableIds.DEFAULT : HexFormat.fromHexDigitsToLong(id);
+        return Scopes.of(table, prefix);
     }
 
     private static List<ByteString> prefixes(String right, String units) {
         return Pattern.compile(right + ":(?:([0-9a-f]{16})\\.)?([0-9a-f]*)")
                 .matcher(units)
                 .results()
-                .map(unit -> Scopes.of(table(unit.group(1)), ByteString.fromHex(unit.group(2))))
+                .map(unit -> scope(unit.group(1), ByteString.fromHex(unit.group(2))))
                 .toList();
     }
 }

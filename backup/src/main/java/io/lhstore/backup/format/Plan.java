@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param backfills null if there are none
  * @param births tell the observers from others of their names. Null if every bucket has vouched for them
  * @param zstd whether its cluster uses zstd. Its files then do too
+ * @param allTables whether its writer knew tables. One that doesn't can't read this, and so can't go on without them
  */
 public record Plan(
         long job,
@@ -34,7 +35,8 @@ public record Plan(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @Nullable
         Map<String, Long> births,
 
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean zstd) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean zstd,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allTables) {
     public static final String FILE = "plan.json";
 
     public long since() {

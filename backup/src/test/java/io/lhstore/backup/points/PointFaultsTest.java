@@ -427,6 +427,7 @@ class PointFaultsTest {
                     parent,
                     null,
                     null,
+                    true,
                     true);
             List<Contents.Part> parts = new ArrayList<>();
             for (int bucket = 0; bucket < plan.buckets(); bucket++) {

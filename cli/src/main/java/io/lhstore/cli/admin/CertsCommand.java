@@ -127,9 +127,9 @@ public final class CertsCommand implements Runnable {
 
     private ByteString scope(@Nullable String name, String prefix) {
         ByteString rows = ByteString.copyFrom(Keys.utf8(prefix));
-        if (TableIds.DEFAULT_NAME.equals(name) && prefix.isEmpty()) {
-            throw new BadInputException("a right in the default table needs a prefix. --read '' is for all tables");
-        } else if (name == null || name.equals(TableIds.DEFAULT_NAME)) {
+        if (name == null) {
+            return Scopes.of(rows);
+        } else if (name.equals(TableIds.DEFAULT_NAME)) {
             return Scopes.of(TableIds.DEFAULT, rows);
         }
         try (Store store = cluster.builder()

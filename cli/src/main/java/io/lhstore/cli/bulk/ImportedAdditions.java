@@ -1,5 +1,9 @@
 package io.lhstore.cli.bulk;
 
+import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.TableIds;
+import io.lhstore.protocol.rights.Scopes;
 import com.google.protobuf.ByteString;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Entry;
@@ -50,8 +54,11 @@ public final class ImportedAdditions {
      */
     public static long finish(Store store, @Nullable Rights rights) {
         long count = 0;
-        for (ByteString rows : rights == null ? List.of(ByteString.EMPTY) : rights.write()) {
-            if (CombinerQueues.includes(rows)) {
+        for (ByteString scope : rights == null ? List.of(ByteString.EMPTY) : rights.write()) {
+            ByteString rows = Scopes.row(scope);
+            if (Scopes.table(scope) != TableIds.DEFAULT) {
+                continue;
+            } else if (CombinerQueues.includes(rows)) {
                 count += finishRows(store, rows);
             } else if (CombinerQueues.PREFIX_BYTES.startsWith(rows)) {
                 count += finishRows(store, CombinerQueues.PREFIX_BYTES);
@@ -66,7 +73,7 @@ public final class ImportedAdditions {
             return entries.filter(ImportedAdditions::isParked)
                     .map(Entry::key)
                     .gather(Gatherers.windowFixed(RECORDS_AT_ONCE))
-                    .mapToLong(keys -> store.transact(transaction -> unpark(transaction, keys)))
+                    .mapToLong(keys -> store.transact(transaction -> unpark(store, transaction, keys)))
                     .sum();
         }
     }
@@ -76,7 +83,7 @@ public final class ImportedAdditions {
     }
 
     /** A limited certificate may list records, but not get them. */
-    private static int unpark(Transaction transaction, List<Key> keys) {
+    private static int unpark(Store store, Transaction transaction, List<Key> keys) {
         List<Entry> records = keys.stream()
                 .flatMap(key -> transaction.list(key.row(), key.column()))
                 .filter(ImportedAdditions::isParked)
@@ -86,9 +93,23 @@ public final class ImportedAdditions {
                 throw new BadInputException(record.key() + " is in a combiner's queue, but holds no additions:"
                         + " delete it, and run `lhstore import --finish` again");
             }
+            requireTables(store, record);
             enqueue(transaction, record.key(), CombinerQueues.unparked(record.value()));
         }
         return records.size();
+    }
+
+    /** Additions name their tables by id, and a combiner would take another cluster's for dropped ones. */
+    private static void requireTables(Store store, Entry record) {
+        if (CombinerQueues.addsOnlyTo(record.value(), key -> !Keys.isInNamedTable(key))) {
+            return;
+        }
+        Catalog tables = store.admin().copying().confirmedLayout().catalog();
+        if (!CombinerQueues.addsOnlyTo(
+                record.value(), key -> !Keys.isInNamedTable(key) || tables.withId(Keys.table(key)).isPresent())) {
+            throw new BadInputException(record.key() + " has additions to a table of another cluster, or one that is gone."
+                    + " Export once the combiner is idle. Or to give them up, delete it, and run `lhstore import --finish` again");
+        }
     }
 
     /** A parked record notifies too, so that its combiner is not idle while numbers are short, and says why. */

@@ -112,9 +112,9 @@ public final class Copying {
         }
     }
 
-    /** The caller keeps the timestamp readable. Each entry has its commit. */
+    /** The caller keeps the timestamp readable. If the scan is of all tables, each entry has its commit. */
     public Pager pages(long timestamp, Scan scan) {
-        return ScanPages.dated(driver, timestamp, scan);
+        return ScanPages.of(driver, timestamp, scan, scan.filter().getAllTables());
     }
 
     /** For {@code Snapshot.changes}. Each entry has its commit, and says whether it is a deletion. */

@@ -1,5 +1,7 @@
 package io.lhstore.client.admin;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.lhstore.client.RefusedException;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
 import io.lhstore.client.Transaction;
@@ -38,6 +40,7 @@ public final class DoubtfulKeys {
     private static final int POLLS = 300;
 
     private final NodeLink link;
+    private final Set<Long> droppedTables = ConcurrentHashMap.newKeySet();
 
     DoubtfulKeys(NodeLink link) {
         this.link = link;
@@ -67,9 +70,20 @@ public final class DoubtfulKeys {
         }
     }
 
-    /** Empty unless the key is in doubt at that snapshot. */
+    /** Empty unless the key is in doubt at that snapshot. A dropped table's keys can't be written, and are left to {@link #keepAll}. */
     public Optional<KeyInDoubt> find(Key key, long snapshot) {
-        ByteString encoded = key.encoded();
+        try {
+            return droppedTables.contains(key.tableId()) ? Optional.empty() : find(key.encoded(), snapshot);
+        } catch (RefusedException e) {
+            if (layout().catalog().exists(key.tableId())) {
+                throw e;
+            }
+            droppedTables.add(key.tableId());
+            return Optional.empty();
+        }
+    }
+
+    private Optional<KeyInDoubt> find(ByteString encoded, long snapshot) {
         return ask(encoded, Request.Scan.newBuilder().setPrefix(encoded).setLimit(1), snapshot)
                 .getDoubtfulList()
                 .stream()

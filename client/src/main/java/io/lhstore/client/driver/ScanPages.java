@@ -74,8 +74,8 @@ public final class ScanPages {
         return Pager.withFullPages(new ScanPages(driver, timestamp, scan, changes, false, level).stretches());
     }
 
-    public static Pager dated(Driver driver, long timestamp, Scan scan) {
-        return new Pager(plain(driver, timestamp, scan, true));
+    public static Pager of(Driver driver, long timestamp, Scan scan, boolean dated) {
+        return new Pager(plain(driver, timestamp, scan, dated));
     }
 
     static Stream<Pager.Stretch> plain(Driver driver, long timestamp, Scan scan, boolean dated) {

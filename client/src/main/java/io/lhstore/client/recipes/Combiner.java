@@ -55,6 +55,10 @@ public final class Combiner {
     private static final long SLOT = Timestamps.ofMillis(1000);
 
     private static final int RECORD_BYTES = 64 << 10;
+
+    /** A worker that knows no tables takes such a key's row for 32 KiB long. It fails only if the record is shorter. */
+    private static final int TABLES_RECORD_BYTES = 15 << 10;
+
     private static final int KEYS_PER_FOLD = 5000;
 
     /** Other workers may finish the slots that this one has halved. */
@@ -113,12 +117,13 @@ public final class Combiner {
      */
     public void add(Transaction transaction, Map<Key, Long> amounts) {
         Map<Integer, ByteArrayOutputStream> records = new HashMap<>();
+        int full = amounts.keySet().stream().allMatch(Table.DEFAULT::contains) ? RECORD_BYTES : TABLES_RECORD_BYTES;
         transaction.allOrNone(() -> {
             amounts.forEach((key, amount) -> {
                 int queue = (int) Long.remainderUnsigned(Keys.hash(key.encoded()), queues);
                 ByteArrayOutputStream record = records.computeIfAbsent(queue, unused -> new ByteArrayOutputStream());
                 record.writeBytes(encode(key, amount));
-                if (record.size() >= RECORD_BYTES) {
+                if (record.size() >= full) {
                     enqueue(transaction, queue, record.toByteArray());
                     records.remove(queue);
                 }

@@ -122,7 +122,7 @@ public final class Controller {
                 catalog,
                 tables,
                 new SweepPasses(layout, catalog, horizons, roster::knows, () -> now, clock::wallMillis));
-        feeds = new FeedCatalog(layout, holds, () -> Math.max(jobs.horizon(), horizons.highest()));
+        feeds = new FeedCatalog(layout, holds, () -> Math.max(jobs.horizon(), horizons.highest()), tables::hasAny);
         retirement = new Retirement(plan, roster);
         slowNodes = new SlowNodes(roster, settings);
         reconfiguration = new Reconfiguration(layout.parameters(), plan);
@@ -186,7 +186,8 @@ public final class Controller {
         if (badTable != null) {
             return Receipts.answer(badTable);
         } else if (request.hasTable()) {
-            return Receipts.answer(jobs.grant(request.getTable()));
+            String badStandby = request.getTable().hasCreate() ? feeds.objectionToTables() : null;
+            return Receipts.answer(badStandby != null ? badStandby : jobs.grant(request.getTable()));
         }
         if (request.hasDropObserver()) {
             catalog.drop(request.getDropObserver());

@@ -125,10 +125,10 @@ public final class RequestGuard {
 
     /** A feed has one position for all rows. To move or lease it takes changes from its reader, and so is a write. */
     private boolean mayUse(FeedOrder order) {
-        ByteString right = ByteString.copyFromUtf8("feed:" + order.getName() + ":");
+        ByteString right = Keys.encode(Keys.utf8("feed:" + order.getName() + ":"), new byte[0]);
         boolean writes = order.hasAcknowledge() || order.hasReading();
         return order.getActionCase() == FeedOrder.ActionCase.ACTION_NOT_SET
-                || (rights.readsAll() && (!writes || rights.write().stream().anyMatch(right::startsWith)));
+                || (rights.readsAll() && (!writes || rights.mayWrite(right)));
     }
 
     /** Whoever folds a combiner's queue may have more rights, and writes the keys that its records name. */

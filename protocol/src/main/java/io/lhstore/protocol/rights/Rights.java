@@ -74,7 +74,7 @@ public record Rights(String name, List<ByteString> read, List<ByteString> write)
 
     private static boolean isIn(ByteString row, List<ByteString> prefixes) {
         for (ByteString prefix : prefixes) {
-            if (row.startsWith(prefix)) {
+            if (Scopes.includes(prefix, row)) {
                 return true;
             }
         }
@@ -107,6 +107,9 @@ public record Rights(String name, List<ByteString> read, List<ByteString> write)
                 : prefixes.stream()
                         .map(TextFormat::escapeBytes)
                         .collect(Collectors.joining("' or '", "rows that begin with '", "'"));
-        return table == TableIds.DEFAULT ? rows : rows + " in the table with the id " + TableIds.text(table);
+        if (table != TableIds.DEFAULT) {
+            return rows + " in the table with the id " + TableIds.text(table);
+        }
+        return prefixes.contains(ByteString.EMPTY) ? rows + " in the default table" : rows;
     }
 }

@@ -93,6 +93,11 @@ public final class Catalog {
                 .toList();
     }
 
+    /** Whether that snapshot has any but the default table. */
+    public boolean hasAnyAt(long snapshot) {
+        return at(snapshot).stream().anyMatch(Catalog::exists);
+    }
+
     public static String lack(String name) {
         return "there is no table named " + name + ": see `lhstore table list`";
     }

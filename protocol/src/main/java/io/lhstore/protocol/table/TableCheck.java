@@ -1,5 +1,6 @@
 package io.lhstore.protocol.table;
 
+import io.lhstore.protocol.wire.ScanFilter;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
@@ -28,9 +29,22 @@ public final class TableCheck {
                         ? null
                         : refusal;
             }
-            case SCAN, CHANGES -> refusal(ScanFilters.scanOf(request), layout.catalog());
+            case SCAN, CHANGES ->
+                takesOneTableForAll(request, layout.catalog())
+                        ? Response.newBuilder()
+                                .setCode(Code.INVALID)
+                                .setDetail("the cluster has tables, which a command of an earlier release would leave out: upgrade it")
+                        : refusal(ScanFilters.scanOf(request), layout.catalog());
             default -> null;
         };
+    }
+
+    /** Only a backup, even an incremental one, asks for dates, and only `verify` for digests. Both must see every key. */
+    private static boolean takesOneTableForAll(Request request, Catalog catalog) {
+        ScanFilter filter = request.getScan().getFilter();
+        return (filter.getDated() || filter.getDigest())
+                && !filter.getAllTables()
+                && catalog.hasAnyAt(request.getTimestamp());
     }
 
     /** The same for a read or a lock of one key. For most it looks at one byte, and it allocates only a refusal. */
@@ -40,11 +54,9 @@ public final class TableCheck {
 
     private static Response.@Nullable Builder refusal(Request.Scan scan, Catalog catalog) {
         long table = ScanFilters.table(scan);
-        if (table != TableIds.DEFAULT && scan.getSince() != 0 && catalog.hasReplacedOneSince(table, scan.getSince())) {
-            return Response.newBuilder()
-                    .setCode(Code.TOO_OLD)
-                    .setDetail("timestamp " + scan.getSince() + " is too old: the table " + catalog.nameOf(table)
-                            + " has been dropped and created again since. Start again from 0");
+        String replaced = replaced(table, scan.getSince(), catalog);
+        if (replaced != null) {
+            return Response.newBuilder().setCode(Code.TOO_OLD).setDetail(replaced + ". Start again from 0");
         }
         return scan.getFilter().getJob() != 0 ? null : refusal(table, catalog);
     }
@@ -58,6 +70,13 @@ public final class TableCheck {
                     .setDetail("the node has not heard of the table " + TableIds.text(table));
         }
         return Response.newBuilder().setCode(Code.INVALID).setDetail(gone(table, catalog));
+    }
+
+    /** Why that table has no changes since then, or null. */
+    public static @Nullable String replaced(long table, long since, Catalog catalog) {
+        return table != TableIds.DEFAULT && since != 0 && catalog.hasReplacedOneSince(table, since)
+                ? "timestamp " + since + " is too old: the table " + catalog.nameOf(table) + " has been dropped and created again since"
+                : null;
     }
 
     public static String gone(long table, Catalog catalog) {

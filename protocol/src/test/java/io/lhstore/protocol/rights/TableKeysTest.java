@@ -1,5 +1,7 @@
 package io.lhstore.protocol.rights;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -114,7 +116,7 @@ class TableKeysTest {
     void aRightReachesOnlyItsOwnTable() {
         for (long granted : List.of(TableIds.DEFAULT, PAGES)) {
             for (ByteString prefix : forgeries()) {
-                if (prefix.size() > Rights.PREFIX_BYTES || (prefix.isEmpty() && granted == TableIds.DEFAULT)) {
+                if (prefix.size() > Rights.PREFIX_BYTES) {
                     continue;
                 }
                 Rights rights = new Rights("team", List.of(), List.of(Scopes.of(granted, prefix)));
@@ -131,10 +133,11 @@ class TableKeysTest {
         }
     }
 
-    @Test
-    void anAllowedFilterOpensNoOtherTable() {
-        ByteString own = copyFromUtf8("row");
-        Rights rights = new Rights("team", List.of(own), List.of());
+    @ParameterizedTest
+    @ValueSource(strings = {"row", ""})
+    void anAllowedFilterOpensNoOtherTable(String prefix) {
+        ByteString own = copyFromUtf8(prefix);
+        Rights rights = new Rights("team", List.of(Scopes.of(TableIds.DEFAULT, own)), List.of());
         Request.Scan.Builder everywhere = scan(TableIds.DEFAULT, own);
         everywhere.getFilterBuilder().setAllTables(true);
         ByteString other = Keys.encode(PAGES, own.toByteArray(), COLUMN);

@@ -136,7 +136,7 @@ public final class Jobs {
         if (badRules != null) {
             return badRules;
         }
-        String badTable = tables.objection(wanted.getSweep().getTask().getTable());
+        String badTable = tables.objection(wanted.getSweep().getTask());
         if (badTable != null) {
             return badTable;
         }

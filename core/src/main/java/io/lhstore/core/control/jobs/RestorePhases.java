@@ -103,7 +103,7 @@ final class RestorePhases implements JobKind {
                 .clearAbandoning();
         if (plan.hasStandby() && catalog.observers().getObserversCount() > 0) {
             return "a standby gets its observers from the source: drop this cluster's own first";
-        } else if (plan.hasStandby() && !tables.catalog().existing().isEmpty()) {
+        } else if (plan.hasStandby() && tables.hasAny()) {
             return "a standby gets its tables from the source: drop this cluster's own first";
         } else if (plan.hasStandby()) {
             plan = job.setRestore(StandbyPlans.of(
@@ -187,6 +187,9 @@ final class RestorePhases implements JobKind {
                     .getRestoreBuilder()
                     .setTimestamp(
                             StandbyPlans.endOf(job.getRestore().getStandby().getNewest()));
+        }
+        if (Restorations.isWhole(job.getRestore()) && layout.featureLevel() >= TableIds.LEVEL) {
+            tables.forgetBefore(job.getRestore().getTimestamp());
         }
         job.getRestoreBuilder().setPhase(Phase.OPENING);
     }

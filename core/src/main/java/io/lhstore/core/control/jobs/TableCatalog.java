@@ -1,5 +1,6 @@
 package io.lhstore.core.control.jobs;
 
+import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.Layout;
@@ -30,6 +31,10 @@ public final class TableCatalog {
 
     public Catalog catalog() {
         return catalog;
+    }
+
+    public boolean hasAny() {
+        return !catalog.existing().isEmpty();
     }
 
     /** Returns why not, or null. */
@@ -73,6 +78,12 @@ public final class TableCatalog {
         return catalog.exists(table.getId()) ? null : TableCheck.gone(table.getId(), catalog);
     }
 
+    @Nullable
+    String objection(SweepTask task) {
+        String gone = objection(task.getTable());
+        return gone != null ? gone : TableCheck.replaced(task.getTable().getId(), task.getTo(), catalog);
+    }
+
     /** Those of a backup's that would change the catalog. */
     List<TableEntry> lacking(List<TableEntry> tables) {
         return tables.stream()
@@ -102,6 +113,12 @@ public final class TableCatalog {
     /** For a standby, which has its source's tables and no others. */
     void replace(List<TableEntry> tables) {
         set(tables);
+    }
+
+    /** An older table that isn't listed is gone from now on. Nodes would else wait for news of it. */
+    void forgetBefore(long timestamp) {
+        long lastSerial = Math.max(catalog.set().getLastSerial(), TableIds.serialBefore(timestamp));
+        catalog = new Catalog(catalog.set().toBuilder().setLastSerial(lastSerial).build());
     }
 
     /** In place of any with its id. */

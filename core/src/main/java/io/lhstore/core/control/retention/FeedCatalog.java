@@ -1,5 +1,6 @@
 package io.lhstore.core.control.retention;
 
+import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedFilters;
@@ -40,6 +41,7 @@ public final class FeedCatalog {
     private final Layout layout;
     private final Holds holds;
     private final LongSupplier horizon;
+    private final BooleanSupplier hasTables;
 
     /** When the tenure began, by the clocks that the feeds' times go by. 0 if that is not known. */
     private long origin;
@@ -48,10 +50,11 @@ public final class FeedCatalog {
     private long reviewedAt;
 
     /** @param horizon below it, a restore or a recovery has replaced keys and left no record */
-    public FeedCatalog(Layout layout, Holds holds, LongSupplier horizon) {
+    public FeedCatalog(Layout layout, Holds holds, LongSupplier horizon, BooleanSupplier hasTables) {
         this.layout = layout;
         this.holds = holds;
         this.horizon = horizon;
+        this.hasTables = hasTables;
         origin = layout.writtenMillis();
         layout.feeds().forEach(feed -> feeds.put(feed.getName(), feed));
         feeds.keySet().forEach(name -> leases.put(name, new FeedLeases(true)));
@@ -87,6 +90,20 @@ public final class FeedCatalog {
                 .setKeptMillis(feed.getKeptMillis() + jump)
                 .setSqueezedMillis(feed.getSqueezedMillis() == 0 ? 0 : feed.getSqueezedMillis() + jump)
                 .build();
+    }
+
+    /** Why no table may be created now, or null. Such a standby would leave it out, and still look whole. */
+    public @Nullable String objectionToTables() {
+        return feeds.values().stream()
+                .filter(feed -> FeedStates.isLive(feed) && leavesOutTables(feed.getName(), feed.getCopiesTables()))
+                .findFirst()
+                .map(feed -> "a standby of an earlier release would not copy the table. Upgrade it and let it catch up,"
+                        + " or if it is no standby any more, run `lhstore feed drop " + feed.getName() + "`")
+                .orElse(null);
+    }
+
+    private static boolean leavesOutTables(String feed, boolean copiesTables) {
+        return StandbyFeeds.includes(feed) && !copiesTables;
     }
 
     public void dropIf(Predicate<String> unwanted) {
@@ -225,6 +242,8 @@ public final class FeedCatalog {
         } else if (create.getTimestamp() < oldest) {
             return refusal("timestamp " + create.getTimestamp() + " is too old for a feed: changes are kept from "
                     + oldest + " on");
+        } else if (leavesOutTables(order.getName(), order.getCopiesTables()) && hasTables.getAsBoolean()) {
+            return refusal("there are tables, which a standby of an earlier release would not copy: upgrade it first");
         } else if (feeds.size() >= MOST) {
             return refusal("there are " + MOST + " feeds already");
         }
@@ -237,6 +256,7 @@ public final class FeedCatalog {
                         .setName(order.getName())
                         .setGeneration(order.getGeneration())
                         .setCreated(create.getNow())
+                        .setCopiesTables(order.getCopiesTables())
                         .setKeptFrom(create.getTimestamp())
                         .setKeptMillis(dates.applyAsLong(create.getTimestamp()))
                         .setLimitMillis(create.getLimitMillis())
@@ -275,6 +295,7 @@ public final class FeedCatalog {
         recent.add(number, reading, done);
         FeedState.Builder next = feed.toBuilder().clearParts().addAllParts(parts);
         next.setOverlaps(feed.getOverlaps() + (overlaps ? 1 : 0));
+        next.setCopiesTables(feed.getCopiesTables() || order.getCopiesTables());
         if (order.getHasRevocations()) {
             next.setRevocationsUntil(done.getTimestamp());
         }
