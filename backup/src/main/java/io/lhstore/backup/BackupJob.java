@@ -1,6 +1,5 @@
 package io.lhstore.backup;
 
-import io.lhstore.protocol.TableIds;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.archive.Durable;
 import io.lhstore.backup.format.Backfill;
@@ -22,6 +21,7 @@ import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.protocol.Lh;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;

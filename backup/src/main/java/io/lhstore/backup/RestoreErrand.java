@@ -1,6 +1,5 @@
 package io.lhstore.backup;
 
-import io.lhstore.client.Scan;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
@@ -9,6 +8,7 @@ import io.lhstore.backup.points.BackupKeys;
 import io.lhstore.backup.points.Reading;
 import io.lhstore.client.Entry;
 import io.lhstore.client.RefusedException;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.UnavailableException;

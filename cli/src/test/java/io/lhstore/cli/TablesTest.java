@@ -1,19 +1,14 @@
 package io.lhstore.cli;
 
-import io.lhstore.backup.format.Contents;
-import java.util.Random;
-import io.lhstore.cli.bulk.ImportedAdditions;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import io.lhstore.protocol.CombinerQueues;
-import io.lhstore.backup.format.Plan;
-import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.backup.format.Contents;
+import io.lhstore.backup.format.Plan;
+import io.lhstore.cli.bulk.ImportedAdditions;
 import io.lhstore.client.Change;
 import io.lhstore.client.Columns;
 import io.lhstore.client.ConflictException;
@@ -35,6 +30,7 @@ import io.lhstore.client.admin.Sweeps;
 import io.lhstore.client.admin.Tables;
 import io.lhstore.client.feed.Feed;
 import io.lhstore.client.recipes.Combiner;
+import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.rights.Rights;
 import io.lhstore.protocol.rights.Scopes;
@@ -47,6 +43,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.NullMarked;
@@ -162,7 +162,9 @@ class TablesTest {
                     .isInstanceOf(SnapshotTooOldException.class)
                     .hasMessageContaining("created again");
         }
-        assertRefused("created again", () -> store.admin().sweeps().start(Sweep.Task.rewind(before).table(fresh)));
+        assertRefused(
+                "created again",
+                () -> store.admin().sweeps().start(Sweep.Task.rewind(before).table(fresh)));
         try (Store team = builder(certificate).connect()) {
             assertRefused("forbidden", () -> put(team, team.table("again").key("row")));
         }
@@ -288,7 +290,10 @@ class TablesTest {
         Plan plan = new Plan(1, id, 0, store.timestamp(), 4, List.of(), null, null, null, false, false);
         Files.write(place.resolve(Plan.FILE), Contents.JSON.writeValueAsBytes(plan));
 
-        assertThatThrownBy(() -> store.admin().backups().resuming(true).save(place.toUri().toString()))
+        assertThatThrownBy(() -> store.admin()
+                        .backups()
+                        .resuming(true)
+                        .save(place.toUri().toString()))
                 .hasMessageContaining("without the tables");
     }
 
@@ -368,12 +373,19 @@ class TablesTest {
         assertThat(status.join().ok()).contains("typed: 1 keys").containsPattern("tables .*imported");
         assertThat(list.join().ok()).contains("{\"name\":\"imported\",\"id\":\"" + TableIds.text(copy.id()));
 
-        quietly("certs", "--dir=" + admin().resolveSibling(""), "--client=typist", "--read-table=typed:ro", "--read-table=default");
+        quietly(
+                "certs",
+                "--dir=" + admin().resolveSibling(""),
+                "--client=typist",
+                "--read-table=typed:ro",
+                "--read-table=default");
         assertThat(Tls.load(admin().resolveSibling("client-typist"))
                         .rights()
                         .orElseThrow()
                         .read())
-                .containsExactly(Scopes.of(store.table("typed").id(), ByteString.copyFromUtf8("ro")), Scopes.of(TableIds.DEFAULT, ByteString.EMPTY));
+                .containsExactly(
+                        Scopes.of(store.table("typed").id(), ByteString.copyFromUtf8("ro")),
+                        Scopes.of(TableIds.DEFAULT, ByteString.EMPTY));
     }
 
     @ParameterizedTest

@@ -1,31 +1,31 @@
 package io.lhstore.simulator;
 
-import io.lhstore.protocol.LoadPage;
-import java.util.Random;
-import io.lhstore.protocol.wire.TableEntry;
-import io.lhstore.protocol.wire.RestorePlan;
-import io.lhstore.protocol.wire.ClusterJob;
-import io.lhstore.protocol.table.StandbyFeeds;
-import io.lhstore.protocol.wire.FeedPart;
-import io.lhstore.protocol.wire.FeedOrder;
-import io.lhstore.protocol.wire.ScanFilter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.checker.History;
+import io.lhstore.client.Key;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.LoadPage;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Catalog;
+import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.FeedPart;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.RestorePlan;
+import io.lhstore.protocol.wire.ScanFilter;
 import io.lhstore.protocol.wire.Table;
+import io.lhstore.protocol.wire.TableEntry;
 import io.lhstore.protocol.wire.TableOrder;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.cluster.Cluster;
@@ -34,8 +34,10 @@ import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.standby.Sites;
 import io.lhstore.simulator.world.Hardware;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.World;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -222,7 +224,8 @@ class TableFaultsTest extends LostSweepsScript {
         create("pages");
         long after = timestamp();
 
-        for (ScanFilter.Builder filter : List.of(ScanFilter.newBuilder().setDated(true), ScanFilter.newBuilder().setDigest(true))) {
+        for (ScanFilter.Builder filter : List.of(
+                ScanFilter.newBuilder().setDated(true), ScanFilter.newBuilder().setDigest(true))) {
             assertThat(scan(before, filter).getCode()).isEqualTo(Response.Code.OK);
             assertThat(scan(after, filter).getDetail()).contains("would leave out");
             assertThat(scan(after, filter.setAllTables(true)).getCode()).isEqualTo(Response.Code.OK);
@@ -234,7 +237,8 @@ class TableFaultsTest extends LostSweepsScript {
     void tablesAndAStandbyThatKnowsNoneExcludeEachOther() {
         start(3, 1);
         long generation = cluster.layout.parameters().getCluster();
-        FeedOrder.Builder feed = FeedOrder.newBuilder().setName(StandbyFeeds.name(1, 1)).setGeneration(generation);
+        FeedOrder.Builder feed =
+                FeedOrder.newBuilder().setName(StandbyFeeds.name(1, 1)).setGeneration(generation);
         FeedOrder.Builder another = feed.clone().setName(StandbyFeeds.name(2, 1));
         FeedOrder.Create.Builder create = FeedOrder.Create.newBuilder().setLimitMillis(3_600_000);
         give(AdminRequest.newBuilder().setFeed(feed.setCreate(create.setTimestamp(timestamp()))));
@@ -246,7 +250,8 @@ class TableFaultsTest extends LostSweepsScript {
         create("pages");
 
         another.setCreate(create.setTimestamp(timestamp()));
-        assertThatThrownBy(() -> give(AdminRequest.newBuilder().setFeed(another))).hasMessageContaining("would not copy");
+        assertThatThrownBy(() -> give(AdminRequest.newBuilder().setFeed(another)))
+                .hasMessageContaining("would not copy");
     }
 
     @Test
@@ -256,7 +261,13 @@ class TableFaultsTest extends LostSweepsScript {
         ClusterJob job = beginRestoreOf(table);
         until("it has the table", () -> cluster.layout.catalog().exists(table));
         ByteString key = Recorded.encode(Recorded.in(table) + "row/");
-        send(LoadPage.request(List.of(Response.Entry.newBuilder().setKey(key).setValue(ByteString.fromHex("0001")).build()), 0, job.getRound()));
+        send(LoadPage.request(
+                List.of(Response.Entry.newBuilder()
+                        .setKey(key)
+                        .setValue(ByteString.fromHex("0001"))
+                        .build()),
+                0,
+                job.getRound()));
 
         stop(job);
 
@@ -278,6 +289,63 @@ class TableFaultsTest extends LostSweepsScript {
         assertThat(create("later")).isGreaterThan(later);
     }
 
+    @Test
+    void aDroppedTablesKeyHasNoDoubtToSettle() {
+        start(3, 1);
+        Key key = Key.decode(Recorded.encode(Recorded.in(create("pages")) + "row/"));
+        drop("pages");
+
+        assertThat(new Rescuer(cluster).recovery.doubts().find(key, timestamp()))
+                .isEmpty();
+    }
+
+    @Test
+    void aLeaderThatCannotHearTheControlGroupRefusesADroppedTable() {
+        controlNodes = 3;
+        start(3, 1);
+        String key = Recorded.in(create("pages")) + "row/";
+        Host deaf = leader(0);
+        Wires.Cut cut = cutFromControl(List.of(deaf));
+
+        drop("pages");
+
+        assertThat(await(ask(deaf, prewrite(key, timestamp(), key, "late"))).getDetail())
+                .contains("has been dropped");
+        cut.repair();
+    }
+
+    @Test
+    void aDropThatABucketMissesIsNotAcknowledgedAndStillLeavesNothing() {
+        retentionMillis = 2000;
+        controlNodes = 3;
+        start(3, 1);
+        long table = create("pages");
+        String key = Recorded.in(table) + "row/";
+        Host deaf = leader(0);
+        long start = timestamp();
+        Wires.Cut cut = cutFromControl(cluster.hosts().subList(3, 6));
+
+        assertThatThrownBy(() -> drop("pages")).hasMessageContaining("not yet on the disks");
+        assertThat(await(ask(deaf, prewrite(key, start, key, "late"))).getCode())
+                .isEqualTo(Response.Code.OK);
+        assertThat(await(ask(deaf, commit(key, start, start + 1))).getCode()).isEqualTo(Response.Code.OK);
+        cut.repair();
+
+        until(
+                "the table is forgotten",
+                () -> cluster.layout.catalog().withId(table).isEmpty());
+        assertThat(allKeys()).isEmpty();
+    }
+
+    private Wires.Cut cutFromControl(List<Host> hosts) {
+        return cluster.wires.cut(
+                cluster.hosts().subList(0, controlNodes).stream()
+                        .map(Host::port)
+                        .toList(),
+                hosts.stream().map(Host::port).toList(),
+                false);
+    }
+
     private ClusterJob beginRestoreOf(long table) {
         RestorePlan.Builder plan = RestorePlan.newBuilder()
                 .setUrl("file:///backup")
@@ -288,7 +356,12 @@ class TableFaultsTest extends LostSweepsScript {
     }
 
     private Response scan(long timestamp, ScanFilter.Builder filter) {
-        return await(ask(leader(0), Request.newBuilder().setKey(Keys.startOf(0)).setTimestamp(timestamp).setScan(Request.Scan.newBuilder().setFilter(filter))));
+        return await(ask(
+                leader(0),
+                Request.newBuilder()
+                        .setKey(Keys.startOf(0))
+                        .setTimestamp(timestamp)
+                        .setScan(Request.Scan.newBuilder().setFilter(filter))));
     }
 
     private void awaitFirstSweep() {

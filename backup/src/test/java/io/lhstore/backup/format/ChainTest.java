@@ -227,7 +227,8 @@ class ChainTest {
         Archive archive = new FolderArchive(folder.resolve(name));
         archive.create();
         Parent parent = since == null ? null : Parent.of(read(since).links().getFirst(), archive);
-        Plan plan = new Plan(random.nextLong(), CLUSTER, 0, ++timestamp, buckets, List.of(), parent, null, null, false, true);
+        Plan plan = new Plan(
+                random.nextLong(), CLUSTER, 0, ++timestamp, buckets, List.of(), parent, null, null, false, true);
         List<Contents.Part> parts = new ArrayList<>();
         for (int bucket = 0; bucket < buckets; bucket++) {
             Range range = Range.of(bucket, Lh.bucketLevel(bucket, buckets));

@@ -1,9 +1,5 @@
 package io.lhstore.cli.bulk;
 
-import io.lhstore.protocol.table.Catalog;
-import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.TableIds;
-import io.lhstore.protocol.rights.Scopes;
 import com.google.protobuf.ByteString;
 import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Entry;
@@ -13,7 +9,11 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Transaction;
 import io.lhstore.protocol.CombinerQueues;
+import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.rights.Rights;
+import io.lhstore.protocol.rights.Scopes;
+import io.lhstore.protocol.table.Catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Gatherers;
@@ -106,9 +106,12 @@ public final class ImportedAdditions {
         }
         Catalog tables = store.admin().copying().confirmedLayout().catalog();
         if (!CombinerQueues.addsOnlyTo(
-                record.value(), key -> !Keys.isInNamedTable(key) || tables.withId(Keys.table(key)).isPresent())) {
-            throw new BadInputException(record.key() + " has additions to a table of another cluster, or one that is gone."
-                    + " Export once the combiner is idle. Or to give them up, delete it, and run `lhstore import --finish` again");
+                record.value(),
+                key -> !Keys.isInNamedTable(key)
+                        || tables.withId(Keys.table(key)).isPresent())) {
+            throw new BadInputException(
+                    record.key() + " has additions to a table of another cluster, or one that is gone."
+                            + " Export once the combiner is idle. Or to give them up, delete it, and run `lhstore import --finish` again");
         }
     }
 

@@ -1,9 +1,8 @@
 package io.lhstore.client.admin;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.lhstore.client.RefusedException;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.survey.Cluster;
@@ -20,6 +19,7 @@ import io.lhstore.protocol.wire.Response;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**

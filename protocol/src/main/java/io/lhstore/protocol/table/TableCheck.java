@@ -1,6 +1,5 @@
 package io.lhstore.protocol.table;
 
-import io.lhstore.protocol.wire.ScanFilter;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
@@ -10,6 +9,7 @@ import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.protocol.wire.ScanFilter;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,8 @@ public final class TableCheck {
                 takesOneTableForAll(request, layout.catalog())
                         ? Response.newBuilder()
                                 .setCode(Code.INVALID)
-                                .setDetail("the cluster has tables, which a command of an earlier release would leave out: upgrade it")
+                                .setDetail(
+                                        "the cluster has tables, which a command of an earlier release would leave out: upgrade it")
                         : refusal(ScanFilters.scanOf(request), layout.catalog());
             default -> null;
         };
@@ -75,7 +76,8 @@ public final class TableCheck {
     /** Why that table has no changes since then, or null. */
     public static @Nullable String replaced(long table, long since, Catalog catalog) {
         return table != TableIds.DEFAULT && since != 0 && catalog.hasReplacedOneSince(table, since)
-                ? "timestamp " + since + " is too old: the table " + catalog.nameOf(table) + " has been dropped and created again since"
+                ? "timestamp " + since + " is too old: the table " + catalog.nameOf(table)
+                        + " has been dropped and created again since"
                 : null;
     }
 

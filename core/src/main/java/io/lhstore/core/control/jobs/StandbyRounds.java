@@ -339,7 +339,10 @@ final class StandbyRounds {
     }
 
     private FeedOrder.Builder feedOrder() {
-        return FeedOrder.newBuilder().setName(name()).setGeneration(plan().getGeneration()).setCopiesTables(layout.featureLevel() >= TableIds.LEVEL);
+        return FeedOrder.newBuilder()
+                .setName(name())
+                .setGeneration(plan().getGeneration())
+                .setCopiesTables(layout.featureLevel() >= TableIds.LEVEL);
     }
 
     private Request.Builder hold(long timestamp, long millis) {

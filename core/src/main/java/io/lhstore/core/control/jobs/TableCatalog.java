@@ -1,12 +1,12 @@
 package io.lhstore.core.control.jobs;
 
-import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.table.TableCheck;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.TableEntry;
 import io.lhstore.protocol.wire.TableOrder;
 import io.lhstore.protocol.wire.TableRef;
@@ -118,7 +118,8 @@ public final class TableCatalog {
     /** An older table that isn't listed is gone from now on. Nodes would else wait for news of it. */
     void forgetBefore(long timestamp) {
         long lastSerial = Math.max(catalog.set().getLastSerial(), TableIds.serialBefore(timestamp));
-        catalog = new Catalog(catalog.set().toBuilder().setLastSerial(lastSerial).build());
+        catalog =
+                new Catalog(catalog.set().toBuilder().setLastSerial(lastSerial).build());
     }
 
     /** In place of any with its id. */

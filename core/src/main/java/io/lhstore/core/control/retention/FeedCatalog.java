@@ -1,12 +1,12 @@
 package io.lhstore.core.control.retention;
 
-import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedFilters;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.wire.FeedLease;
 import io.lhstore.protocol.wire.FeedOrder;
 import io.lhstore.protocol.wire.FeedPart;
