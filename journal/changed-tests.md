@@ -627,3 +627,15 @@ A model that had not written them read these changes.
 | `Sites` | Stricter: it compares the keys of all tables. |
 
 `TablesTest` runs six commands inside its own process, and six others side by side. It no longer asserts that `delete --table` prints nothing.
+
+## A second reading of the log's tests, and of two in the simulator
+
+A model that had written none of them read these changes.
+
+| test | verdict |
+|---|---|
+| `SpoiledFilesTest`, two lost sectors in the last batch | **It was weaker, and hid [a loss](bugs/last-batch-lost-with-its-copy.md).** The old test is back, and passes. |
+| `DataFolderTest`, `FailingDeviceTest`, and `SegmentedLogTest` for more than a parity repairs | They had been given larger batches or a restart. The old ones are back, and pass. |
+| `SegmentedLogTest`, torn copies and one sync | Stricter: they have more sizes, and count the bytes. A simulated tear now also takes the mark, which follows the sync. A lost long batch that is marked is damage again, as in 0.6.0. |
+| `ReturningLeaderTest` | As strict. The first case is unchanged from 6d6db948, and the second catches its plant. |
+| `DiskLoss`, which waits for an old disk's mark | **It strikes less,** rightly: in 300 seeds it held back 47 of the 369 faults that would have been allowed before. Each would have been a second bad disk beside one that could still be found old. |

@@ -55,6 +55,6 @@ Only the first pair had a quiet host, and it gained 1.13 times. The others flatt
 ## What is left
 
 - Two loops may be on the two threads of one physical core. The machines that we had show none.
-- A CPU quota counts only at the start. Under one that was set later, the loop kept its core at 1.5 cores of two, and gave it back within 3 s at 0.9.
+- A CPU quota counts only at the start. Under one that was set later, the loop kept its core in one of two runs at 1.5 cores of two, and had none after 3 s at 0.9.
 - A paused node keeps its claim, so its core is idle until it goes on or dies.
 - Nodes that share cores, but were not started by one `cluster up`, disturb each other's trials and gain little.
