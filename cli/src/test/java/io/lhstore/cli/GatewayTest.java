@@ -11,6 +11,7 @@ import io.lhstore.client.testing.Crashes;
 import io.lhstore.protocol.Limits;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +111,50 @@ class GatewayTest {
     }
 
     @Test
+    void aSnapshotOfADroppedTableIsNotTakenForOneOfItsSuccessor() throws Exception {
+        store.admin().tables().create("twice");
+        gateway.send("PUT", "rows/a/?table=twice", new byte[0]).ok();
+        gateway.send("PUT", "rows/b/?table=twice", new byte[0]).ok();
+        JsonNode page = gateway.get("scan?table=twice&limit=1").ok();
+        String snapshot = page.get("snapshot").asText();
+        String writes = "'writes': [{'table': 'twice', 'row': 'a', 'value': '1'}]";
+        gateway.commit(snapshot, writes).ok();
+        store.admin().tables().drop("twice");
+        store.admin().tables().create("twice");
+
+        gateway.commit(snapshot, writes).fails(410, "created after");
+        gateway.get("rows/a/?table=twice").fails(404, "no value");
+        gateway.get("rows/a/?table=twice&snapshot=" + snapshot).fails(410, "created after");
+        gateway.get("scan?table=twice&page=" + page.get("next").asText()).fails(410, "created after");
+        gateway.commit(gateway.snapshot(), writes).ok();
+    }
+
+    @Test
+    void nobodyWritesAReceipt() throws Exception {
+        gateway.send("DELETE", "rows/%FFlhprim%FF12345678/", new byte[0]).fails(400, "reserved");
+        gateway.commit(gateway.snapshot(), "'writes': [{'rowBase64': '/2xocHJpbf8xMjM0NTY3OA==', 'deleted': true}]")
+                .fails(400, "reserved");
+    }
+
+    @Test
+    void answersThatNobodyTakesFillOnlyAPartOfTheHeap() throws Exception {
+        gateway.send("PUT", "rows/large/", "x".repeat(Limits.VALUE_BYTES).getBytes(UTF_8)).ok();
+        gateway.send("PUT", "rows/small/", new byte[1]).ok();
+        // Of a heap of 512 MiB, an eighth is for requests and answers.
+        String read = "{\"keys\": [" + "{\"row\": \"large\"}, ".repeat(4) + "{\"row\": \"large\"}]}";
+        try (Socket slow = send(
+                "POST /v1/read HTTP/1.1\r\nConnection: close\r\nContent-Length: " + read.length() + "\r\n\r\n" + read)) {
+            assertThat(new String(slow.getInputStream().readNBytes(20), UTF_8)).contains(" 200 ");
+            assertThat(gateway.post("read", read).status()).isEqualTo(503);
+            assertThat(gateway.get("rows/small/").body()).hasSize(1);
+            assertThat(slow.getInputStream().transferTo(OutputStream.nullOutputStream())).isGreaterThan(5L * Limits.VALUE_BYTES);
+        }
+        assertThat(gateway.post("read", read).status()).isEqualTo(200);
+        gateway.post("read", "{'keys': [" + "{},".repeat(2_000_000) + "{}]}").fails(413, "too many keys");
+        gateway.send("DELETE", "rows/large/", new byte[0]).ok();
+    }
+
+    @Test
     void aRepeatedCommitTakesEffectOnce() throws Exception {
         String snapshot = gateway.snapshot();
         String writes = "'writes': [{'row': 'once', 'value': '1'}, {'row': 'gone', 'deleted': true}]";
@@ -198,11 +243,16 @@ class GatewayTest {
 
     /** Gives the answer's first line. */
     private static String raw(String request) throws IOException {
-        String[] address = gateway.address.split(":", 2);
-        try (Socket socket = new Socket(address[0], Integer.parseInt(address[1]))) {
-            socket.getOutputStream().write(request.getBytes(UTF_8));
+        try (Socket socket = send(request)) {
             return new String(socket.getInputStream().readNBytes(20), UTF_8);
         }
+    }
+
+    private static Socket send(String request) throws IOException {
+        String[] address = gateway.address.split(":", 2);
+        Socket socket = new Socket(address[0], Integer.parseInt(address[1]));
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        return socket;
     }
 
     @Test

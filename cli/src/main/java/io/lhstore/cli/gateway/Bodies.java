@@ -3,7 +3,10 @@ package io.lhstore.cli.gateway;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -16,7 +19,9 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.type.LogicalType;
 import io.lhstore.cli.text.JsonLinesWriter;
 import io.lhstore.client.Key;
+import io.lhstore.client.LimitExceededException;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
@@ -28,7 +33,12 @@ import org.jspecify.annotations.Nullable;
 /** The schemas of openapi.json. Timestamps are strings, since many readers of JSON round such large numbers. */
 @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
 final class Bodies {
-    private static final ObjectMapper JSON = JsonMapper.builder()
+    /** Enough for the most writes and as many reads. Without it, a body of empty keys would take 20 times its size. */
+    private static final long MOST_TOKENS = 24L * Limits.TRANSACTION_KEYS;
+
+    private static final ObjectMapper JSON = JsonMapper.builder(JsonFactory.builder()
+                    .streamReadConstraints(StreamReadConstraints.builder().maxTokenCount(MOST_TOKENS).build())
+                    .build())
             .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
             .defaultSetterInfo(JsonSetter.Value.forContentNulls(Nulls.FAIL))
@@ -135,6 +145,9 @@ final class Bodies {
                             : pathOf(e) + " is not of the type that /v1/openapi.json gives",
                     e);
         } catch (JsonProcessingException e) {
+            if (e instanceof StreamConstraintsException || e.getCause() instanceof StreamConstraintsException) {
+                throw new LimitExceededException("the body has too many keys, or too long a string");
+            }
             throw new IllegalArgumentException("bad JSON: " + e.getOriginalMessage(), e);
         } catch (IOException e) {
             throw new IllegalArgumentException("bad JSON: " + e.getMessage(), e);

@@ -1,8 +1,9 @@
 package io.lhstore.cli.gateway;
 
+import io.lhstore.cli.gateway.Calls.Named;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
-import io.lhstore.client.Table;
+import io.lhstore.server.http.Exchange;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class Callers implements AutoCloseable {
     }
 
     private final class Caller {
-        final Map<String, Table> tables = new ConcurrentHashMap<>();
+        final Map<String, Named> tables = new ConcurrentHashMap<>();
         int requests;
         private @Nullable Store store;
 
@@ -49,28 +50,29 @@ final class Callers implements AutoCloseable {
     }
 
     /** A name may have passed to a new table. A refused call has done nothing, so it is then made again. */
-    <T> T serve(@Nullable X509Certificate certificate, Function<Calls, T> call) {
+    <T> T serve(Exchange request, Function<Calls, T> call) {
+        X509Certificate certificate = request.caller();
         Caller caller = enter(Optional.ofNullable(certificate));
         try {
             Store store = caller.store(certificate);
-            Map<String, Table> used = new HashMap<>();
-            Function<String, Table> tables = name -> used.computeIfAbsent(name, _ -> {
-                Table kept = caller.tables.get(name);
-                Table table = kept == null ? store.table(name) : kept;
+            Map<String, Named> used = new HashMap<>();
+            Function<String, Named> tables = name -> used.computeIfAbsent(name, _ -> {
+                Named kept = caller.tables.get(name);
+                Named table = kept == null ? Named.find(store, name) : kept;
                 caller.tables.put(name, table);
                 return table;
             });
             try {
-                return call.apply(new Calls(store, tables));
+                return call.apply(new Calls(store, tables, request.room()));
             } catch (RefusedException refused) {
-                Map<String, Table> earlier = new HashMap<>(used);
+                Map<String, Named> earlier = new HashMap<>(used);
                 caller.tables.keySet().removeAll(used.keySet());
                 used.clear();
                 if (earlier.keySet().stream()
                         .allMatch(name -> tables.apply(name).equals(earlier.get(name)))) {
                     throw refused;
                 }
-                return call.apply(new Calls(store, tables));
+                return call.apply(new Calls(store, tables, request.room()));
             }
         } finally {
             leave(caller).forEach(idle -> Thread.startVirtualThread(idle::close));

@@ -7,11 +7,14 @@ import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.server.http.HttpService;
+import io.lhstore.server.http.Room;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -23,12 +26,38 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The calls on keys, for one request. */
-record Calls(Store store, Function<String, Table> tables) {
-    /** Values' sizes are not known beforehand, so this bounds what is fetched beyond the limit. */
-    private static final int KEYS_AT_ONCE = 32;
+record Calls(Store store, Function<String, Named> tables, Room.Share room) {
+    /** Values' sizes are not known beforehand. So a read begins with few keys, and takes more at once if those were small. */
+    private static final int FIRST_KEYS = 4;
 
-    Table table(@Nullable String name) {
-        return name == null ? Table.DEFAULT : tables.apply(name);
+    private static final int MOST_KEYS_AT_ONCE = 32;
+    private static final int BYTES_AT_ONCE = 4 << 20;
+
+    /** What a name means from that timestamp on. */
+    record Named(Table table, long created) {
+        static Named find(Store store, String name) {
+            Table table = store.table(name);
+            return new Named(table, store.admin().tables().createdAt(table));
+        }
+    }
+
+    /** A caller knows only the name, which at an earlier snapshot may have been another table's. */
+    Table table(@Nullable String name, @Nullable String snapshot) {
+        if (name == null) {
+            return Table.DEFAULT;
+        }
+        Named named = tables.apply(name);
+        if (snapshot != null && Cursor.parse(snapshot).timestamp() <= named.created()) {
+            throw new SnapshotTooOldException("the snapshot is too old: the table " + name + " was created after it");
+        }
+        return named.table();
+    }
+
+    /** The client would let a deletion of a reserved key pass, such as that of a commit's receipt. */
+    Key key(@Nullable String table, byte[] row, byte[] column, @Nullable String snapshot) {
+        Key key = table(table, snapshot).key(row, column);
+        ReservedRows.refuse(key.encoded());
+        return key;
     }
 
     /** The newest, unless one is named. */
@@ -49,7 +78,9 @@ record Calls(Store store, Function<String, Table> tables) {
 
     Optional<byte[]> get(Key key, @Nullable String at) {
         try (Snapshot snapshot = open(at)) {
-            return snapshot.get(key);
+            Optional<byte[]> value = snapshot.get(key);
+            value.ifPresent(bytes -> room.take(bytes.length));
+            return value;
         }
     }
 
@@ -65,17 +96,22 @@ record Calls(Store store, Function<String, Table> tables) {
     Bodies.Found read(Bodies.Read read) {
         List<Cell> asked = orNone(read.keys());
         LimitExceededException.check("a read", asked.size(), Limits.TRANSACTION_KEYS, "keys");
-        List<Key> keys = asked.stream().map(this::key).toList();
+        List<Key> keys = asked.stream().map(cell -> key(cell, read.snapshot())).toList();
         List<Cell> entries = new ArrayList<>();
         long bytes = 0;
         try (Snapshot snapshot = open(read.snapshot())) {
             while (entries.size() < keys.size()) {
-                List<Key> some = keys.subList(entries.size(), Math.min(keys.size(), entries.size() + KEYS_AT_ONCE));
+                int count = entries.isEmpty()
+                        ? FIRST_KEYS
+                        : Math.clamp(BYTES_AT_ONCE / (1 + bytes / entries.size()), 1, MOST_KEYS_AT_ONCE);
+                List<Key> some = keys.subList(entries.size(), Math.min(keys.size(), entries.size() + count));
                 Map<Key, byte[]> found = snapshot.getAll(some);
                 for (Key key : some) {
                     byte[] value = found.get(key);
-                    bytes += value == null ? 0 : value.length;
+                    int size = value == null ? 0 : value.length;
+                    bytes += size;
                     LimitExceededException.check("a read", bytes, HttpService.BODY_BYTES, "bytes of values");
+                    room.take(size);
                     entries.add(Cell.of(asked.get(entries.size()).table(), key, value));
                 }
             }
@@ -88,12 +124,13 @@ record Calls(Store store, Function<String, Table> tables) {
             throw new IllegalArgumentException("a commit needs writes, and the snapshot that /v1/read has given");
         }
         Map<Key, Optional<byte[]>> writes = new HashMap<>();
-        commit.writes().forEach(cell -> writes.put(key(cell), cell.written()));
+        commit.writes().forEach(cell -> writes.put(key(cell, commit.snapshot()), cell.written()));
         List<RowSpan> reads = new ArrayList<>();
-        orNone(commit.reads()).forEach(cell -> reads.add(new RowSpan(key(cell).encoded(), null)));
+        orNone(commit.reads()).forEach(cell -> reads.add(new RowSpan(key(cell, commit.snapshot()).encoded(), null)));
         for (Cell listed : orNone(commit.listings())) {
-            Columns.startingWith(listed.columnBytes())
-                    .in(table(listed.table()), listed.rowBytes())
+            Key first = key(listed, commit.snapshot());
+            Columns.startingWith(first.column())
+                    .in(table(listed.table(), commit.snapshot()), first.row())
                     .ifPresent(span -> reads.add(span.within(span.from())));
         }
         OptionalLong timestamp = store.commitOnce(Cursor.parse(commit.snapshot()), writes, reads);
@@ -109,8 +146,8 @@ record Calls(Store store, Function<String, Table> tables) {
         return new Bodies.Outcome(true, Long.toString(timestamp));
     }
 
-    private Key key(Cell cell) {
-        return table(cell.table()).key(cell.rowBytes(), cell.columnBytes());
+    private Key key(Cell cell, @Nullable String snapshot) {
+        return key(cell.table(), cell.rowBytes(), cell.columnBytes(), snapshot);
     }
 
     private static List<Cell> orNone(@Nullable List<Cell> cells) {

@@ -22,6 +22,9 @@ final class Page {
     static final int MOST_KEYS = 10_000;
     private static final int FULL_BYTES = 4 << 20;
 
+    /** About what the client fetches ahead for a scan. */
+    private static final int READ_AHEAD_BYTES = 16 << 20;
+
     /** Few keys may match, so a scan takes ever longer stretches of positions, and none after this time. */
     private static final long SCAN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -60,20 +63,21 @@ final class Page {
 
     Bodies.Found list(byte[] row, byte[] prefix) {
         Columns columns = Columns.startingWith(prefix).limit(limit + 1L);
-        if (!place.isEmpty() && !place.startsWith(calls.table(table).key(row).encoded())) {
+        if (!place.isEmpty() && !place.startsWith(calls.table(table, at).key(row).encoded())) {
             throw new IllegalArgumentException("the page is of another row");
         }
         try (Snapshot snapshot = calls.open(at)) {
             Columns rest = place.isEmpty() ? columns : columns.after(Keys.column(place));
-            return found(snapshot, takeAll(snapshot.list(calls.table(table), row, rest)));
+            return found(snapshot, takeAll(snapshot.list(calls.table(table, at), row, rest)));
         }
     }
 
     Bodies.Found scan(Scan all) {
-        Scan scan = all.table(calls.table(table));
+        Scan scan = all.table(calls.table(table, at));
         if (!place.isEmpty()) {
             scan = Keys.isValid(place) ? scan.after(Key.decode(place)) : scan.positions(Keys.position(place), -1);
         }
+        calls.room().reserve(READ_AHEAD_BYTES);
         long began = System.nanoTime();
         long end = scan.filter().getLast();
         try (Snapshot snapshot = calls.open(at)) {
@@ -101,6 +105,7 @@ final class Page {
                 return false;
             }
             Entry entry = more.next();
+            calls.room().take(entry.key().encoded().size() + entry.value().length);
             entries.add(Cell.of(table, entry.key(), entry.value()));
             place = entry.key().encoded();
             bytes += place.size() + entry.value().length;

@@ -111,10 +111,10 @@ final class Routes implements HttpService.Api {
     private Answer key(Exchange request, byte[] row, byte[] column) {
         boolean reads = request.method().equals("GET") || request.method().equals("HEAD");
         Map<String, String> query = reads ? query(request, "table", "snapshot") : query(request, "table");
-        Function<Calls, Key> key = calls -> calls.table(query.get("table")).key(row, column);
+        Function<Calls, Key> key = calls -> calls.key(query.get("table"), row, column, query.get("snapshot"));
         return switch (request.method()) {
             case "GET", "HEAD" ->
-                callers.serve(request.caller(), calls -> calls.get(key.apply(calls), query.get("snapshot")))
+                callers.serve(request, calls -> calls.get(key.apply(calls), query.get("snapshot")))
                         .map(value -> new Answer(200, "application/octet-stream", value))
                         .orElseGet(() -> refusal(404, "the key has no value"));
             case "PUT" -> json(request, calls -> calls.write(key.apply(calls), Optional.of(request.body())));
@@ -153,7 +153,7 @@ final class Routes implements HttpService.Api {
     }
 
     private Answer json(Exchange request, Function<Calls, Object> call) {
-        return new Answer(200, JSON, Bodies.print(callers.serve(request.caller(), call)));
+        return new Answer(200, JSON, Bodies.print(callers.serve(request, call)));
     }
 
     /** A mistyped parameter could send a write to the wrong table. */

@@ -55,6 +55,17 @@ public final class Tables {
                 : catalog(false).named(checked(name)).map(Tables::of).orElseGet(() -> found(catalog(true), name));
     }
 
+    /** A timestamp from just before the table was created. Up to it, its name may have meant another. 0 for the default one. */
+    public long createdAt(Table table) {
+        return table.id() == TableIds.DEFAULT
+                ? 0
+                : catalog(false)
+                        .withId(table.id())
+                        .or(() -> catalog(true).withId(table.id()))
+                        .orElseThrow(() -> new RefusedException(Catalog.lack(table.name())))
+                        .getCreated();
+    }
+
     /** For people: those of {@link #list}, as any node knows them, so it needs no control group. */
     public List<String> names() {
         return catalog(false).existing().stream().map(TableEntry::getName).toList();

@@ -14,10 +14,11 @@ import org.jspecify.annotations.Nullable;
  * One whole request. In its path and query each character stands for a byte, as in ISO 8859-1.
  *
  * @param caller absent without TLS
+ * @param room must be told of what is fetched for the answer
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
 public record Exchange(
-        String method, String uri, byte[] body, @Nullable X509Certificate caller) {
+        String method, String uri, byte[] body, @Nullable X509Certificate caller, Room.Share room) {
     /** A status, and a body of that media type. */
     public record Answer(int status, String type, byte[] body) {}
 

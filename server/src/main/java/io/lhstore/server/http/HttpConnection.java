@@ -1,5 +1,7 @@
 package io.lhstore.server.http;
 
+import io.lhstore.client.LimitExceededException;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.transport.Tls;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
@@ -21,7 +23,6 @@ import io.netty.handler.timeout.IdleStateEvent;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -35,19 +36,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
     private final HttpService.Api api;
     private final InetSocketAddress listen;
-
-    /** Bytes of bodies, for all connections. */
-    private final Semaphore room;
+    private final Room.Share room;
 
     private ByteArrayOutputStream body = new ByteArrayOutputStream();
     private @Nullable HttpRequest head;
     private boolean isAnswering;
     private boolean isRefused;
 
-    HttpConnection(HttpService.Api api, InetSocketAddress listen, Semaphore room) {
+    HttpConnection(HttpService.Api api, InetSocketAddress listen, Room room) {
         this.api = api;
         this.listen = listen;
-        this.room = room;
+        this.room = room.new Share();
     }
 
     @Override
@@ -62,14 +61,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             int bytes = content.content().readableBytes();
             if (body.size() + bytes > HttpService.BODY_BYTES) {
                 refuse(context, 413, TOO_LARGE);
-            } else if (!room.tryAcquire(bytes)) {
-                refuse(context, 503, "other requests fill the gateway's memory: try again");
-            } else {
+            } else if (findsRoom(context, bytes)) {
                 content.content().readBytes(body, bytes);
                 if (content instanceof LastHttpContent) {
                     serve(context, head);
                 }
             }
+        }
+    }
+
+    private boolean findsRoom(ChannelHandlerContext context, int bytes) {
+        try {
+            room.take(bytes);
+            return true;
+        } catch (LimitExceededException | UnavailableException full) {
+            refuse(context, full instanceof UnavailableException ? 503 : 413, String.valueOf(full.getMessage()));
+            return false;
         }
     }
 
@@ -95,21 +102,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void serve(ChannelHandlerContext context, HttpRequest request) throws IOException {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         Exchange exchange = new Exchange(
-                request.method().name(), request.uri(), body.toByteArray(), tls == null ? null : Tls.otherSide(tls));
-        int held = body.size();
+                request.method().name(), request.uri(), body.toByteArray(), tls == null ? null : Tls.otherSide(tls), room);
         body = new ByteArrayOutputStream();
         isAnswering = true;
         context.channel().config().setAutoRead(false);
         boolean keepAlive = HttpUtil.isKeepAlive(request);
         Thread.startVirtualThread(() -> {
             try {
-                FullHttpResponse response = response(api.answer(exchange), keepAlive);
+                Exchange.Answer answer = api.answer(exchange);
+                room.shrinkTo(answer.body().length);
+                FullHttpResponse response = response(answer, keepAlive);
                 context.executor().execute(() -> send(context, response, keepAlive));
             } catch (RuntimeException | Error failure) {
+                room.shrinkTo(0);
                 context.close();
                 throw failure;
-            } finally {
-                room.release(held);
             }
         });
     }
@@ -117,6 +124,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void send(ChannelHandlerContext context, FullHttpResponse response, boolean keepAlive) {
         isAnswering = false;
         context.writeAndFlush(response).addListener(sent -> {
+            room.shrinkTo(0);
             if (keepAlive && sent.isSuccess()) {
                 context.channel().config().setAutoRead(true);
             } else {
@@ -133,7 +141,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void dropBody() {
-        room.release(body.size());
+        room.shrinkTo(0);
         body = new ByteArrayOutputStream();
     }
 
@@ -161,7 +169,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     @Override
     public void channelInactive(ChannelHandlerContext context) {
         isRefused = true;
-        dropBody();
+        if (!isAnswering) {
+            dropBody();
+        }
     }
 
     @Override

@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.flow.FlowControlHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -38,9 +37,6 @@ public final class HttpService implements AutoCloseable {
 
     private static final int IDLE_SECONDS = 120;
 
-    /** A body is copied several times on its way to the nodes. */
-    private static final int HEAP_PER_BODY_BYTE = 8;
-
     private final EventLoopGroup loops =
             Transport.newLoops(Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 8), "lhstore-http");
 
@@ -49,8 +45,7 @@ public final class HttpService implements AutoCloseable {
     /** Returns once it listens. */
     public static HttpService start(Address listen, @Nullable Tls tls, Api api) {
         InetSocketAddress socket = LocalCallers.resolve(listen, tls != null);
-        Semaphore room = new Semaphore(
-                Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_PER_BODY_BYTE, BODY_BYTES, Integer.MAX_VALUE));
+        Room room = new Room(Runtime.getRuntime().maxMemory());
         HttpService service = new HttpService();
         ChannelFuture bound = new ServerBootstrap()
                 .group(service.loops)
