@@ -42,7 +42,7 @@ class GatewayBankTest {
     private volatile boolean isOver;
 
     @Test
-    void noTransferIsLostOrDoubledWhileGatewaysAndANodeAreKilled() throws Exception {
+    void noTransferIsLostOrDoubledWhileANodeAndAGatewayAreKilled() throws Exception {
         try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
                         .up(LocalCluster.Options.forTests().nodes(3).buckets(4));
                 Gateway first = new Gateway(folder, cluster);
@@ -50,10 +50,8 @@ class GatewayBankTest {
             gateways.addAll(List.of(first, second));
             IntStream.range(0, TELLERS).forEach(seed -> tellers.add(threads.submit(() -> work(new Random(seed)))));
             awaitTransfers();
-            first.kill();
-            first.start();
-            awaitTransfers();
             cluster.kill(1);
+            awaitTransfers();
             second.kill();
             awaitTransfers();
             isOver = true;

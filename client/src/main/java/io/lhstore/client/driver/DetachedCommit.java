@@ -98,17 +98,13 @@ public final class DetachedCommit {
 
     /** A recheck also suspects what is only locked, or not yet durable. A read at the new start waits until that is settled. */
     private void check(BlockingTransaction tx) {
-        RowSpan own = new RowSpan(receipt, null);
-        List<RowSpan> spans = new ArrayList<>(List.of(own));
+        List<RowSpan> spans = new ArrayList<>();
         writes.keySet().forEach(key -> spans.add(new RowSpan(key, null)));
         spans.addAll(Plants.isOn("detached-commit-skips-reads") ? List.of() : reads);
         long deadline = session.millis() + session.timeoutMillis();
         List<RowSpan> suspects = suspects(spans, tx);
-        if (suspects.contains(own) && !Plants.isOn("detached-commit-ignores-receipt")) {
-            var unused = tx.storedValue(receipt);
-            isRepeat = !suspects(List.of(own), tx).isEmpty();
-        }
-        suspects = suspects.stream().filter(span -> !span.equals(own)).toList();
+        // Another run would have changed the written keys too.
+        isRepeat = !suspects.isEmpty() && !Plants.isOn("detached-commit-ignores-receipt") && hasReceipt(tx);
         while (!isRepeat && !suspects.isEmpty()) {
             changed = suspects.stream()
                     .map(span -> firstChange(span, tx))
@@ -122,6 +118,11 @@ public final class DetachedCommit {
             }
             suspects = suspects(suspects, tx);
         }
+    }
+
+    private boolean hasReceipt(BlockingTransaction tx) {
+        var unused = tx.storedValue(receipt);
+        return !suspects(List.of(new RowSpan(receipt, null)), tx).isEmpty();
     }
 
     /** All others are unchanged between the snapshot and the transaction's start. */
