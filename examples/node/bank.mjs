@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 const [client, seconds, ...urls] = process.argv.slice(2);
 const { Api } = await import(client);
 const gateways = urls.map((baseUrl) => new Api({ baseUrl }).v1);
-const ACCOUNTS = 200;
+const ACCOUNTS = 2000;
 const TELLERS = 16;
 const accounts = Array.from({ length: ACCOUNTS }, (_, i) => ({ row: `account:${i}` }));
 const balance = (entry) => Number(entry.value ?? 0);
@@ -50,7 +50,7 @@ async function audit() {
   const balances = accounts.map(() => 0);
   let page;
   do {
-    const found = await call((api) => api.scan({ rowPrefix: "account:", limit: 64, page }));
+    const found = await call((api) => api.scan({ rowPrefix: "account:", limit: 500, page }));
     for (const entry of found.entries) balances[entry.row.split(":")[1]] += balance(entry);
     page = found.next;
   } while (page);

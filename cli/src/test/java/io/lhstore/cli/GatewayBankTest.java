@@ -59,7 +59,9 @@ class GatewayBankTest {
                 teller.get(2, MINUTES);
             }
             assertThat(balances(call(0, "read", ALL).ok()))
-                    .isEqualTo(IntStream.range(0, ACCOUNTS).mapToLong(expected::get).toArray());
+                    .isEqualTo(IntStream.range(0, ACCOUNTS)
+                            .mapToLong(expected::get)
+                            .toArray());
         } finally {
             threads.shutdownNow();
         }
@@ -95,10 +97,18 @@ class GatewayBankTest {
         assertThat(Arrays.stream(balances).sum()).as("a snapshot's total").isZero();
         String commit =
                 "{'snapshot': '%s', 'writes': [{'row': 'account:%d', 'value': '%d'}, {'row': 'account:%d', 'value': '%d'}]}"
-                        .formatted(read.get("snapshot").asText(), from, balances[from] - amount, to, balances[to] + amount);
+                        .formatted(
+                                read.get("snapshot").asText(),
+                                from,
+                                balances[from] - amount,
+                                to,
+                                balances[to] + amount);
         Future<Reply> copy = threads.submit(() -> call(0, "commit", commit));
         Reply reply = call(1, "commit", commit);
-        assertThat(reply.status()).as(reply.text()).isIn(200, 409).isEqualTo(copy.get().status());
+        assertThat(reply.status())
+                .as(reply.text())
+                .isIn(200, 409)
+                .isEqualTo(copy.get().status());
         if (reply.status() == 200) {
             assertThat(reply.ok().has("timestamp") && copy.get().ok().has("timestamp"))
                     .as("both copies have committed")
@@ -110,7 +120,10 @@ class GatewayBankTest {
     }
 
     private static long[] balances(JsonNode read) {
-        return read.get("entries").valueStream().mapToLong(entry -> entry.path("value").asLong(0)).toArray();
+        return read.get("entries")
+                .valueStream()
+                .mapToLong(entry -> entry.path("value").asLong(0))
+                .toArray();
     }
 
     /** Sends it to each gateway in turn, until one has a final answer. */

@@ -138,16 +138,18 @@ class GatewayTest {
 
     @Test
     void answersThatNobodyTakesFillOnlyAPartOfTheHeap() throws Exception {
-        gateway.send("PUT", "rows/large/", "x".repeat(Limits.VALUE_BYTES).getBytes(UTF_8)).ok();
+        gateway.send("PUT", "rows/large/", "x".repeat(Limits.VALUE_BYTES).getBytes(UTF_8))
+                .ok();
         gateway.send("PUT", "rows/small/", new byte[1]).ok();
         // Of a heap of 512 MiB, an eighth is for requests and answers.
         String read = "{\"keys\": [" + "{\"row\": \"large\"}, ".repeat(4) + "{\"row\": \"large\"}]}";
-        try (Socket slow = send(
-                "POST /v1/read HTTP/1.1\r\nConnection: close\r\nContent-Length: " + read.length() + "\r\n\r\n" + read)) {
+        try (Socket slow = send("POST /v1/read HTTP/1.1\r\nConnection: close\r\nContent-Length: " + read.length()
+                + "\r\n\r\n" + read)) {
             assertThat(new String(slow.getInputStream().readNBytes(20), UTF_8)).contains(" 200 ");
             assertThat(gateway.post("read", read).status()).isEqualTo(503);
             assertThat(gateway.get("rows/small/").body()).hasSize(1);
-            assertThat(slow.getInputStream().transferTo(OutputStream.nullOutputStream())).isGreaterThan(5L * Limits.VALUE_BYTES);
+            assertThat(slow.getInputStream().transferTo(OutputStream.nullOutputStream()))
+                    .isGreaterThan(5L * Limits.VALUE_BYTES);
         }
         assertThat(gateway.post("read", read).status()).isEqualTo(200);
         gateway.post("read", "{'keys': [" + "{},".repeat(2_000_000) + "{}]}").fails(413, "too many keys");

@@ -126,7 +126,9 @@ record Calls(Store store, Function<String, Named> tables, Room.Share room) {
         Map<Key, Optional<byte[]>> writes = new HashMap<>();
         commit.writes().forEach(cell -> writes.put(key(cell, commit.snapshot()), cell.written()));
         List<RowSpan> reads = new ArrayList<>();
-        orNone(commit.reads()).forEach(cell -> reads.add(new RowSpan(key(cell, commit.snapshot()).encoded(), null)));
+        orNone(commit.reads())
+                .forEach(cell ->
+                        reads.add(new RowSpan(key(cell, commit.snapshot()).encoded(), null)));
         for (Cell listed : orNone(commit.listings())) {
             Key first = key(listed, commit.snapshot());
             Columns.startingWith(first.column())

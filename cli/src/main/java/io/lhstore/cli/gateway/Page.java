@@ -63,7 +63,8 @@ final class Page {
 
     Bodies.Found list(byte[] row, byte[] prefix) {
         Columns columns = Columns.startingWith(prefix).limit(limit + 1L);
-        if (!place.isEmpty() && !place.startsWith(calls.table(table, at).key(row).encoded())) {
+        if (!place.isEmpty()
+                && !place.startsWith(calls.table(table, at).key(row).encoded())) {
             throw new IllegalArgumentException("the page is of another row");
         }
         try (Snapshot snapshot = calls.open(at)) {

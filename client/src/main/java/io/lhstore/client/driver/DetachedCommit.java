@@ -121,8 +121,12 @@ public final class DetachedCommit {
     }
 
     private boolean hasReceipt(BlockingTransaction tx) {
+        List<RowSpan> own = List.of(new RowSpan(receipt, null));
+        if (suspects(own, tx).isEmpty()) {
+            return false;
+        }
         var unused = tx.storedValue(receipt);
-        return !suspects(List.of(new RowSpan(receipt, null)), tx).isEmpty();
+        return !suspects(own, tx).isEmpty();
     }
 
     /** All others are unchanged between the snapshot and the transaction's start. */

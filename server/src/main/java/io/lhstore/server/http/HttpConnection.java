@@ -102,7 +102,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void serve(ChannelHandlerContext context, HttpRequest request) throws IOException {
         SslHandler tls = context.pipeline().get(SslHandler.class);
         Exchange exchange = new Exchange(
-                request.method().name(), request.uri(), body.toByteArray(), tls == null ? null : Tls.otherSide(tls), room);
+                request.method().name(),
+                request.uri(),
+                body.toByteArray(),
+                tls == null ? null : Tls.otherSide(tls),
+                room);
         body = new ByteArrayOutputStream();
         isAnswering = true;
         context.channel().config().setAutoRead(false);
