@@ -74,7 +74,7 @@ final class Rounds {
         confirmedRound = members.highestAgreed(p -> p.round, confirmedRound);
     }
 
-    /** Asks those first who confirmed most recently, and of equals the fit ones. */
+    /** Asks those first who confirmed most recently, and of equals the fit ones. No round relies on an unfit one. */
     private void askToConfirm(int count) {
         members.followers()
                 .sort((a, b) -> a.round.proven != b.round.proven
@@ -86,8 +86,9 @@ final class Rounds {
                 .build();
         int asked = 0;
         for (Progress follower : members.followers()) {
-            if (follower.voter && asked++ < count) {
+            if (follower.voter && asked < count) {
                 host.send(follower.node, confirm);
+                asked += host.isFit(follower.node) ? 1 : 0;
             }
         }
     }

@@ -39,6 +39,8 @@ final class SimulatedReplica implements RaftHost {
     /** Any nodes, whatever has become of them: safety must not rest on it. */
     List<Integer> away = List.of();
 
+    List<Integer> unfit = List.of();
+
     int givenUp;
     long oldestConfiguration;
 
@@ -270,6 +272,11 @@ final class SimulatedReplica implements RaftHost {
     @Override
     public boolean isCaught(int node) {
         return !simulation.healing;
+    }
+
+    @Override
+    public boolean isFit(int node) {
+        return !unfit.contains(node);
     }
 
     @Override
