@@ -639,3 +639,16 @@ A model that had written none of them read these changes.
 | `SegmentedLogTest`, torn copies and one sync | Stricter: they have more sizes, and count the bytes. A simulated tear now also takes the mark, which follows the sync. A lost long batch that is marked is damage again, as in 0.6.0. |
 | `ReturningLeaderTest` | As strict. The first case is unchanged from 6d6db948, and the second catches its plant. |
 | `DiskLoss`, which waits for an old disk's mark | **It strikes less,** rightly: in 300 seeds it held back 47 of the 369 faults that would have been allowed before. Each would have been a second bad disk beside one that could still be found old. |
+
+## Six tests that changed with entries to both followers
+
+A model that had written none of the changes read them.
+
+| test | verdict |
+|---|---|
+| `RaftSimulation.tick` | The harness was wrong: `Raft` demands that call once in a rest, and nodes make it. No check changed. |
+| `LingeringTest.aLargeValueDoesNotLinger` | Stricter on what it is about: the commit leaves within 10 ms. **It allows more** until the lock is gone, 260 ms for 150, which is still less than a lingering one takes. |
+| `SlowNodesTest`, a starved node | The same 800 ms, and it still demands that no other node is marked. It no longer counts the operator's poll. |
+| `RestartBesideLaggardTest`, the oracle | Its scripted successor needs no seed, and names the cause. It no longer checks that every bucket serves, which the aimed seeds do. |
+| `RestartBesideLaggardTest`, a very slow link | An expected failure either way, with the same 15 s. **The script is narrower:** it holds only acknowledgements, so a fix must also be tried on links that carry half a value a second. |
+| `LaggardTest`, the oracle | **It asks for less** than the expected failure did: 8 s for 15, and buckets larger than a batch. The bug's entry says that smaller buckets with many old versions are not covered. |

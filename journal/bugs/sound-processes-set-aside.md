@@ -21,7 +21,7 @@ The 5 minutes begin anew after a node has kept up for 20 s.
 | 60 | 300 | 0 | 89 | 0 |
 | 80 | 800 | 0 | 84 | 0 |
 | 150 | 600 | 0 | 157 | 0 |
-| 300 | 1,500 | 13 | 108 | 42 |
+| 300 | 1,500 | 13 | 108 | 34 |
 
 One seed each. The price is that among such machines, a pausing node that is no worse than their bad moments is found only [after some seconds](pausing-process-finds-no-place.md).
 

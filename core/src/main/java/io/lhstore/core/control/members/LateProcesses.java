@@ -101,7 +101,7 @@ final class LateProcesses {
     }
 
     /** @param isTimed whether its peers have probed it */
-    private record Process(String name, boolean keepsBuckets, boolean isTimed, Figures figures, Past past) {
+    private record Subject(String name, boolean keepsBuckets, boolean isTimed, Figures figures, Past past) {
         /** Long turns count here too. */
         boolean isShortOfTime() {
             return Math.max(Math.max(figures.still, past.meanStill()), figures.effort.stalled()) > Stillness.OFTEN;
@@ -140,18 +140,18 @@ final class LateProcesses {
         judgedAt = now;
         latest.keySet().removeIf(host -> !host.live);
         latest.replaceAll((_, heard) -> now - heard.at > 3 * reportMillis / 2 ? heard.aged(now) : heard);
-        List<Process> all = processes(floorMillis);
+        List<Subject> all = processes(floorMillis);
         double kept = Math.pow(0.5, elapsed / (HALF_LIFE * reportMillis));
         all.forEach(process -> process.past.note(process.figures, kept));
         // Relays and control nodes have other work and other disks, and can take no bucket.
-        List<Process> usual = all.stream().filter(Process::keepsBuckets).toList();
-        List<Process> timed = usual.stream().filter(Process::isTimed).toList();
+        List<Subject> usual = all.stream().filter(Subject::keepsBuckets).toList();
+        List<Subject> timed = usual.stream().filter(Subject::isTimed).toList();
         boolean compares = !Plants.isOn("crowded-machines-are-set-aside");
         if (compares) {
             stillLimit = limit(Stillness.OFTEN, usual, Figures::still, past -> past.worstStill);
         }
         // Where many are short of time, the others could not take over from the worst.
-        if (compares && usual.stream().filter(Process::isShortOfTime).count() > SlowNodes.mostOf(usual.size())) {
+        if (compares && usual.stream().filter(Subject::isShortOfTime).count() > SlowNodes.mostOf(usual.size())) {
             all.forEach(process -> process.past.pardon());
             return List.of();
         }
@@ -160,7 +160,7 @@ final class LateProcesses {
         double usualRunning = median(usual, process -> process.figures.effort.running());
         boolean haveRoom = median(usual, process -> process.figures.effort.busy()) <= ROOMY;
         List<Verdict> verdicts = new ArrayList<>();
-        for (Process process : all) {
+        for (Subject process : all) {
             Figures figures = process.figures;
             Past past = process.past;
             double extraWork = figures.effort.running() - usualRunning;
@@ -184,7 +184,7 @@ final class LateProcesses {
 
     /** Where every process has a bad moment now and then, the median of one moment says nothing of that. */
     private static double limit(
-            double floor, List<Process> usual, ToDoubleFunction<Figures> now, ToDoubleFunction<Past> worst) {
+            double floor, List<Subject> usual, ToDoubleFunction<Figures> now, ToDoubleFunction<Past> worst) {
         double recently = Plants.isOn("common-pauses-are-chased")
                 ? 0
                 : median(usual, process -> worst.applyAsDouble(process.past));
@@ -203,7 +203,7 @@ final class LateProcesses {
         return pasts.computeIfAbsent(process, _ -> new Past());
     }
 
-    private List<Process> processes(long floorMillis) {
+    private List<Subject> processes(long floorMillis) {
         Map<NodeLoad, Evidence> evidence = new TreeMap<>(NodeLoad.BY_ID);
         latest.forEach((host, heard) ->
                 evidence.computeIfAbsent(host, _ -> new Evidence()).addOwn(heard.vitals));
@@ -216,8 +216,8 @@ final class LateProcesses {
                         .put(host, own);
             }
         });
-        List<Process> processes = new ArrayList<>();
-        byProcess.forEach((name, loops) -> processes.add(new Process(
+        List<Subject> processes = new ArrayList<>();
+        byProcess.forEach((name, loops) -> processes.add(new Subject(
                 name,
                 loops.keySet().stream().anyMatch(NodeLoad::keepsBuckets),
                 loops.entrySet().stream().anyMatch(loop -> loop.getValue().isHeard(loop.getKey())),
