@@ -4,6 +4,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Placement;
 import java.util.function.LongSupplier;
@@ -26,7 +27,7 @@ public final class CopyPace {
         return Math.min(STEADY_BYTES_PER_SECOND, settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND));
     }
 
-    /** Whether a copy to that node does more than move a group which has all its replicas, on nodes that are up and stay. */
+    /** Whether a copy to that node does more than move a group which has all its replicas, on nodes that are sound and stay. */
     public static boolean isRepair(Layout layout, int group, int receiver) {
         Placement placement = layout.placement(group);
         return placement == null
@@ -34,7 +35,15 @@ public final class CopyPace {
                 || placement.getReplicasList().contains(receiver)
                 || placement.getReplicasList().stream()
                         .map(layout::member)
-                        .anyMatch(holder -> holder == null || holder.getState() != Member.State.UP);
+                        .anyMatch(holder -> holder == null || !isSoundAndStays(holder));
+    }
+
+    /** Writes leave a full, stuck or very slow replica behind, though its node is up. */
+    private static boolean isSoundAndStays(Member holder) {
+        return holder.getState() == Member.State.UP
+                && !holder.getLost()
+                && !holder.getLeaving()
+                && holder.getImpairment() == Impairment.UNIMPAIRED;
     }
 
     public void share(CopyRegulator ofProcess) {

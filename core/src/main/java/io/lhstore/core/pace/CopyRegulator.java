@@ -61,6 +61,11 @@ public final class CopyRegulator {
     private long repairsUntil;
     private double usual = 1;
     private int remembered;
+    private double lastWait;
+
+    /** By how much the wait usually differs from one window to the next, as a logarithm. */
+    private double jitter;
+
     private long bytesPerSecond = UNLIMITED;
 
     /**
@@ -133,11 +138,16 @@ public final class CopyRegulator {
             remembered = Math.min(REMEMBERED, remembered + 1);
             double weight = undisturbed || remembered < REMEMBERED ? 1 : WEIGHT_WHILE_COPYING;
             usual *= StrictMath.pow(wait / usual, weight / remembered);
+            double step = lastWait == 0 ? 0 : Math.abs(StrictMath.log(wait / lastWait));
+            jitter += (step - jitter) * weight / remembered;
         }
+        lastWait = wait;
         if (undisturbed || remembered < LEAST_REMEMBERED) {
             return least;
         }
-        double room = Math.sqrt(gait.tolerance * usual / wait);
+        // A move's rate falls far more steeply than it rises, so noise alone would hold it at the least.
+        double tolerance = gait.tolerance * (gait == MOVE ? StrictMath.exp(jitter / 2) : 1);
+        double room = Math.sqrt(tolerance * usual / wait);
         double factor = room > 1
                 ? Math.clamp(room, gait.leastRise, gait.steepestRise)
                 : Math.max(StrictMath.pow(room, gait.fall), STEEPEST_FALL);

@@ -2,13 +2,23 @@ package io.lhstore.core.pace;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Impairment;
+import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.Placement;
+import io.lhstore.protocol.wire.Table;
 import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @NullMarked
 class CopyPaceTest {
@@ -78,6 +88,41 @@ class CopyPaceTest {
         assertThat(nearlyFull.applyAsDouble((double) run(20, 6, 10, nearlyFull)))
                 .as("the writers' wait")
                 .isLessThan(10.0);
+    }
+
+    @KnownIssue("the writers' wait")
+    void norDoesThatOfARepair() {
+        isRepair = true;
+        theLeastRateDoesNotDoubleTheWait();
+    }
+
+    @Test
+    void waitsThatVaryByThemselvesDoNotHoldAMoveToTheLeastRate() {
+        DoubleUnaryOperator noisy = _ -> 5 * StrictMath.exp(new SplittableRandom(now / 250).nextGaussian() * 0.6);
+        run(30, 0, 10, noisy);
+        run(60, 100, 10, noisy);
+
+        assertThat(LongStream.generate(() -> run(1, 100, 10, noisy)).limit(60).sum() / 60)
+                .isGreaterThan(20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"UNIMPAIRED, false, false", "DISK_FULL, true, true", "DISK_STUCK, false, true", "SLOW_DISK, true, true"
+    })
+    void aCopyThatReplacesAnAilingReplicaIsARepair(Impairment impairment, boolean lost, boolean expected) {
+        Table.Builder table = Table.newBuilder()
+                .setVersion(1)
+                .setBuckets(1)
+                .setParameters(Parameters.newBuilder().setReplicas(3))
+                .addPlacements(Placement.newBuilder().addAllReplicas(List.of(1, 2, 3)));
+        for (int id = 1; id <= 4; id++) {
+            table.addMembersBuilder().setId(id).setAddress("host" + id + ":7400");
+        }
+        table.getMembersBuilder(2).setImpairment(impairment).setLost(lost);
+        Layout layout = new Layout();
+        layout.apply(table.build());
+
+        assertThat(CopyPace.isRepair(layout, 0, 4)).isEqualTo(expected);
     }
 
     @Test
