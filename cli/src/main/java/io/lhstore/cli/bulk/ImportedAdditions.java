@@ -58,7 +58,8 @@ public final class ImportedAdditions {
             ByteString rows = Scopes.row(scope);
             if (Scopes.table(scope) != TableIds.DEFAULT) {
                 continue;
-            } else if (CombinerQueues.includes(rows)) {
+            }
+            if (CombinerQueues.includes(rows)) {
                 count += finishRows(store, rows);
             } else if (CombinerQueues.PREFIX_BYTES.startsWith(rows)) {
                 count += finishRows(store, CombinerQueues.PREFIX_BYTES);
