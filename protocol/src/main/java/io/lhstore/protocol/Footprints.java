@@ -68,9 +68,7 @@ public final class Footprints {
         return !fits ? map(keys) : rows <= 1 ? ONE_ROW : list(positions, counts, rows);
     }
 
-    public static ByteString of(Command lock) {
-        return lock.hasFootprint() ? lock.getFootprint() : ANYWHERE;
-    }
+    
 
     /** Nobody misses the write of a stand-in. */
     public static boolean counts(ByteString key) {

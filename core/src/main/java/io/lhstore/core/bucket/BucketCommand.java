@@ -22,8 +22,8 @@ import java.util.Objects;
 
 /** What a bucket's leader decides and every replica applies. In the log, each is a flat {@link Command}. */
 public sealed interface BucketCommand {
-    /** The bucket keeps the message itself as the lock, so that the value is not copied. */
-    record Lock(Command lock) implements BucketCommand {}
+    /** Some locks come with the leader's Unix time, and the others with 0. */
+ record Lock(HeldLock lock, long millis) implements BucketCommand {}
 
     /** The value of the lock with this number becomes a version. */
     record Commit(long lock, long commit, long excusal) implements BucketCommand {}
@@ -85,9 +85,9 @@ public sealed interface BucketCommand {
     /** Any of the others as it was logged, so that the leader applies just what its followers read. */
     record Encoded(Command command) implements BucketCommand {}
 
-    static BucketCommand decode(CommandOrBuilder command) {
+    static BucketCommand decode(Command command) {
         return switch (command.getKind()) {
-            case LOCK -> new Lock(command instanceof Command.Builder builder ? builder.build() : (Command) command);
+            case LOCK -> new Lock(HeldLock.of(command), command.getMillis());
             case COMMIT -> new Commit(command.getLock(), command.getCommit(), command.getExcusal());
             case ROLLBACK -> new Rollback(command.getKey(), command.getStart(), command.getLock());
             case UNLOCK -> new Unlock(command.getStart(), command.getLock());
@@ -135,7 +135,7 @@ public sealed interface BucketCommand {
 
     default Command encode() {
         return switch (this) {
-            case Lock(Command lock) -> lock;
+            case Lock(HeldLock lock, long millis) -> lock.toCommand().toBuilder().setMillis(millis).build();
             case Encoded(Command command) -> command;
             case Commit(long lock, long commit, long excusal) ->
                 of(Kind.COMMIT)

@@ -18,24 +18,24 @@ import java.util.stream.Stream;
 /** What a bucket's own log says of keys that are in doubt. The table has the other rules. */
 public final class BucketDoubts {
     private final NavigableMap<ByteString, DoubtMark> marks = new ConcurrentSkipListMap<>(Keys.ORDER);
-    private final Long2ObjectMap<HeldLock> locks;
+    private final LockTable locks;
     private List<Doubt> rules = List.of();
     private long tableVersion;
 
     /** @param locks the bucket's own, by number */
-    BucketDoubts(DoubtState image, Long2ObjectMap<HeldLock> locks) {
+    BucketDoubts(DoubtState image, LockTable locks) {
         this.locks = locks;
         apply(image);
     }
 
     /** A lock's mark as it is logged and saved. Locks may take half the heap, so their keys and values must not be copied. */
-    public static DoubtMark referring(DoubtMark mark, Command lock) {
-        return mark.toBuilder().clearKey().clearWrite().setLock(lock.getLock()).build();
+    public static DoubtMark referring(DoubtMark mark, HeldLock lock) {
+        return mark.toBuilder().clearKey().clearWrite().setLock(lock.number()).build();
     }
 
-    private static DoubtMark filled(DoubtMark reference, Command lock) {
-        DoubtMark.Builder mark = reference.toBuilder().clearLock().setKey(lock.getKey());
-        return (lock.hasValue() ? mark.setWrite(lock.getValue()) : mark).build();
+    private static DoubtMark filled(DoubtMark reference, HeldLock lock) {
+        DoubtMark.Builder mark = reference.toBuilder().clearLock().setKey(lock.key());
+        return (lock.value() != null ? mark.setWrite(lock.value()) : mark).build();
     }
 
     /** Any thread may read them. */
@@ -82,8 +82,8 @@ public final class BucketDoubts {
             return;
         }
         HeldLock held = locks.get(mark.getLock());
-        if (held != null && held.command().getStart() == mark.getTransaction()) {
-            add(filled(mark, held.command()));
+        if (held != null && held.start() == mark.getTransaction()) {
+            add(filled(mark, held));
         }
     }
 
@@ -112,10 +112,9 @@ public final class BucketDoubts {
     DoubtState save() {
         IdentityHashMap<DoubtMark, DoubtMark> references = new IdentityHashMap<>();
         if (!marks.isEmpty()) {
-            for (HeldLock held : locks.values()) {
-                Command lock = held.command();
-                DoubtMark mark = marks.get(lock.getKey());
-                if (mark != null && mark.getTransaction() == lock.getStart()) {
+            for (HeldLock lock : locks.toList()) {
+                DoubtMark mark = marks.get(lock.key());
+                if (mark != null && mark.getTransaction() == lock.start()) {
                     DoubtMark reference = referring(mark, lock);
                     if (filled(reference, lock).equals(mark)) {
                         references.put(mark, reference);

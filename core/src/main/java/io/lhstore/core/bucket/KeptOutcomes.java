@@ -72,10 +72,10 @@ public final class KeptOutcomes {
     }
 
     /** Of a primary. */
-    void committed(Command lock, long commit) {
-        long start = lock.getStart();
+    void committed(HeldLock lock, long commit) {
+        long start = lock.start();
         committedBelow = Math.max(committedBelow, start + 1);
-        if (!lists(KeyKind.of(lock.getKey()))) {
+        if (!lists(KeyKind.of(lock.key()))) {
             return;
         } else if (!lock.hasFootprint()) {
             // It is from below feature level 7. Some replicas would list nothing, and could mend the others' pages
@@ -85,7 +85,7 @@ public final class KeptOutcomes {
         } else if (!open.hasRoomFor(start)) {
             closePage();
         }
-        open.add(start, commit, OutcomePage.nameOf(lock.getKey()));
+        open.add(start, commit, OutcomePage.nameOf(lock.key()));
     }
 
     private void closePage() {

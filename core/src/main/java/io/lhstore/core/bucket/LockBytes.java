@@ -9,13 +9,13 @@ final class LockBytes {
     /** Fewer are passed sooner than they are counted as they come and go. */
     private static final int MANY = 512;
 
-    private final Collection<HeldLock> locks;
+    private final LockTable locks;
     private @Nullable Long2LongOpenHashMap byStart;
     private long held;
     private long released;
 
     /** @param locks the bucket's own, which change before this hears of it */
-    LockBytes(Collection<HeldLock> locks) {
+    LockBytes(LockTable locks) {
         this.locks = locks;
     }
 
@@ -30,7 +30,7 @@ final class LockBytes {
     void locked(HeldLock lock) {
         held += lock.bytes();
         if (byStart != null) {
-            byStart.addTo(lock.command().getStart(), lock.bytes());
+            byStart.addTo(lock.start(), lock.bytes());
         } else if (locks.size() > MANY) {
             Long2LongOpenHashMap counted = new Long2LongOpenHashMap();
             addTo(counted);
@@ -43,14 +43,14 @@ final class LockBytes {
         released += lock.bytes();
         if (locks.size() < MANY / 2) {
             byStart = null;
-        } else if (byStart != null && byStart.addTo(lock.command().getStart(), -lock.bytes()) == lock.bytes()) {
-            byStart.remove(lock.command().getStart());
+        } else if (byStart != null && byStart.addTo(lock.start(), -lock.bytes()) == lock.bytes()) {
+            byStart.remove(lock.start());
         }
     }
 
     void addTo(Long2LongOpenHashMap sums) {
         if (byStart == null) {
-            locks.forEach(lock -> sums.addTo(lock.command().getStart(), lock.bytes()));
+            locks.forEach(lock -> sums.addTo(lock.start(), lock.bytes()));
         } else {
             byStart.long2LongEntrySet().fastForEach(one -> sums.addTo(one.getLongKey(), one.getLongValue()));
         }

@@ -1,5 +1,6 @@
 package io.lhstore.core.node;
 
+import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Availability;
 import io.lhstore.core.bucket.Bucket;
@@ -119,7 +120,7 @@ public final class LastChanges {
         for (Replica replica : node.replicas.all()) {
             Range range = replica.range();
             if (replica.machine() instanceof Bucket bucket) {
-                bucket.locks().map(Command::getKey).filter(wanted::contains).forEach(unsettled::add);
+                bucket.locks().map(HeldLock::key).filter(wanted::contains).forEach(unsettled::add);
                 Availability availability = bucket.availability();
                 if (wanted.overlaps(Span.of(bucket.range()))
                         && (availability.isClosed() || availability.isSettling())) {

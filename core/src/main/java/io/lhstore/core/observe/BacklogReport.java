@@ -1,5 +1,6 @@
 package io.lhstore.core.observe;
 
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.Notification;
 import io.lhstore.core.bucket.Pending;
@@ -36,10 +37,10 @@ final class BacklogReport {
         long snapshot = call.request().getTimestamp();
         boolean lists = call.request().getAskBacklog().getList();
         boolean dropped = lists && shelf.history().hasDropAfter(snapshot);
-        List<Command> locks = bucket.locks()
-                .filter(lock -> dropped || pending.concerns(lock.getKey()))
+        List<HeldLock> locks = bucket.locks()
+                .filter(lock -> dropped || pending.concerns(lock.key()))
                 .toList();
-        boolean locked = lists && locks.stream().anyMatch(lock -> lock.getStart() < snapshot);
+        boolean locked = lists && locks.stream().anyMatch(lock -> lock.start() < snapshot);
         // A snapshot that follows the return of a drop must be above its stamp.
         if (shelf.history().unstamped() != 0
                 || locked

@@ -1,5 +1,6 @@
 package io.lhstore.core.observe;
 
+import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
@@ -161,8 +162,8 @@ public final class BucketJobs implements Pending.Watcher {
     }
 
     /** Whether the lock's commit would change a backlog, or that of a dropped observer's successor. */
-    public boolean concerns(Command lock) {
-        return pending.concerns(lock.getKey()) || pending.shelf().history().hasDropAfter(lock.getStart());
+    public boolean concerns(HeldLock lock) {
+        return pending.concerns(lock.key()) || pending.shelf().history().hasDropAfter(lock.start());
     }
 
     public void serveBacklog(Call call) {

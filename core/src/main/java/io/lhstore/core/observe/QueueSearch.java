@@ -55,7 +55,7 @@ final class QueueSearch {
     private void search(String observer) {
         Range range = bucket.range();
         Set<Long> locked =
-                bucket.locks().map(lock -> Keys.position(lock.getKey())).collect(Collectors.toSet());
+                bucket.locks().map(lock -> Keys.position(lock.key())).collect(Collectors.toSet());
         long searchedFor = version;
         Consumer<List<ByteString>> tell = notices -> oracle.fresh(
                 tenure,

@@ -1,5 +1,6 @@
 package io.lhstore.core.recovery;
 
+import io.lhstore.core.bucket.HeldLock;
 import static java.util.stream.Collectors.toSet;
 
 import io.lhstore.core.bucket.Bucket;
@@ -83,7 +84,7 @@ final class DoubtReview {
     }
 
     TornKeys newSearch(Bucket bucket) {
-        return new TornKeys(rules(), bucket.locks().map(Command::getKey).collect(toSet()));
+        return new TornKeys(rules(), bucket.locks().map(HeldLock::key).collect(toSet()));
     }
 
     /** Does nothing unless the leader and the range are still those that were read. */

@@ -1,5 +1,6 @@
 package io.lhstore.core.recovery;
 
+import io.lhstore.core.bucket.HeldLock;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.ByteString;
@@ -60,8 +61,8 @@ final class OldLocks {
     /** Returns whether no older transaction can commit here any more: it may have lost a lock with the disks. */
     boolean seal(Bucket bucket, BucketService service) {
         service.raiseFence(timestamp);
-        List<Command> primaries = old(bucket).stream()
-                .filter(lock -> isPrimary(lock) && lock.getStart() >= bucket.doubt())
+        List<HeldLock> primaries = old(bucket).stream()
+                .filter(lock -> lock.isPrimary() && lock.start() >= bucket.doubt())
                 .toList();
         primaries.forEach(this::ask);
         return bucket.fence() >= timestamp && primaries.isEmpty();
@@ -69,21 +70,21 @@ final class OldLocks {
 
     /** Returns whether all that are left are stranded, and so among the findings, or wait behind such a lock. */
     boolean settle(Bucket bucket, BucketService service, Findings findings) {
-        List<Command> locks = old(bucket);
-        for (Command lock : locks) {
-            if (outcomes.containsKey(lock.getStart())) {
-                service.settle(lock, outcomes.get(lock.getStart()));
+        List<HeldLock> locks = old(bucket);
+        for (HeldLock lock : locks) {
+            if (outcomes.containsKey(lock.start())) {
+                service.settle(lock, outcomes.get(lock.start()));
             } else {
                 ask(lock);
             }
         }
-        List<Command> left = locks.stream()
-                .filter(lock -> stranded.contains(lock.getStart()))
+        List<HeldLock> left = locks.stream()
+                .filter(lock -> stranded.contains(lock.start()))
                 .toList();
-        Map<ByteString, Long> blockedFrom = left.stream().collect(toMap(Command::getKey, Command::getStart, Math::min));
+        Map<ByteString, Long> blockedFrom = left.stream().collect(toMap(HeldLock::key, HeldLock::start, Math::min));
         if (!seal(bucket, service)
                 || locks.stream()
-                        .anyMatch(lock -> lock.getStart() < blockedFrom.getOrDefault(lock.getKey(), timestamp))) {
+                        .anyMatch(lock -> lock.start() < blockedFrom.getOrDefault(lock.key(), timestamp))) {
             return false;
         }
         // An earlier snapshot may have shown the lost commit of a transaction that is now to be rolled back.
@@ -94,29 +95,29 @@ final class OldLocks {
         if (!areMarked(left, bucket, service)) {
             return false;
         }
-        for (Command lock : left) {
+        for (HeldLock lock : left) {
             findings.add(StrandedTransaction.newBuilder()
-                    .setStart(lock.getStart())
-                    .setPrimary(lock.getPrimary())
-                    .addLocked(lock.getKey())
-                    .setHoldsPrimary(isPrimary(lock))
+                    .setStart(lock.start())
+                    .setPrimary(lock.primary())
+                    .addLocked(lock.key())
+                    .setHoldsPrimary(lock.isPrimary())
                     .build());
         }
         return true;
     }
 
     /** Before any of them can be rolled back. A commit that is found after all ends its marks. */
-    private boolean areMarked(List<Command> undecided, Bucket bucket, BucketService service) {
+    private boolean areMarked(List<HeldLock> undecided, Bucket bucket, BucketService service) {
         if (rule == null) {
             return true;
         }
         boolean areAll = true;
         List<DoubtMark> unsent = new ArrayList<>();
-        for (Command lock : undecided) {
-            DoubtMark mark = Doubts.undecided(lock, rule);
-            if (KeyKind.of(lock.getKey()) == KeyKind.USER && bucket.doubts().lacks(mark)) {
+        for (HeldLock lock : undecided) {
+            DoubtMark mark = Doubts.undecided(lock.toCommand(), rule);
+            if (KeyKind.of(lock.key()) == KeyKind.USER && bucket.doubts().lacks(mark)) {
                 areAll = false;
-                if (marking.computeIfAbsent(service, _ -> new LongOpenHashSet()).add(lock.getLock())) {
+                if (marking.computeIfAbsent(service, _ -> new LongOpenHashSet()).add(lock.number())) {
                     unsent.add(BucketDoubts.referring(mark, lock));
                 }
             }
@@ -129,26 +130,24 @@ final class OldLocks {
         return areAll;
     }
 
-    private List<Command> old(Bucket bucket) {
-        return bucket.locks().filter(lock -> lock.getStart() < timestamp).toList();
+    private List<HeldLock> old(Bucket bucket) {
+        return bucket.locks().filter(lock -> lock.start() < timestamp).toList();
     }
 
-    private static boolean isPrimary(Command lock) {
-        return lock.getKey().equals(lock.getPrimary());
-    }
+    
 
     /** A primary that has not committed rolls back. */
-    private void ask(Command lock) {
-        long start = lock.getStart();
+    private void ask(HeldLock lock) {
+        long start = lock.start();
         if (!asked.add(start)) {
             return;
         }
-        Request.Builder check = Request.newBuilder().setKey(lock.getPrimary()).setTimestamp(start);
+        Request.Builder check = Request.newBuilder().setKey(lock.primary()).setTimestamp(start);
         check.getCheckBuilder()
                 .setAbort(Request.Check.Abort.ALWAYS)
                 .setRecovering(true)
                 // That the lock is here shows nothing: a rebuilt bucket may have missed its end.
-                .setHeld(Stream.of(lock.getKey(), lock.getPrimary())
+                .setHeld(Stream.of(lock.key(), lock.primary())
                         .anyMatch(key -> context.layout.excused().remembers(Keys.position(key), start)));
         context.questions.add(new PeerContext.Question(check.build(), answer -> {
             if (answer.getCode() == Code.OK || answer.getCode() == Code.ROLLED_BACK) {

@@ -1,5 +1,6 @@
 package io.lhstore.core.recovery;
 
+import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.io.RowChange;
@@ -32,7 +33,7 @@ final class WholeTransactions {
     private final DoubtRange lost;
     private final Range range;
     private final LongSortedSet whole = new LongAVLTreeSet();
-    private final Map<Long, Map<ByteString, Command>> locked = new HashMap<>();
+    private final Map<Long, Map<ByteString, HeldLock>> locked = new HashMap<>();
 
     WholeTransactions(DoubtRange lost) {
         this.lost = lost;
@@ -41,35 +42,36 @@ final class WholeTransactions {
 
     /** The rebuilding keeps every lock at the end of the log. */
     void readLog(Replica replica, Bucket bucket) {
-        Map<Long, Command> locks = new HashMap<>();
-        bucket.locks().forEach(lock -> locks.put(lock.getLock(), lock));
+        Map<Long, HeldLock> locks = new HashMap<>();
+        bucket.locks().forEach(lock -> locks.put(lock.number(), lock));
         locks.values().forEach(this::noteLock);
         for (LogEntry entry : replica.raft().unapplied()) {
             for (Command command :
                     Messages.parse(Commands.parser(), entry.getCommand()).getCommandsList()) {
                 if (command.getKind() == Command.Kind.LOCK) {
-                    locks.put(command.getLock(), command);
-                    noteLock(command);
+                    HeldLock lock = HeldLock.of(command);
+ locks.put(lock.number(), lock);
+ noteLock(lock);
                 } else if (command.getKind() == Command.Kind.COMMIT && locks.containsKey(command.getLock())) {
-                    Command lock = Objects.requireNonNull(locks.get(command.getLock()));
-                    add(lock.getStart(), Footprints.of(lock));
+                    HeldLock lock = Objects.requireNonNull(locks.get(command.getLock()));
+                    add(lock.start(), lock.footprint());
                 }
             }
         }
         locked.values().forEach(byKey -> count(byKey.values()));
     }
 
-    private void noteLock(Command lock) {
-        if (range.contains(Keys.position(lock.getKey())) && Footprints.counts(lock.getKey())) {
-            locked.computeIfAbsent(lock.getStart(), _ -> new HashMap<>()).put(lock.getKey(), lock);
+    private void noteLock(HeldLock lock) {
+        if (range.contains(Keys.position(lock.key())) && Footprints.counts(lock.key())) {
+            locked.computeIfAbsent(lock.start(), _ -> new HashMap<>()).put(lock.key(), lock);
         }
     }
 
-    private void count(Collection<Command> locks) {
-        Command any = locks.iterator().next();
-        if (locks.size() >= Footprints.keysIn(Footprints.of(any), range)
-                || LockChains.areAll(locks.stream().map(Command::getLink).toList(), range)) {
-            add(any.getStart(), Footprints.of(any));
+    private void count(Collection<HeldLock> locks) {
+        HeldLock any = locks.iterator().next();
+        if (locks.size() >= Footprints.keysIn(any.footprint(), range)
+                || LockChains.areAll(locks.stream().map(HeldLock::link).toList(), range)) {
+            add(any.start(), any.footprint());
         }
     }
 

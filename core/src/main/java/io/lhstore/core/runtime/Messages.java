@@ -42,8 +42,12 @@ public final class Messages {
         try {
             return decoder.decode();
         } catch (IOException e) {
-            // Its checksum held, so this is no damage to the disk, and the node must keep its data.
-            throw new UncheckedIOException("This lhstore cannot decode an intact record. The data was kept.", e);
-        }
-    }
+            throw undecodable(e);
+ }
+ }
+
+ /** The record's checksum held, so this is no damage to the disk, and the node must keep its data. */
+ public static UncheckedIOException undecodable(IOException cause) {
+ return new UncheckedIOException("This lhstore cannot decode an intact record. The data was kept.", cause);
+ }
 }

@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
@@ -86,10 +87,10 @@ final class QueueRights implements LockHook {
     /** For additions that are in the snapshot, or may yet be, and are to other rows than those with these prefixes. */
     private record Search(List<ByteString> own, long snapshot) {
         boolean areIn(Cell record) {
-            Command lock = record.lock;
+            HeldLock lock = record.lock;
             Cell.Outcome version = record.versionBelow(snapshot);
-            return (lock != null && lock.getStart() < snapshot && lock.hasValue() && areInValue(lock.getValue()))
-                    || (version != null && areInValue(version.value));
+            return (lock != null && lock.start() < snapshot && areInValue(lock.value()))
+                    || (version != null && areInValue(version.asVersion().value()));
         }
 
         Found at(ByteString key, Rows rows) {

@@ -118,7 +118,7 @@ final class Rechecks {
                 Cell.Outcome version = cell.versionBelow(commit);
                 long rival =
                         cell.blocks(commit) && cell.lockNumber() <= lastLock && !Plants.isOn("recheck-passes-locks")
-                                ? Objects.requireNonNull(cell.lock).getStart()
+                                ? Objects.requireNonNull(cell.lock).start()
                                 : start;
                 if ((version != null && version.commit > start) || rival < start) {
                     found(true);

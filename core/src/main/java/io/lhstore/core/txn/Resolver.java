@@ -1,5 +1,6 @@
 package io.lhstore.core.txn;
 
+import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
@@ -89,7 +90,7 @@ final class Resolver {
 
     /** For a writer, which must not wait for another: settles the lock if it has been decided, and then goes on. */
     void askOnce(Cell cell, Consumer<Response.Builder> then) {
-        long start = Objects.requireNonNull(cell.lock).getStart();
+        long start = Objects.requireNonNull(cell.lock).start();
         check(cell, false, answer -> {
             settle(cell, start, answer);
             then.accept(answer);
@@ -100,10 +101,10 @@ final class Resolver {
      * Goes on once those of the chosen locks have gone whose transactions were decided before the call. An answer that
      * is already on its way may be older, so it asks anew.
      */
-    void settleDecided(Predicate<Command> chosen, Call call, Runnable then) {
+    void settleDecided(Predicate<HeldLock> chosen, Call call, Runnable then) {
         Map<Owner, List<Cell>> left = new LinkedHashMap<>();
         Consumer<Cell> note = cell -> {
-            Command lock = cell.lock;
+            HeldLock lock = cell.lock;
             if (lock != null && cell.isSecondary() && chosen.test(lock)) {
                 left.computeIfAbsent(Owner.of(lock), _ -> new ArrayList<>()).add(cell);
             }
@@ -195,9 +196,9 @@ final class Resolver {
     }
 
     private void ask(Cell cell) {
-        Command lock = Objects.requireNonNull(cell.lock);
+        HeldLock lock = Objects.requireNonNull(cell.lock);
         Owner owner =
-                Plants.isOn("resolver-by-start-alone") ? new Owner(lock.getStart(), ByteString.EMPTY) : Owner.of(lock);
+                Plants.isOn("resolver-by-start-alone") ? new Owner(lock.start(), ByteString.EMPTY) : Owner.of(lock);
         cell.askedAt = context.now();
         SequencedSet<Cell> locked = asking.computeIfAbsent(owner, _ -> new LinkedHashSet<>());
         if (locked.isEmpty()) {
@@ -257,15 +258,15 @@ final class Resolver {
     }
 
     private void check(Cell cell, boolean wait, Consumer<Response.Builder> answer) {
-        Command lock = Objects.requireNonNull(cell.lock);
+        HeldLock lock = Objects.requireNonNull(cell.lock);
         boolean expired = context.now() - cell.lockedAt >= expiryMillis();
         Request check = Request.newBuilder()
-                .setKey(lock.getPrimary())
-                .setTimestamp(lock.getStart())
+                .setKey(lock.primary())
+                .setTimestamp(lock.start())
                 .setCheck(Request.Check.newBuilder()
                         .setAbort(expired ? Request.Check.Abort.IF_EXPIRED_OR_ABSENT : Request.Check.Abort.IF_EXPIRED)
                         // A rebuilt bucket may have missed the end of a lock that was long gone.
-                        .setHeld(lock.getStart() >= cells.doubt() && !Plants.isOn("excuse-never-rules-out"))
+                        .setHeld(lock.start() >= cells.doubt() && !Plants.isOn("excuse-never-rules-out"))
                         .setWait(wait))
                 .build();
         context.questions.add(new PeerContext.Question(check, tenure.whileLasting(told -> believe(told, answer))));

@@ -1,5 +1,7 @@
 package io.lhstore.core.bucket;
 
+import com.google.protobuf.InvalidProtocolBufferException;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -24,8 +26,8 @@ class EntryReaderTest {
     void noCommandKeepsAFieldOfTheOneBefore(int valueBytes) {
         List<Command> commands = List.of(
                 put(1, valueBytes).setMillis(7).build(),
-                lock(2).build(),
-                new BucketCommand.Commit(1, 20, 3).encode(),
+                lock(4).setFootprint(ByteString.copyFromUtf8("abc")).setLink(5).build(),
+ lock(2).build(), new BucketCommand.Commit(1, 20, 3).encode(),
                 new BucketCommand.Commit(2, 20, 0).encode(),
                 new BucketCommand.Rollback(ByteString.copyFromUtf8("other"), 11, 0).encode(),
                 new BucketCommand.Split().encode(),
@@ -62,7 +64,8 @@ class EntryReaderTest {
     @Test
     void anEntryIsWrittenAsTheLibraryWould() {
         List<BucketCommand> commands = List.of(
-                new BucketCommand.Lock(put(1, 200).build()),
+                BucketCommand.decode(put(1, 200).build()),
+ BucketCommand.decode(lock(2).setFootprint(ByteString.EMPTY).setLink(5).setMillis(7).build()),
                 new BucketCommand.Commit(1, 20, 0),
                 new BucketCommand.Commit(1L << 40, Long.MAX_VALUE, -1),
                 new BucketCommand.Rollback(ByteString.copyFromUtf8("other"), 11, 0));
@@ -73,6 +76,34 @@ class EntryReaderTest {
 
         assertThat(writer.encode().toByteArray())
                 .isEqualTo(entry(commands.stream().map(BucketCommand::encode).toList()));
+    }
+
+    /** Locks and commits are read and written field by field. */
+    @Test
+    void aCommandHasNoOtherFields() {
+        assertThat(Command.getDescriptor().getFields())
+                .extracting(field -> field.getName())
+                .containsExactlyInAnyOrder("kind", "key", "start", "commit", "primary", "value", "lock", "footprint", "link", "millis", "excusal");
+    }
+
+    @Test
+    void aGarbledEntryIsReadAsTheLibraryWouldOrRefused() throws InvalidProtocolBufferException {
+        Random random = new Random(1);
+        byte[] sound = entry(List.of(put(1, 5).setLink(3).build(), new BucketCommand.Commit(1, 20, 3).encode(), lock(2).build()));
+        int compared = 0;
+        for (int i = 0; i < 20_000; i++) {
+            byte[] garbled = sound.clone();
+            garbled[random.nextInt(garbled.length)] = (byte) random.nextInt();
+            List<Command> read;
+            try {
+                read = read(garbled);
+            } catch (UncheckedIOException | IllegalStateException refused) {
+                continue;
+            }
+            compared++;
+            assertThat(read).isEqualTo(Commands.parseFrom(garbled).getCommandsList().stream().map(command -> BucketCommand.decode(command).encode()).toList());
+        }
+        assertThat(compared).isGreaterThan(5000);
     }
 
     @Test
@@ -112,7 +143,7 @@ class EntryReaderTest {
     }
 
     private static List<Command> read(byte[] entry) {
-        EntryReader reader = new EntryReader(UnsafeByteOperations.unsafeWrap(entry), new LastPrimary());
+        EntryReader reader = new EntryReader(UnsafeByteOperations.unsafeWrap(entry), EntryReader.newLastPrimary());
         List<Command> commands = new ArrayList<>();
         for (BucketCommand command = reader.next(); command != null; command = reader.next()) {
             commands.add(command.encode());

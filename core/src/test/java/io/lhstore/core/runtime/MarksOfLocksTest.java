@@ -1,5 +1,6 @@
 package io.lhstore.core.runtime;
 
+import io.lhstore.core.bucket.HeldLock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -44,7 +45,7 @@ class MarksOfLocksTest {
         for (Bucket each : List.of(bucket, bucketOf((BucketState) States.parse(0, image)))) {
             assertThat(each.doubts().marks().values()).containsExactly(MARK);
             assertThat(each.doubts().marks().get(KEY).getWrite()
-                            == each.findLock(3).getValue())
+                            == each.findLock(3).value())
                     .isTrue();
         }
     }
@@ -61,7 +62,7 @@ class MarksOfLocksTest {
     private static Bucket markedBeside(Command lock) {
         Bucket bucket = bucketOf(BucketState.newBuilder().addLocks(lock).build());
         DoubtState change = DoubtState.newBuilder()
-                .addMarks(BucketDoubts.referring(MARK, LOCK))
+                .addMarks(BucketDoubts.referring(MARK, HeldLock.of(LOCK)))
                 .build();
         bucket.apply(List.of(new BucketCommand.Doubts(change)), null);
         return bucket;

@@ -63,7 +63,7 @@ class SalvageTest {
     }
 
     private static BucketCommand lock(long number, String key, String primary) {
-        return new BucketCommand.Lock(Command.newBuilder()
+        return BucketCommand.decode(Command.newBuilder()
                 .setLock(number)
                 .setKey(key(key))
                 .setPrimary(key(primary))

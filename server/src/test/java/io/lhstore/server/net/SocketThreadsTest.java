@@ -28,6 +28,26 @@ class SocketThreadsTest {
     }
 
     @Test
+    void aLoneLoopGivesUpOnlyAsManyClientsAsItMust() {
+        SocketThreads threads = onCores(6);
+
+        assertThat(partsAfterReviews(threads, 0.65, 0.4)).isEqualTo(3);
+        assertThat(partsAfterReviews(threads, 0.5, 0.36)).isEqualTo(2);
+        assertThat(partsAfterReviews(threads, 0.4, 0.2)).isZero();
+    }
+
+    /** Of four. The loads are those of the node's own work, and of all its clients' sockets. */
+    private static long partsAfterReviews(SocketThreads threads, double nodeLoad, double socketLoad) {
+        long parts = 0;
+        for (int review = 0; review < 200; review++) {
+            parts = LongStream.range(0, 4).filter(connection -> threads.homeOf(connection) != null).count();
+            double given = socketLoad * (double) parts / 4;
+            threads.adjust(2000, nodeLoad + socketLoad - given, given);
+        }
+        return parts;
+    }
+
+    @Test
     void fewClientsAndSmallMachinesGetNone() {
         assertThat(settle(onCores(16), 8, 1, 0)).isZero();
         assertThat(settle(onCores(2), 2000, 1, 0)).isZero();

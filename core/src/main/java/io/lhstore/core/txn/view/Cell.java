@@ -1,5 +1,7 @@
 package io.lhstore.core.txn.view;
 
+import io.lhstore.core.bucket.HeldLock;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.KeyText;
 import io.lhstore.core.io.RowChange.Version;
@@ -17,26 +19,25 @@ public final class Cell {
     public static final class Outcome {
         final long start;
         public final long commit;
-        public final @Nullable ByteString value;
-        private final ByteString footprint;
+        private final @Nullable HeldLock committed;
         public final Batch batch;
 
         @Nullable
         Outcome older;
 
         /** @param committed the lock that has become this version, or null for a marker */
-        Outcome(long start, long commit, @Nullable Command committed, Batch batch, @Nullable Outcome older) {
+        Outcome(long start, long commit, @Nullable HeldLock committed, Batch batch, @Nullable Outcome older) {
             this.start = start;
             this.commit = commit;
-            value = committed != null && committed.hasValue() ? committed.getValue() : null;
-            footprint = committed == null ? Footprints.ONE_ROW : Footprints.of(committed);
+            this.committed = committed;
             this.batch = batch;
             this.older = older;
         }
 
-        public Version asVersion(ByteString key) {
-            return new Version(key, start, commit, value, footprint);
-        }
+        /** Of one that is no marker. */
+ public Version asVersion() {
+ return Objects.requireNonNull(committed).committedAt(commit);
+ }
     }
 
     /** A read of the rows for a writer's call. It may miss what was not written when it began. */
@@ -45,11 +46,10 @@ public final class Cell {
     /** May be replaced by an equal one. */
     public ByteString key;
 
-    /** Only {@link #hold} changes it. */
-    public @Nullable Command lock;
+    
+    public @Nullable HeldLock lock;
 
-    /** Whether that is decided at another key. The keys have left the processor's cache by the time that anybody asks. */
-    private boolean isSecondary;
+    
 
     public Batch lockBatch = Batch.PAST;
     public long lockedAt;
@@ -95,20 +95,16 @@ public final class Cell {
         hash = key.hashCode();
     }
 
-    void hold(@Nullable Command taken) {
-        lock = taken;
-
-        isSecondary = taken != null && !taken.getPrimary().equals(key);
-    }
+    
 
     /** 0 if there is no lock. */
     public long lockNumber() {
-        return lock == null ? 0 : lock.getLock();
+        return lock == null ? 0 : lock.number();
     }
 
     /** Whether it has a lock that is decided at another key. */
     public boolean isSecondary() {
-        return isSecondary;
+        return lock != null && !lock.isPrimary();
     }
 
     /** As far as the memory knows, or may yet be, by its lock. */
@@ -123,7 +119,7 @@ public final class Cell {
     }
 
     public boolean isLockedBy(long start) {
-        return lock != null && lock.getStart() == start;
+        return lock != null && lock.start() == start;
     }
 
     /**
@@ -131,7 +127,7 @@ public final class Cell {
      * read has left its mark by then, and the transaction commits above the {@link ReadMarks} of its keys.
      */
     public boolean blocks(long snapshot) {
-        return lock != null && lock.getStart() < snapshot && lockBatch.applied && !Plants.isOn("read-ignores-locks");
+        return lock != null && lock.start() < snapshot && lockBatch.applied && !Plants.isOn("read-ignores-locks");
     }
 
     public @Nullable Outcome versionBelow(long snapshot) {
@@ -180,7 +176,7 @@ public final class Cell {
                                 KeyText.of(key),
                                 (now - lockedAt) / 1000,
                                 owner.isEmpty() ? "a client" : ClientTag.unpack(owner),
-                                lock.getStart());
+                                lock.start());
     }
 
     public boolean isIdle() {

@@ -1,5 +1,8 @@
 package io.lhstore.core.txn.view;
 
+import io.lhstore.core.bucket.HeldLock;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.core.runtime.Step;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
@@ -72,7 +75,7 @@ public final class Cells {
     private long stampedMillis;
 
     /** A recovery can leave several locks on one key. These wait behind its cell's, oldest first. */
-    private final Map<ByteString, Queue<Command>> queuedLocks = new HashMap<>();
+    private final Map<ByteString, Queue<HeldLock>> queuedLocks = new HashMap<>();
 
     public Cells(Bucket bucket, Tenure tenure, KeyBounds recentWrites, Silences silences) {
         this.silences = silences;
@@ -100,20 +103,20 @@ public final class Cells {
         }
     }
 
-    private void inherit(Command lock) {
-        weigh(lock.getKey());
-        Cell cell = byKey.inherit(lock.getKey());
-        Command other = cell.lock;
-        if (other == null || lock.getStart() < other.getStart()) {
-            cell.hold(lock);
+    private void inherit(HeldLock lock) {
+        weigh(lock.key());
+        Cell cell = byKey.inherit(lock.key());
+        HeldLock other = cell.lock;
+        if (other == null || lock.start() < other.start()) {
+            cell.lock = lock;
             cell.lockedAt = silences.since(Owner.of(lock));
         }
         if (other != null) {
             queuedLocks
-                    .computeIfAbsent(cell.key, _ -> new PriorityQueue<>(Comparator.comparingLong(Command::getStart)))
-                    .add(lock.getStart() < other.getStart() ? other : lock);
+                    .computeIfAbsent(cell.key, _ -> new PriorityQueue<>(Comparator.comparingLong(HeldLock::start)))
+                    .add(lock.start() < other.start() ? other : lock);
         }
-        lastLockNumber = Math.max(lastLockNumber, lock.getLock());
+        lastLockNumber = Math.max(lastLockNumber, lock.number());
     }
 
     /** For a step that hashes, sorts or writes the key. */
@@ -295,24 +298,27 @@ public final class Cells {
         tenure.read(call, read, _ -> 0, found, unpin);
     }
 
-    public Batch lock(Cell cell, Command.Builder command) {
-        if (Math.abs(context.clock.witnessed() - stampedMillis) >= STAMP_MILLIS) {
-            stampedMillis = context.clock.witnessed();
-            command.setMillis(stampedMillis);
-        }
-        Command lock = lastPrimary.share(command.setLock(++lastLockNumber)).build();
-        cell.hold(lock);
+    public Batch lock(Cell cell, Step step) {
+ boolean isStamped = Math.abs(context.clock.witnessed() - stampedMillis) >= STAMP_MILLIS;
+ if (isStamped) {
+ stampedMillis = context.clock.witnessed();
+ }
+ boolean hasFootprint = context.layout.featureLevel() >= FeatureLevel.DOUBTS;
+ HeldLock lock = new HeldLock(++lastLockNumber, step.timestamp, step.key, lastPrimary.primary(step.primary, step.key), step.value,
+ hasFootprint ? lastPrimary.footprint(step.footprint) : null, hasFootprint ? step.link : 0);
+ cell.owner = step.client;
+ cell.lock = lock;
         cell.lockedAt = context.now();
-        cell.lockBatch = proposals.add(new BucketCommand.Lock(lock), cell);
+        cell.lockBatch = proposals.add(new BucketCommand.Lock(lock, isStamped ? stampedMillis : 0), cell);
         return cell.lockBatch;
     }
 
     /** The bucket has a copy of the request's bytes, and the node's limit on locks counts only one. */
     private void shareBytes(Cell cell) {
         if (cell.lock != null && cell.lockBatch.applied) {
-            Command applied = Objects.requireNonNullElse(bucket.findLock(cell.lock.getLock()), cell.lock);
-            cell.key = applied.getKey();
-            cell.hold(applied);
+            HeldLock applied = Objects.requireNonNullElse(bucket.findLock(cell.lock.number()), cell.lock);
+            cell.key = applied.key();
+            cell.lock = applied;
         }
     }
 
@@ -332,12 +338,12 @@ public final class Cells {
     }
 
     private Batch commit(Cell cell, long commit, long excusal, boolean deciding) {
-        Command lock = Objects.requireNonNull(cell.lock);
+        HeldLock lock = Objects.requireNonNull(cell.lock);
         if (isCommitAwaited(cell)) {
             proposals.hurry();
         }
-        BucketCommand command = new BucketCommand.Commit(lock.getLock(), commit, excusal);
-        return conclude(cell, command, lock.getStart(), commit, lock, deciding);
+        BucketCommand command = new BucketCommand.Commit(lock.number(), commit, excusal);
+        return conclude(cell, command, lock.start(), commit, lock, deciding);
     }
 
     /** Leaves a marker, lock or no lock, so that a late prewrite is refused. */
@@ -376,19 +382,19 @@ public final class Cells {
     }
 
     private Batch conclude(
-            Cell cell, BucketCommand command, long start, long commit, @Nullable Command committed, boolean deciding) {
+            Cell cell, BucketCommand command, long start, long commit, @Nullable HeldLock committed, boolean deciding) {
         Batch batch = proposals.add(command, cell);
         cell.outcomes = new Cell.Outcome(start, commit, committed, batch, cell.outcomes);
         recentWrites.record(cell.key, Math.max(start, commit));
         if (deciding) {
             cell.decidingBatch = batch;
         }
-        Queue<Command> queued = queuedLocks.isEmpty() ? null : queuedLocks.get(cell.key);
+        Queue<HeldLock> queued = queuedLocks.isEmpty() ? null : queuedLocks.get(cell.key);
         if (cell.isLockedBy(start) && queued != null && !queued.isEmpty()) {
-            cell.hold(queued.remove());
+            cell.lock = queued.remove();
         } else if (cell.isLockedBy(start)) {
             Waiters waiters = cell.lockWaiters;
-            cell.hold(null);
+            cell.lock = null;
             cell.lockWaiters = null;
             cell.wanted = false;
             cell.owner = ByteString.EMPTY;

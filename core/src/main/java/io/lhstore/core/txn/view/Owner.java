@@ -1,13 +1,14 @@
 package io.lhstore.core.txn.view;
 
+import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 
 /** Names a transaction. A start alone would not do: any client may name any start, but only a primary that it may write. */
 public record Owner(long start, ByteString primary) {
-    public static Owner of(Command lock) {
-        return new Owner(lock.getStart(), lock.getPrimary());
+    public static Owner of(HeldLock lock) {
+        return new Owner(lock.start(), lock.primary());
     }
 
     /** Of a request to the primary. */
@@ -17,7 +18,7 @@ public record Owner(long start, ByteString primary) {
 
     public boolean holds(Cell cell) {
         return cell.lock != null
-                && cell.lock.getStart() == start
-                && cell.lock.getPrimary().equals(primary);
+                && cell.lock.start() == start
+                && cell.lock.primary().equals(primary);
     }
 }
