@@ -1,5 +1,8 @@
 package io.lhstore.simulator;
 
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.world.MemoryRows;
+import java.util.stream.LongStream;
 import static io.lhstore.simulator.CoordinatorFaultsTest.commitOf;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,8 +70,12 @@ class ShortWayFaultsTest extends Script {
         until("the prewrite is sent", late::hasCaught);
         world.run(10 * MILLI);
 
-        long snapshot = untilReadAtOnce(OTHER);
-        late.release();
+        long snapshot = LongStream.generate(this::timestamp)
+ .filter(any -> MemoryRows.isCached(Recorded.encode(OTHER), any)).findFirst().orElseThrow();
+ long before = counter("short_steps");
+ coordinate(CoordinatorFaultsTest.read(snapshot, OTHER));
+ assertThat(counter("short_steps") - before).isOne();
+ late.release();
 
         assertThat(await(commit).getTimestamp()).isGreaterThan(snapshot);
         assertThat(counter("short_orders_given_up")).isZero();
@@ -118,6 +125,30 @@ class ShortWayFaultsTest extends Script {
         appends.release();
         assertThat(await(answer).getTimestamp()).isEqualTo(commit);
     }
+
+    @Test
+    void aDecisionInFlightIsToldBeforeItsBucketIsHandedOver() {
+        Host leader = leader(0);
+        long start = timestamp();
+        send(prewrite(PRIMARY, start, PRIMARY, "new"));
+        long commit = timestamp();
+        Hold<RaftMessage> appends = hold(RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() > 0).from(leader.port());
+        Hold<RaftMessage> takeOver = hold(RaftMessage.class, message -> message.getGroup() == 0 && message.getKind() == RaftMessage.Kind.TAKE_OVER);
+        CompletableFuture<Response> answer = ask(leader, commit(PRIMARY, start, commit));
+        until("it is proposed", appends::hasCaught);
+
+        leader.leave();
+        world.run(30 * MILLI);
+        assertThat(answer).isNotDone();
+        appends.release();
+        until("the bucket is about to go", takeOver::hasCaught);
+        world.run(10 * MILLI);
+
+        assertThat(answer).isCompletedWithValueMatching(told -> told.getTimestamp() == commit);
+        takeOver.release();
+ leader.crash();
+ leader.start();
+ }
 
     @Test
     void aCommitGoesOnWhenItsLeaderDies() {

@@ -283,13 +283,18 @@ public final class MemoryRows implements Rows {
     /** Declines about half, so that both ways of reading are taken. */
     @Override
     public @Nullable Answer readAtOnce(ByteString key, long before) {
-        return isDamagedIn(Span.of(key)) || Long.bitCount(key.hashCode() + before) % 2 == 0
+        return isDamagedIn(Span.of(key)) || !isCached(key, before)
                 ? null
                 : new Answer(read(key, before));
     }
 
-    @Override
-    public long outcome(ByteString key, long start) {
+    /** Half of all reads are, as if by chance. */
+ public static boolean isCached(ByteString key, long before) {
+ return Long.bitCount(key.hashCode() + before) % 2 != 0;
+ }
+
+ @Override
+ public long outcome(ByteString key, long start) {
         notice(span -> span.contains(key));
         KeyHistory history = history(key);
         for (Version version : history.versions()) {
