@@ -154,7 +154,7 @@ Gauges are [metrics](../../docs/monitoring.md) unless they name something else.
 | `Lag` | How late all of a store's answers come | How soon it pings a node, goes round it, or renews a lock | `Statistics.allowanceMillis` | [falling behind](../falling-behind.md) |
 | `Lanes` | How busy a store's threads are | How many it uses | `Statistics.threads` | [crowd](../crowd.md) |
 | `Vigil` | Whether a quiet loop's core is wanted | [Whether the loop stays awake during a commit](../../docs/internals/architecture.md#threads-and-sending) | `loop_polled_seconds_total` | [lone commit](../lone-commit.md) |
-| `Thrift` | How long a loop waits for a core | [How far apart its turns are, and with `Cadence` its syncs](../../docs/internals/architecture.md#loops) | `core_pressure_percent` | [thrift](../thrift.md), [cadence](../cadence.md) |
+| `Thrift` | How long a loop waits for a core | [How far apart its turns and syncs are](../../docs/internals/architecture.md#loops) | `core_pressure_percent` | [thrift](../thrift.md), [cadence](../cadence.md) |
 | `FlushPolicy` | What packets and turns cost a network thread | [When it sends](../../docs/internals/architecture.md#threads-and-sending) | `flush_pressure_percent`, `crowd_pressure_percent` | [gap](../gap.md), [flush policy](../flush-policy.md) |
 | `SocketThreads` | How busy the sockets' threads are | Which threads serve the sockets | `socket_threads` | [crowd](../crowd.md) |
 | `PagesInFlight` | The table's pages that wait in a node's send queues | Whether a node that asks for a large page gets it now | `network_queued_bytes` | [founding at size](../founding-at-size.md) |

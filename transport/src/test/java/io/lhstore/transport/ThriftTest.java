@@ -9,8 +9,9 @@ class ThriftTest {
     private static final long THIN_TURN = 100_000;
 
     private long now;
-    private long lost = 1;
-    private final Thrift thrift = new Thrift(() -> now, () -> lost);
+    private long day = 1000 * Thrift.BAR_NANOS;
+ private long lost = 1;
+    private final Thrift thrift = new Thrift(() -> now, () -> day + now, () -> lost);
 
     /** A second of turns. Returns the rest after the last. */
     private long run(long every, long work, long waitForCore, int clients) {
@@ -39,6 +40,44 @@ class ThriftTest {
         assertThat(run(10 * MILLI, THIN_TURN, 2 * MILLI, FlushPolicy.CROWD)).isNegative();
         run(MILLI, 8 * THIN_TURN, THIN_TURN, FlushPolicy.CROWD);
         assertThat(thrift.pressure()).isZero();
+    }
+
+    @Test
+    void aStarvedLoopSyncsOnceInEachBarOfTheDay() {
+        starve();
+        now += 10;
+        syncInOneTurn();
+
+        assertThat(thrift.untilSync()).isEqualTo(Thrift.BAR_NANOS - 10);
+        now += Thrift.BAR_NANOS - 10;
+        assertThat(thrift.untilSync()).isZero();
+    }
+
+    @Test
+    void aBusyLoopThatHasACoreSyncsAtOnce() {
+        run(MILLI, 9 * THIN_TURN, 0, FlushPolicy.CROWD);
+
+        syncInOneTurn();
+        syncInOneTurn();
+    }
+
+    @Test
+    void barsEndSoonAfterTheirCauseThoughTheClockStepsBack() {
+        thrift.noteShared();
+        syncInOneTurn();
+        day -= 500 * Thrift.BAR_NANOS;
+        syncInOneTurn();
+        assertThat(thrift.untilSync()).isPositive();
+
+        now += Thrift.LASTING_NANOS;
+        syncInOneTurn();
+        syncInOneTurn();
+    }
+
+    private void syncInOneTurn() {
+        assertThat(thrift.untilSync()).isZero();
+        assertThat(thrift.untilSync()).as("for the thread's next node").isZero();
+        thrift.restAfterTurn(THIN_TURN, FlushPolicy.CROWD);
     }
 
     @Test
