@@ -20,7 +20,7 @@ The tester's script now serves after 6 s and 4 elections (one run).
 
 | not chosen | why, by reasoning |
 |---|---|
-| Followers keep the table by key, so that there is nothing to take over. | It adds a hash and an insertion for each lock on each follower. [The new leader](../new-leader.md) could do it for less. |
+| Followers keep the table by key, so that there is nothing to take over. | It adds a hash and an insertion for each lock on each follower. [The new leader](../new-leader-design.md) could do it for less. |
 | A lock's age counts from when the replica applied it. | Renewals are not logged, so each failover would abort every transaction that is over 1.5 s old. |
 | A lock's age is read from its start. | A timestamp is no time: the oracle may be minutes ahead. |
 

@@ -69,6 +69,14 @@ class FlushPolicyTest {
     }
 
     @Test
+    void aNodeThatIsHalfBusyDoesNotRest() {
+        assertThat(restAfterTurns(30_000, TURN, FlushPolicy.CROWD)).isPositive();
+        policy.setRunsOneNode(true);
+        assertThat(restAfterTurns(30_000, TURN, FlushPolicy.CROWD)).isNegative();
+        assertThat(restAfterTurns(30_000, TURN / 2, FlushPolicy.CROWD)).isPositive();
+    }
+
+    @Test
     void aFewClientsOnOneMachineNeverWait() {
         assertThat(restAfterTurns(30_000, 0, 2)).isNegative();
         policy.queued(near, ANSWER);

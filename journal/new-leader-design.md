@@ -1,6 +1,6 @@
 # A bucket's new leader: the design
 
-**None of this is built.** It rests on a design study's prototype and on reading today's code. Figures marked *E* are estimates.
+**This is the plan as it was written. [What was built](new-leader.md) differs.** It rests on a design study's prototype and on reading today's code. Figures marked *E* are estimates.
 
 ## The problem
 
