@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -10,6 +11,8 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.Wires;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A request that has one forward left is served, wherever the first has brought it and however the leader changes. */
@@ -68,6 +71,27 @@ class LastForwardTest extends Script {
         seconds(5);
 
         assertThat(leader(0)).isNotSameAs(first);
+    }
+
+    @Test
+    void announcementsDoNotWearDownTheLimitOnRequests() {
+        settings = settings.with(Setting.REQUEST_LIMIT, 20);
+        controlNodes = 3;
+        start(3, 1);
+        put(KEY, "value");
+        Request.Builder request = forwardedOnce();
+        IntStream.range(0, 50).forEach(_ -> answers.add(await(ask(followers(0).getFirst(), request))));
+        assertAllServed();
+        long start = timestamp();
+        send(prewrite(KEY, start, KEY, "new"));
+
+        Request.Builder blocked = getAt(KEY, timestamp());
+        List<CompletableFuture<Response>> reads =
+                IntStream.range(0, 50).mapToObj(_ -> ask(leader(0), blocked)).toList();
+        world.run(50 * MILLI);
+
+        assertThat(reads).filteredOn(read -> !read.isDone()).hasSizeBetween(15, 20);
+        send(rollback(KEY, start));
     }
 
     private Request.Builder forwardedOnce() {
