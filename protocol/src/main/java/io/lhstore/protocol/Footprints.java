@@ -2,7 +2,6 @@ package io.lhstore.protocol;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.lhstore.protocol.wire.Command;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -67,8 +66,6 @@ public final class Footprints {
         }
         return !fits ? map(keys) : rows <= 1 ? ONE_ROW : list(positions, counts, rows);
     }
-
-    
 
     /** Nobody misses the write of a stand-in. */
     public static boolean counts(ByteString key) {

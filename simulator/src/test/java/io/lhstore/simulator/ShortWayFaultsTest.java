@@ -1,8 +1,5 @@
 package io.lhstore.simulator;
 
-import io.lhstore.simulator.load.Recorded;
-import io.lhstore.simulator.world.MemoryRows;
-import java.util.stream.LongStream;
 import static io.lhstore.simulator.CoordinatorFaultsTest.commitOf;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,10 +10,13 @@ import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.MemoryRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -71,11 +71,13 @@ class ShortWayFaultsTest extends Script {
         world.run(10 * MILLI);
 
         long snapshot = LongStream.generate(this::timestamp)
- .filter(any -> MemoryRows.isCached(Recorded.encode(OTHER), any)).findFirst().orElseThrow();
- long before = counter("short_steps");
- coordinate(CoordinatorFaultsTest.read(snapshot, OTHER));
- assertThat(counter("short_steps") - before).isOne();
- late.release();
+                .filter(any -> MemoryRows.isCached(Recorded.encode(OTHER), any))
+                .findFirst()
+                .orElseThrow();
+        long before = counter("short_steps");
+        coordinate(CoordinatorFaultsTest.read(snapshot, OTHER));
+        assertThat(counter("short_steps") - before).isOne();
+        late.release();
 
         assertThat(await(commit).getTimestamp()).isGreaterThan(snapshot);
         assertThat(counter("short_orders_given_up")).isZero();
@@ -132,8 +134,12 @@ class ShortWayFaultsTest extends Script {
         long start = timestamp();
         send(prewrite(PRIMARY, start, PRIMARY, "new"));
         long commit = timestamp();
-        Hold<RaftMessage> appends = hold(RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() > 0).from(leader.port());
-        Hold<RaftMessage> takeOver = hold(RaftMessage.class, message -> message.getGroup() == 0 && message.getKind() == RaftMessage.Kind.TAKE_OVER);
+        Hold<RaftMessage> appends = hold(
+                        RaftMessage.class, message -> message.getGroup() == 0 && message.getEntriesCount() > 0)
+                .from(leader.port());
+        Hold<RaftMessage> takeOver = hold(
+                RaftMessage.class,
+                message -> message.getGroup() == 0 && message.getKind() == RaftMessage.Kind.TAKE_OVER);
         CompletableFuture<Response> answer = ask(leader, commit(PRIMARY, start, commit));
         until("it is proposed", appends::hasCaught);
 
@@ -146,9 +152,9 @@ class ShortWayFaultsTest extends Script {
 
         assertThat(answer).isCompletedWithValueMatching(told -> told.getTimestamp() == commit);
         takeOver.release();
- leader.crash();
- leader.start();
- }
+        leader.crash();
+        leader.start();
+    }
 
     @Test
     void aCommitGoesOnWhenItsLeaderDies() {

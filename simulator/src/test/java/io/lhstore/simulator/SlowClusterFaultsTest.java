@@ -10,7 +10,6 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
-import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.RaftMessage;

@@ -10,7 +10,7 @@ class ThriftTest {
 
     private long now;
     private long day = 1000 * Thrift.BAR_NANOS;
- private long lost = 1;
+    private long lost = 1;
     private final Thrift thrift = new Thrift(() -> now, () -> day + now, () -> lost);
 
     /** A second of turns. Returns the rest after the last. */

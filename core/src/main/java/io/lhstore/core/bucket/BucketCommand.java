@@ -8,7 +8,6 @@ import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Command.Kind;
-import io.lhstore.protocol.wire.CommandOrBuilder;
 import io.lhstore.protocol.wire.CopyPage;
 import io.lhstore.protocol.wire.DoubtState;
 import io.lhstore.protocol.wire.NoticeList;
@@ -23,7 +22,7 @@ import java.util.Objects;
 /** What a bucket's leader decides and every replica applies. In the log, each is a flat {@link Command}. */
 public sealed interface BucketCommand {
     /** Some locks come with the leader's Unix time, and the others with 0. */
- record Lock(HeldLock lock, long millis) implements BucketCommand {}
+    record Lock(HeldLock lock, long millis) implements BucketCommand {}
 
     /** The value of the lock with this number becomes a version. */
     record Commit(long lock, long commit, long excusal) implements BucketCommand {}
@@ -135,7 +134,8 @@ public sealed interface BucketCommand {
 
     default Command encode() {
         return switch (this) {
-            case Lock(HeldLock lock, long millis) -> lock.toCommand().toBuilder().setMillis(millis).build();
+            case Lock(HeldLock lock, long millis) ->
+                lock.toCommand().toBuilder().setMillis(millis).build();
             case Encoded(Command command) -> command;
             case Commit(long lock, long commit, long excusal) ->
                 of(Kind.COMMIT)

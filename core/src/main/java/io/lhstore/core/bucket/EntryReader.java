@@ -1,18 +1,17 @@
 package io.lhstore.core.bucket;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import static com.google.protobuf.WireFormat.WIRETYPE_FIXED64;
 import static com.google.protobuf.WireFormat.WIRETYPE_LENGTH_DELIMITED;
 import static com.google.protobuf.WireFormat.WIRETYPE_VARINT;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import org.jspecify.annotations.NullMarked;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +67,8 @@ public final class EntryReader {
                     input.popLimit(outer);
                     return command;
                 }
- skip(tag);
- }
+                skip(tag);
+            }
             return null;
         } catch (IOException e) {
             throw Messages.undecodable(e);
@@ -126,12 +125,12 @@ public final class EntryReader {
     }
 
     private void skip(int tag) throws IOException {
- if (!input.skipField(tag)) {
- throw new InvalidProtocolBufferException("a group ends that has not begun");
- }
- }
+        if (!input.skipField(tag)) {
+            throw new InvalidProtocolBufferException("a group ends that has not begun");
+        }
+    }
 
- private boolean isLarge() {
+    private boolean isLarge() {
         return entry.size() >= LARGE_BYTES;
     }
 

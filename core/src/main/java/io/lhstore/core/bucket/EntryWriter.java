@@ -1,6 +1,5 @@
 package io.lhstore.core.bucket;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import static com.google.protobuf.CodedOutputStream.computeBytesSize;
 import static com.google.protobuf.CodedOutputStream.computeEnumSize;
 import static com.google.protobuf.CodedOutputStream.computeFixed64Size;
@@ -13,6 +12,7 @@ import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Commands;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -24,23 +24,23 @@ import org.jspecify.annotations.NullMarked;
 public final class EntryWriter {
     private final List<BucketCommand> commands = new ArrayList<>();
     private final IntArrayList sizes = new IntArrayList();
- private int bytes;
+    private int bytes;
 
     /** Returns the command's size. */
     public int add(BucketCommand command) {
         BucketCommand logged = command;
- int size;
+        int size;
         switch (command) {
- case BucketCommand.Lock lock -> size = sizeOf(lock);
- case BucketCommand.Commit commit -> size = sizeOf(commit);
- default -> {
- Command encoded = command.encode();
- size = encoded.getSerializedSize();
- logged = new BucketCommand.Encoded(encoded);
- }
- }
- commands.add(logged);
- sizes.add(size);
+            case BucketCommand.Lock lock -> size = sizeOf(lock);
+            case BucketCommand.Commit commit -> size = sizeOf(commit);
+            default -> {
+                Command encoded = command.encode();
+                size = encoded.getSerializedSize();
+                logged = new BucketCommand.Encoded(encoded);
+            }
+        }
+        commands.add(logged);
+        sizes.add(size);
         bytes += computeUInt32Size(Commands.COMMANDS_FIELD_NUMBER, size) + size;
         return size;
     }
@@ -54,14 +54,14 @@ public final class EntryWriter {
         CodedOutputStream out = CodedOutputStream.newInstance(entry);
         try {
             for (int i = 0; i < commands.size(); i++) {
- out.writeTag(Commands.COMMANDS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
- out.writeUInt32NoTag(sizes.getInt(i));
- switch (commands.get(i)) {
- case BucketCommand.Lock lock -> write(lock, out);
- case BucketCommand.Commit commit -> write(commit, out);
- case BucketCommand other -> other.encode().writeTo(out);
- }
- }
+                out.writeTag(Commands.COMMANDS_FIELD_NUMBER, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+                out.writeUInt32NoTag(sizes.getInt(i));
+                switch (commands.get(i)) {
+                    case BucketCommand.Lock lock -> write(lock, out);
+                    case BucketCommand.Commit commit -> write(commit, out);
+                    case BucketCommand other -> other.encode().writeTo(out);
+                }
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -110,7 +110,7 @@ public final class EntryWriter {
     }
 
     private static void write(BucketCommand.Commit commit, CodedOutputStream out) throws IOException {
-        
+
         out.writeEnum(Command.KIND_FIELD_NUMBER, Command.Kind.COMMIT_VALUE);
         out.writeFixed64(Command.COMMIT_FIELD_NUMBER, commit.commit());
         out.writeUInt64(Command.LOCK_FIELD_NUMBER, commit.lock());

@@ -4,7 +4,6 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.wire.BucketState;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.OutcomeState;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,6 @@
 package io.lhstore.core.bucket;
 
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** The memory that a bucket's locks take, in all and by transaction. No question about it passes many locks. */

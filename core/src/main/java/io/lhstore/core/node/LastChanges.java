@@ -1,9 +1,9 @@
 package io.lhstore.core.node;
 
-import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Availability;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.io.Holes;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Hole;
@@ -17,7 +17,6 @@ import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.SweepPlans;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.LogBatch;
 import io.lhstore.protocol.wire.LogRecord;
 import io.lhstore.protocol.wire.Member;

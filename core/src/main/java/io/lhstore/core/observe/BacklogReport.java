@@ -1,7 +1,7 @@
 package io.lhstore.core.observe;
 
-import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.bucket.Notification;
 import io.lhstore.core.bucket.Pending;
 import io.lhstore.core.bucket.Shelf;
@@ -12,7 +12,6 @@ import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverLoad;
 import io.lhstore.protocol.wire.ObserverSet;

@@ -1,9 +1,9 @@
 package io.lhstore.core.observe;
 
-import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.bucket.Notification;
 import io.lhstore.core.bucket.Pending;
 import io.lhstore.core.oracle.OracleWatch;
@@ -14,7 +14,6 @@ import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.wire.BucketBacklog;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.ObserverDefinition;
 import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Response.Code;

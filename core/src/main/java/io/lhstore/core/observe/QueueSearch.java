@@ -54,8 +54,7 @@ final class QueueSearch {
     /** The definition is applied, so an addition that takes its lock from now on notifies by itself. */
     private void search(String observer) {
         Range range = bucket.range();
-        Set<Long> locked =
-                bucket.locks().map(lock -> Keys.position(lock.key())).collect(Collectors.toSet());
+        Set<Long> locked = bucket.locks().map(lock -> Keys.position(lock.key())).collect(Collectors.toSet());
         long searchedFor = version;
         Consumer<List<ByteString>> tell = notices -> oracle.fresh(
                 tenure,

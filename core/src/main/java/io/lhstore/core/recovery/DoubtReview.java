@@ -1,10 +1,10 @@
 package io.lhstore.core.recovery;
 
-import io.lhstore.core.bucket.HeldLock;
 import static java.util.stream.Collectors.toSet;
 
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
@@ -12,7 +12,6 @@ import io.lhstore.core.txn.view.DoubtCheck;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Layout;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtMark;
 import io.lhstore.protocol.wire.DoubtState;

@@ -1,19 +1,18 @@
 package io.lhstore.core.recovery;
 
-import io.lhstore.core.bucket.HeldLock;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.bucket.BucketDoubts;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.runtime.PeerContext;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.StrandedList;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtMark;
 import io.lhstore.protocol.wire.DoubtState;
@@ -78,13 +77,11 @@ final class OldLocks {
                 ask(lock);
             }
         }
-        List<HeldLock> left = locks.stream()
-                .filter(lock -> stranded.contains(lock.start()))
-                .toList();
+        List<HeldLock> left =
+                locks.stream().filter(lock -> stranded.contains(lock.start())).toList();
         Map<ByteString, Long> blockedFrom = left.stream().collect(toMap(HeldLock::key, HeldLock::start, Math::min));
         if (!seal(bucket, service)
-                || locks.stream()
-                        .anyMatch(lock -> lock.start() < blockedFrom.getOrDefault(lock.key(), timestamp))) {
+                || locks.stream().anyMatch(lock -> lock.start() < blockedFrom.getOrDefault(lock.key(), timestamp))) {
             return false;
         }
         // An earlier snapshot may have shown the lost commit of a transaction that is now to be rolled back.
@@ -133,8 +130,6 @@ final class OldLocks {
     private List<HeldLock> old(Bucket bucket) {
         return bucket.locks().filter(lock -> lock.start() < timestamp).toList();
     }
-
-    
 
     /** A primary that has not committed rolls back. */
     private void ask(HeldLock lock) {

@@ -1,8 +1,8 @@
 package io.lhstore.core.recovery;
 
-import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.replica.Replica;
 import io.lhstore.core.runtime.Messages;
@@ -50,8 +50,8 @@ final class WholeTransactions {
                     Messages.parse(Commands.parser(), entry.getCommand()).getCommandsList()) {
                 if (command.getKind() == Command.Kind.LOCK) {
                     HeldLock lock = HeldLock.of(command);
- locks.put(lock.number(), lock);
- noteLock(lock);
+                    locks.put(lock.number(), lock);
+                    noteLock(lock);
                 } else if (command.getKind() == Command.Kind.COMMIT && locks.containsKey(command.getLock())) {
                     HeldLock lock = Objects.requireNonNull(locks.get(command.getLock()));
                     add(lock.start(), lock.footprint());

@@ -43,11 +43,11 @@ public final class Messages {
             return decoder.decode();
         } catch (IOException e) {
             throw undecodable(e);
- }
- }
+        }
+    }
 
- /** The record's checksum held, so this is no damage to the disk, and the node must keep its data. */
- public static UncheckedIOException undecodable(IOException cause) {
- return new UncheckedIOException("This lhstore cannot decode an intact record. The data was kept.", cause);
- }
+    /** The record's checksum held, so this is no damage to the disk, and the node must keep its data. */
+    public static UncheckedIOException undecodable(IOException cause) {
+        return new UncheckedIOException("This lhstore cannot decode an intact record. The data was kept.", cause);
+    }
 }

@@ -99,15 +99,15 @@ final class Primaries {
     }
 
     /** For when all proposals are applied. Tells the transaction's commit, if the memory still has that. */
- void repeatCommit(Call call) {
- Cell cell = cells.find(call.request().getKey());
- Cell.Outcome known = cell == null ? null : cell.outcomeOf(call.request().getTimestamp());
- if (known != null && known.commit != 0) {
- repeat(call, Batch.PAST, known.commit);
- }
- }
+    void repeatCommit(Call call) {
+        Cell cell = cells.find(call.request().getKey());
+        Cell.Outcome known = cell == null ? null : cell.outcomeOf(call.request().getTimestamp());
+        if (known != null && known.commit != 0) {
+            repeat(call, Batch.PAST, known.commit);
+        }
+    }
 
- private static Trace lockTrace(Cell cell) {
+    private static Trace lockTrace(Cell cell) {
         return cell.isSecondary() ? Trace.SECONDARY_LOCK : Trace.PRIMARY_LOCK;
     }
 

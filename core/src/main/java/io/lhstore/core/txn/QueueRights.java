@@ -1,7 +1,7 @@
 package io.lhstore.core.txn;
 
-import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
 import io.lhstore.core.runtime.Call;
@@ -13,7 +13,6 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.rights.Rights;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.List;
 import java.util.function.Function;

@@ -1,7 +1,7 @@
 package io.lhstore.core.txn;
 
-import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
@@ -12,7 +12,6 @@ import io.lhstore.core.txn.view.Cell;
 import io.lhstore.core.txn.view.Cells;
 import io.lhstore.core.txn.view.Owner;
 import io.lhstore.protocol.Plants;
-import io.lhstore.protocol.wire.Command;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;

@@ -1,11 +1,10 @@
 package io.lhstore.core.bucket;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnsafeByteOperations;
 import io.lhstore.protocol.wire.Command;
@@ -14,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import org.jspecify.annotations.NullMarked;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +27,8 @@ class EntryReaderTest {
         List<Command> commands = List.of(
                 put(1, valueBytes).setMillis(7).build(),
                 lock(4).setFootprint(ByteString.copyFromUtf8("abc")).setLink(5).build(),
- lock(2).build(), new BucketCommand.Commit(1, 20, 3).encode(),
+                lock(2).build(),
+                new BucketCommand.Commit(1, 20, 3).encode(),
                 new BucketCommand.Commit(2, 20, 0).encode(),
                 new BucketCommand.Rollback(ByteString.copyFromUtf8("other"), 11, 0).encode(),
                 new BucketCommand.Split().encode(),
@@ -65,7 +66,10 @@ class EntryReaderTest {
     void anEntryIsWrittenAsTheLibraryWould() {
         List<BucketCommand> commands = List.of(
                 BucketCommand.decode(put(1, 200).build()),
- BucketCommand.decode(lock(2).setFootprint(ByteString.EMPTY).setLink(5).setMillis(7).build()),
+                BucketCommand.decode(lock(2).setFootprint(ByteString.EMPTY)
+                        .setLink(5)
+                        .setMillis(7)
+                        .build()),
                 new BucketCommand.Commit(1, 20, 0),
                 new BucketCommand.Commit(1L << 40, Long.MAX_VALUE, -1),
                 new BucketCommand.Rollback(ByteString.copyFromUtf8("other"), 11, 0));
@@ -83,13 +87,25 @@ class EntryReaderTest {
     void aCommandHasNoOtherFields() {
         assertThat(Command.getDescriptor().getFields())
                 .extracting(field -> field.getName())
-                .containsExactlyInAnyOrder("kind", "key", "start", "commit", "primary", "value", "lock", "footprint", "link", "millis", "excusal");
+                .containsExactlyInAnyOrder(
+                        "kind",
+                        "key",
+                        "start",
+                        "commit",
+                        "primary",
+                        "value",
+                        "lock",
+                        "footprint",
+                        "link",
+                        "millis",
+                        "excusal");
     }
 
     @Test
     void aGarbledEntryIsReadAsTheLibraryWouldOrRefused() throws InvalidProtocolBufferException {
         Random random = new Random(1);
-        byte[] sound = entry(List.of(put(1, 5).setLink(3).build(), new BucketCommand.Commit(1, 20, 3).encode(), lock(2).build()));
+        byte[] sound = entry(
+                List.of(put(1, 5).setLink(3).build(), new BucketCommand.Commit(1, 20, 3).encode(), lock(2).build()));
         int compared = 0;
         for (int i = 0; i < 20_000; i++) {
             byte[] garbled = sound.clone();
@@ -101,7 +117,10 @@ class EntryReaderTest {
                 continue;
             }
             compared++;
-            assertThat(read).isEqualTo(Commands.parseFrom(garbled).getCommandsList().stream().map(command -> BucketCommand.decode(command).encode()).toList());
+            assertThat(read)
+                    .isEqualTo(Commands.parseFrom(garbled).getCommandsList().stream()
+                            .map(command -> BucketCommand.decode(command).encode())
+                            .toList());
         }
         assertThat(compared).isGreaterThan(5000);
     }

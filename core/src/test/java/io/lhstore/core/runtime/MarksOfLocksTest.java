@@ -1,12 +1,12 @@
 package io.lhstore.core.runtime;
 
-import io.lhstore.core.bucket.HeldLock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
 import io.lhstore.core.bucket.BucketDoubts;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.replica.chunks.States;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.Doubts;

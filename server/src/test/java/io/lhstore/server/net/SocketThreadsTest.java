@@ -23,7 +23,7 @@ class SocketThreadsTest {
         SocketThreads threads = onCores(16);
         assertThat(settle(threads, 2000, 0.5, 0)).isZero();
         assertThat(settle(threads, 2000, 0.95, 1.9)).isEqualTo(3);
- assertThat(settle(threads, 2000, 0.8, 0.4)).isOne();
+        assertThat(settle(threads, 2000, 0.8, 0.4)).isOne();
         assertThat(settle(threads, 2000, 0.1, 0.1)).isZero();
     }
 
@@ -40,7 +40,9 @@ class SocketThreadsTest {
     private static long partsAfterReviews(SocketThreads threads, double nodeLoad, double socketLoad) {
         long parts = 0;
         for (int review = 0; review < 200; review++) {
-            parts = LongStream.range(0, 4).filter(connection -> threads.homeOf(connection) != null).count();
+            parts = LongStream.range(0, 4)
+                    .filter(connection -> threads.homeOf(connection) != null)
+                    .count();
             double given = socketLoad * (double) parts / 4;
             threads.adjust(2000, nodeLoad + socketLoad - given, given);
         }

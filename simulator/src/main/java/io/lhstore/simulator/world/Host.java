@@ -310,11 +310,11 @@ public final class Host implements Wires.Endpoint {
     }
 
     /** The running node hands over all that it leads, as it does before it stops. */
- public void leave() {
- thread().accept(Objects.requireNonNull(boot).node::leave);
- }
+    public void leave() {
+        thread().accept(Objects.requireNonNull(boot).node::leave);
+    }
 
- /** Whether the running node has this on disk for a replica that lags. */
+    /** Whether the running node has this on disk for a replica that lags. */
     public boolean hasSpilled(String text) {
         return Objects.requireNonNull(boot, "the node is down").spill.holds(text);
     }

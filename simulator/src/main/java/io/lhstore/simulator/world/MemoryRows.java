@@ -283,18 +283,16 @@ public final class MemoryRows implements Rows {
     /** Declines about half, so that both ways of reading are taken. */
     @Override
     public @Nullable Answer readAtOnce(ByteString key, long before) {
-        return isDamagedIn(Span.of(key)) || !isCached(key, before)
-                ? null
-                : new Answer(read(key, before));
+        return isDamagedIn(Span.of(key)) || !isCached(key, before) ? null : new Answer(read(key, before));
     }
 
     /** Half of all reads are, as if by chance. */
- public static boolean isCached(ByteString key, long before) {
- return Long.bitCount(key.hashCode() + before) % 2 != 0;
- }
+    public static boolean isCached(ByteString key, long before) {
+        return Long.bitCount(key.hashCode() + before) % 2 != 0;
+    }
 
- @Override
- public long outcome(ByteString key, long start) {
+    @Override
+    public long outcome(ByteString key, long start) {
         notice(span -> span.contains(key));
         KeyHistory history = history(key);
         for (Version version : history.versions()) {

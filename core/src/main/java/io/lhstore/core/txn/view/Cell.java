@@ -1,16 +1,14 @@
 package io.lhstore.core.txn.view;
 
-import io.lhstore.core.bucket.HeldLock;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.io.KeyText;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.runtime.Call;
-import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.request.ClientTag;
-import io.lhstore.protocol.wire.Command;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A key as its leader sees it, proposals included. It exists only while it says more than the rows do. */
@@ -35,9 +33,9 @@ public final class Cell {
         }
 
         /** Of one that is no marker. */
- public Version asVersion() {
- return Objects.requireNonNull(committed).committedAt(commit);
- }
+        public Version asVersion() {
+            return Objects.requireNonNull(committed).committedAt(commit);
+        }
     }
 
     /** A read of the rows for a writer's call. It may miss what was not written when it began. */
@@ -46,10 +44,7 @@ public final class Cell {
     /** May be replaced by an equal one. */
     public ByteString key;
 
-    
     public @Nullable HeldLock lock;
-
-    
 
     public Batch lockBatch = Batch.PAST;
     public long lockedAt;
@@ -94,8 +89,6 @@ public final class Cell {
         this.key = key;
         hash = key.hashCode();
     }
-
-    
 
     /** 0 if there is no lock. */
     public long lockNumber() {

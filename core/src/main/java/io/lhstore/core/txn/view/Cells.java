@@ -1,11 +1,9 @@
 package io.lhstore.core.txn.view;
 
-import io.lhstore.core.bucket.HeldLock;
-import io.lhstore.protocol.table.FeatureLevel;
-import io.lhstore.core.runtime.Step;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.bucket.Bucket;
 import io.lhstore.core.bucket.BucketCommand;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.core.bucket.LastPrimary;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
@@ -13,10 +11,11 @@ import io.lhstore.core.io.Span;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Call;
 import io.lhstore.core.runtime.Context;
+import io.lhstore.core.runtime.Step;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.table.Excused;
-import io.lhstore.protocol.wire.Command;
+import io.lhstore.protocol.table.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -299,15 +298,21 @@ public final class Cells {
     }
 
     public Batch lock(Cell cell, Step step) {
- boolean isStamped = Math.abs(context.clock.witnessed() - stampedMillis) >= STAMP_MILLIS;
- if (isStamped) {
- stampedMillis = context.clock.witnessed();
- }
- boolean hasFootprint = context.layout.featureLevel() >= FeatureLevel.DOUBTS;
- HeldLock lock = new HeldLock(++lastLockNumber, step.timestamp, step.key, lastPrimary.primary(step.primary, step.key), step.value,
- hasFootprint ? lastPrimary.footprint(step.footprint) : null, hasFootprint ? step.link : 0);
- cell.owner = step.client;
- cell.lock = lock;
+        boolean isStamped = Math.abs(context.clock.witnessed() - stampedMillis) >= STAMP_MILLIS;
+        if (isStamped) {
+            stampedMillis = context.clock.witnessed();
+        }
+        boolean hasFootprint = context.layout.featureLevel() >= FeatureLevel.DOUBTS;
+        HeldLock lock = new HeldLock(
+                ++lastLockNumber,
+                step.timestamp,
+                step.key,
+                lastPrimary.primary(step.primary, step.key),
+                step.value,
+                hasFootprint ? lastPrimary.footprint(step.footprint) : null,
+                hasFootprint ? step.link : 0);
+        cell.owner = step.client;
+        cell.lock = lock;
         cell.lockedAt = context.now();
         cell.lockBatch = proposals.add(new BucketCommand.Lock(lock, isStamped ? stampedMillis : 0), cell);
         return cell.lockBatch;

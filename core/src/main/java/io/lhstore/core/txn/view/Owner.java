@@ -1,8 +1,7 @@
 package io.lhstore.core.txn.view;
 
-import io.lhstore.core.bucket.HeldLock;
 import com.google.protobuf.ByteString;
-import io.lhstore.protocol.wire.Command;
+import io.lhstore.core.bucket.HeldLock;
 import io.lhstore.protocol.wire.Request;
 
 /** Names a transaction. A start alone would not do: any client may name any start, but only a primary that it may write. */
