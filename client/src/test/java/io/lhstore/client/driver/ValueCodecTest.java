@@ -1,6 +1,7 @@
 package io.lhstore.client.driver;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,10 @@ import com.github.luben.zstd.ZstdCompressCtx;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.StoredValues;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
@@ -86,6 +91,41 @@ class ValueCodecTest {
                 .toList();
         threads.shutdown();
         assertThat(same).allMatch(CompletableFuture::join);
+    }
+
+    /** Leaves a frame of its own in place of the one that it has read. */
+    static final class Application {
+        private Application() {}
+
+        public static void main(String[] arguments) throws IOException {
+            Path file = Path.of(arguments[0]);
+            byte[] value = ValueCodec.unpack(ByteString.copyFrom(Files.readAllBytes(file)));
+            Files.write(file, ValueCodec.packWithZstd(ByteString.copyFrom(value)).toByteArray());
+            new ValueCodecTest().everyValueComesBackAndGrowsByAtMostOneByte();
+        }
+    }
+
+    @Test
+    void aProgramWithNoUsableTemporaryFolderReadsAndWritesTheSameFrames(@TempDir Path folder) throws Exception {
+        ByteString page = ByteString.copyFromUtf8(
+                new Random(1).ints(300_000, 0, 5000).mapToObj(i -> "<p>" + i).collect(joining()));
+        Path file = Files.write(folder.resolve("value"), ValueCodec.packWithZstd(page).toByteArray());
+        Process application = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "-Djava.io.tmpdir=" + file,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        Application.class.getName(),
+                        file.toString())
+                .redirectErrorStream(true)
+                .start();
+        String output = new String(application.getInputStream().readAllBytes(), UTF_8);
+        assertThat(application.waitFor()).as(output).isZero();
+
+        ByteString written = ByteString.copyFrom(Files.readAllBytes(file));
+        assertThat(written.equals(ValueCodec.packWithZstd(page))).as("the native library made it").isFalse();
+        assertThat(written.byteAt(0)).isEqualTo(StoredValues.ZSTD);
+        assertThat(ValueCodec.unpack(written)).isEqualTo(page.toByteArray());
     }
 
     @Test
