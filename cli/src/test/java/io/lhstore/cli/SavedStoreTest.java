@@ -84,7 +84,8 @@ class SavedStoreTest {
                 "5-d785ebff",
                 "5-821164de",
                 "5-2877d852",
-                "5-6d6db948"
+                "5-6d6db948",
+                "5-zstd"
             })
     void aSavedBackupBringsItsObserversAndWhatWasPending(String format) throws IOException {
         for (String link : format.endsWith("chain") ? SavedChain.LINKS : List.of("backup")) {
