@@ -96,12 +96,17 @@ final class RestoreErrand {
         if (errand.getRestore().getOnlyCheck()) {
             BackupCheck.run(chain, ranges, crew, errand, tally);
         } else {
+            boolean endsZstd = Restorations.isWhole(plan) && !contents.zstd() && usesZstd();
             ClusterJob joined = begin(job != 0 ? job : errand.getRestore().getFirstJob());
             boolean repeated = joined.getState() == State.DONE && joined.getCommand() != errand.getId();
             ClusterJob end = follow(joined);
             Restores.requireDone(end);
             show(end.getProgress());
             tally.update(state -> state.setRound(end.getRound()).setRepeated(repeated));
+            if (endsZstd && !repeated) {
+                tally.update(state -> state.addWarnings("the cluster now uses lz4, as the backup's did, so that"
+                        + " programs of 0.6.0 can read what is written. If there are none, run " + USE_ZSTD));
+            }
         }
         tally.update(state -> state.addAllGaps(gaps).setLinks(chain.links().size()));
     }
@@ -120,7 +125,7 @@ final class RestoreErrand {
             plan.clearRanges();
         }
         if (Restorations.isWhole(plan)) {
-            plan.addAllTables(contents.tableEntries());
+            plan.addAllTables(contents.tableEntries()).setZstd(contents.zstd());
             contents.rules().forEach(rule -> plan.addRules(rule.task()));
             contents.observers().forEach(observer -> plan.addObservers(observer.definition()));
         }
@@ -180,7 +185,7 @@ final class RestoreErrand {
             }
         }
         if (Restorations.isWhole(plan) && !isRunning(last)) {
-            matchCompression();
+            requireCompression();
             store.admin().copying().revoke(point.revoked(tally));
         }
         return restores.submit(
@@ -192,17 +197,16 @@ final class RestoreErrand {
                 firstJob);
     }
 
-    /** The programs of the backup's cluster must be able to use this one, and no restore may cut off this one's own. */
-    private void matchCompression() {
-        boolean zstd = store.admin().configuration().compression() == Compression.ZSTD;
-        if (contents.zstd() && !zstd) {
+    /** No restore may cut off this cluster's own programs. */
+    private void requireCompression() {
+        if (contents.zstd() && !usesZstd()) {
             throw new IllegalArgumentException("nothing was loaded, since " + errand.getUrl() + " uses zstd and this"
                     + " cluster does not. Once no program of 0.6.0 is left, run " + USE_ZSTD);
-        } else if (zstd && !contents.zstd()) {
-            store.admin().configure(Compression.LZ4);
-            tally.update(state -> state.addWarnings("the cluster now uses lz4, as the backup's did, so that programs"
-                    + " of 0.6.0 can read what is written. If there are none, run " + USE_ZSTD));
         }
+    }
+
+    private boolean usesZstd() {
+        return store.admin().configuration().compression() == Compression.ZSTD;
     }
 
     private static boolean isRunning(@Nullable ClusterJob job) {

@@ -67,10 +67,30 @@ class CompressionTest {
                     .hasMessageContaining("configure --compression zstd");
 
             store.admin().configure(Compression.ZSTD);
+            Path part = firstPart("lz4");
+            byte[] sound = Files.readAllBytes(part);
+            Files.write(part, new byte[sound.length]);
+            assertThatThrownBy(() -> store.admin().backups().restore(url("lz4")))
+                    .hasMessageContaining(part.getFileName().toString());
+            assertThat(store.admin().configuration().compression()).isEqualTo(Compression.ZSTD);
+
+            Files.write(part, sound);
             assertThat(store.admin().backups().restore(url("lz4")).warnings())
                     .anyMatch(warning -> warning.contains("now uses lz4"));
             put(store, "after");
             assertThat(formsOfPages(store)).isEqualTo(Map.of("before", StoredValues.LZ4, "after", StoredValues.LZ4));
+        }
+    }
+
+    @Test
+    void anIdleStoreHearsOfAChangeBeforeItWrites() {
+        try (LocalCluster cluster = cluster("idle");
+                Store store = cluster.builder().connect();
+                Store idle = cluster.builder().connect()) {
+            assertThat(formsOfPages(idle)).isEmpty();
+            store.admin().configure(Compression.LZ4);
+            put(idle, "after");
+            assertThat(formsOfPages(store)).isEqualTo(Map.of("after", StoredValues.LZ4));
         }
     }
 
@@ -95,6 +115,12 @@ class CompressionTest {
             }
         }
         return forms;
+    }
+
+    private Path firstPart(String backup) throws IOException {
+        try (Stream<Path> files = Files.list(folder.resolve(backup))) {
+            return files.filter(file -> file.toString().endsWith(".keys")).findFirst().orElseThrow();
+        }
     }
 
     private long bytesIn(String backup) throws IOException {

@@ -82,6 +82,28 @@ class RestoreFaultsTest extends Script {
         assertThat(send(prewrite("new/", before, "new/", "late")).getCode()).isEqualTo(Code.TOO_OLD);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theClusterGetsTheBackupsCompressionOnlyAsItOpens(boolean zstd) {
+        start(3, 2);
+        AdminRequest.Builder useZstd = AdminRequest.newBuilder();
+        useZstd.getConfigureBuilder().setZstd(true);
+        send(Request.newBuilder().setAdmin(useZstd));
+        RestorePlan plan = PLAN.toBuilder().setZstd(zstd).build();
+        order(loading(plan), JobOrder.newBuilder().setAbandon(true));
+        reach(job -> job.getState() == State.ABANDONED);
+        ClusterJob job = loading(plan);
+        assertThat(cluster.layout.parameters().getZstd()).isTrue();
+
+        order(job, JobOrder.newBuilder().setFinish(JobProgress.getDefaultInstance()));
+        until("it opens", () -> Restorations.horizon(cluster.layout.jobs()) != 0);
+        assertThat(cluster.layout.parameters().getZstd()).isEqualTo(zstd);
+
+        send(Request.newBuilder().setAdmin(useZstd));
+        seconds(2);
+        assertThat(cluster.layout.parameters().getZstd()).isTrue();
+    }
+
     @Test
     void aTimestampFromBeforeARestoreCannotBeHeld() {
         start(3, 2);

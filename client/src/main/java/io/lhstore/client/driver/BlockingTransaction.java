@@ -23,7 +23,6 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
-import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.client.process.StackRoom;
 import io.lhstore.client.process.Threads;
@@ -52,6 +51,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Txn} as its caller sees it. Writes are buffered on the caller's thread, and reads look there first. */
 public final class BlockingTransaction implements Transaction {
+    private static final long COMPRESSION_KNOWN_NANOS = 1_000_000_000;
+
     private final Session session;
     private final Txn txn;
     private final Writes writes = new Writes();
@@ -442,10 +443,9 @@ public final class BlockingTransaction implements Transaction {
     private void seal() {
         checkOpen();
         StackRoom.require();
-        boolean zstd = usesZstd();
         ended = true;
         try {
-            writes.encode(zstd ? ValueCodec::packWithZstd : ValueCodec::pack);
+            writes.encode(this::pack);
         } catch (RuntimeException e) {
             failure = e;
             release();
@@ -456,16 +456,18 @@ public final class BlockingTransaction implements Transaction {
         }
     }
 
-    /** A store's first transaction may have only written, so that no node has been heard yet. */
-    private boolean usesZstd() {
-        KnownCluster cluster = session.lane.cluster;
-        if (cluster.usesZstd() == null
-                && writes.view().values().stream()
-                        .flatMap(Optional::stream)
-                        .anyMatch(value -> value.size() >= ValueCodec.SMALLEST_ZSTD)) {
-            timestamp();
+    /** A transaction may have only written, in a store that has heard no node yet, or none for long. */
+    private ByteString pack(ByteString value) {
+        if (value.size() < ValueCodec.SMALLEST_ZSTD) {
+            return ValueCodec.pack(value);
         }
-        return Objects.equals(cluster.usesZstd(), true);
+        Lane lane = session.lane;
+        long now = System.nanoTime();
+        if (now - lane.compressionKnownUntil >= 0) {
+            timestamp();
+            lane.compressionKnownUntil = now + COMPRESSION_KNOWN_NANOS;
+        }
+        return lane.cluster.usesZstd() ? ValueCodec.packWithZstd(value) : ValueCodec.pack(value);
     }
 
     @Override

@@ -27,6 +27,9 @@ final class Lane extends Driver {
     final CommitUnknownException unknownWithoutHandle =
             new CommitUnknownException("", new UnavailableException("there was no memory left, even for its handle"));
 
+    /** By {@link System#nanoTime}. From then on, a large value is packed only after an answer from a node. */
+    volatile long compressionKnownUntil = System.nanoTime();
+
     final KnownCluster cluster;
     private final @Nullable Tls tls;
     private final @Nullable Address agent;

@@ -226,6 +226,7 @@ public final class Controller {
         nextPass = now + passMillis;
         plan.begin(now);
         reconfiguration.countDown(now);
+        reconfiguration.followRestore(layout.jobs(), jobs.all());
         roster.review(now, reconfiguration.isInMaintenance());
         reviewBarrier();
         slowNodes.review(now);

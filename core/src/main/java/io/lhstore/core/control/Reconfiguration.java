@@ -6,6 +6,10 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.RestorePlan;
+import java.util.List;
 import io.lhstore.protocol.wire.Parameters;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -76,6 +80,20 @@ final class Reconfiguration {
         }
         parameters = changed.build();
         return null;
+    }
+
+    /**
+     * The programs of a backup's cluster must be able to read what is written after its restore. So this goes into the
+     * change of the table that opens the buckets, and a restore that fails changes nothing.
+     */
+    void followRestore(List<ClusterJob> before, List<ClusterJob> after) {
+        RestorePlan opened = Restorations.origin(after);
+        if (opened != null
+                && opened.getTimestamp() > Restorations.horizon(before)
+                && !opened.hasStandby()
+                && !opened.getZstd()) {
+            parameters = parameters.toBuilder().clearZstd().build();
+        }
     }
 
     void countDown(long now) {

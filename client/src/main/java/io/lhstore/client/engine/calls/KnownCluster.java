@@ -4,8 +4,6 @@ import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Lineage;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What all engines of one store share: the cluster that answered first, its newest generation, its compression, and its
@@ -18,7 +16,7 @@ public final class KnownCluster {
     private final List<String> seeds;
     private volatile long id;
     private volatile Lineage lineage = Lineage.getDefaultInstance();
-    private volatile @Nullable Boolean zstd;
+    private volatile boolean zstd;
     private volatile Nodes nodes = new Nodes(0, List.of(), List.of());
 
     /** Of the timestamps that the store was issued: the lowest of this generation, and the highest of all. */
@@ -66,14 +64,14 @@ public final class KnownCluster {
             return false;
         }
         // Written only if it changes, since all engines read it.
-        if (frame.getTableVersion() > 0 && !Objects.equals(zstd, frame.getZstd())) {
+        if (frame.getTableVersion() > 0 && zstd != frame.getZstd()) {
             zstd = frame.getZstd();
         }
         return true;
     }
 
-    /** Whether large values are to be written with zstd, as the last node to answer had it. Null before any has. */
-    public @Nullable Boolean usesZstd() {
+    /** Whether large values are to be written with zstd, as the last node to answer had it. */
+    public boolean usesZstd() {
         return zstd;
     }
 
