@@ -49,7 +49,7 @@ The target of 1.2 times live data was not reached either, and the rule in the ma
 - **Links have grown.** Each now has a [footprint](keys-in-doubt.md) of 32 bytes, which explains about 130 of the 170 MiB. With a third of its bits set, it rules out little once several buckets are lost.
   Leaving it out above some 70 rows would save about 5% of the disk, and put more keys in doubt after a recovery. That was not tried.
 - **A move takes space before it gives any.** The emptied file stays until the safe point has passed the move. With 60,000 pages on 1.3 times their live data, 400 commits a second filled the disk within 30 s, and in the next 100 s most seconds had no commit.
-  Our reading is that the refused transactions then hold the safe point until they time out, so the files return only about twice a minute. That disk was far below the manual's rule.
+  That disk was far below the manual's rule. Refused transactions hold the safe point, but that is [the smaller part](bugs/tight-disk-stalls-writes.md).
 
 Punching holes would end the last, since it frees what is dead at once and moves nothing. A prototype freed 88% of the dead bytes in place. An erased record is already a header and zeros, so the format could stay, and `Blanking` already finds such records safely.
 **It was not built.** The cleaner would have to count blocks instead of lengths, share `Blanking` with erasure, and renew a file's parity after each pass.

@@ -18,6 +18,8 @@ import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.Random;
+import io.lhstore.core.testing.KnownIssue;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -88,6 +90,23 @@ class ReserveTest extends Script {
         unlockRows(start, locked);
         put("k/", "again");
         cluster.hosts().forEach(host -> host.disk().log().setFull(false));
+    }
+
+    @KnownIssue("the safe point has passed a commit that waits for room")
+    void aCommitThatWaitsForRoomLetsOldVersionsGo() {
+        retentionMillis = 5000;
+        start(3, 1);
+        cluster.hosts().forEach(host -> host.disk().log().setFull(true));
+        seconds(1);
+        CompletableFuture<Long> waiting = write(client(impatient(120_000)), "v", "k/");
+        seconds(1);
+        long later = timestamp();
+        seconds(40);
+        long safePoint = cluster.layout.safePoint();
+        cluster.hosts().forEach(host -> host.disk().log().setFull(false));
+        await(waiting);
+
+        assertThat(safePoint).as("the safe point has passed a commit that waits for room").isGreaterThan(later);
     }
 
     @Test
