@@ -119,7 +119,9 @@ class CompressionTest {
 
     private Path firstPart(String backup) throws IOException {
         try (Stream<Path> files = Files.list(folder.resolve(backup))) {
-            return files.filter(file -> file.toString().endsWith(".keys")).findFirst().orElseThrow();
+            return files.filter(file -> file.toString().endsWith(".keys"))
+                    .findFirst()
+                    .orElseThrow();
         }
     }
 

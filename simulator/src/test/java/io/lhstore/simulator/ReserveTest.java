@@ -7,6 +7,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
@@ -18,7 +19,6 @@ import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.Random;
-import io.lhstore.core.testing.KnownIssue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -106,7 +106,9 @@ class ReserveTest extends Script {
         cluster.hosts().forEach(host -> host.disk().log().setFull(false));
         await(waiting);
 
-        assertThat(safePoint).as("the safe point has passed a commit that waits for room").isGreaterThan(later);
+        assertThat(safePoint)
+                .as("the safe point has passed a commit that waits for room")
+                .isGreaterThan(later);
     }
 
     @Test

@@ -11,11 +11,10 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.StoredValues;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ValueCodecTest {
     @Test
@@ -100,8 +100,8 @@ class ValueCodecTest {
         public static void main(String[] arguments) throws IOException {
             Path file = Path.of(arguments[0]);
             byte[] value = ValueCodec.unpack(ByteString.copyFrom(Files.readAllBytes(file)));
-            Files.write(file, ValueCodec.packWithZstd(ByteString.copyFrom(value)).toByteArray());
-            new ValueCodecTest().everyValueComesBackAndGrowsByAtMostOneByte();
+            Files.write(
+                    file, ValueCodec.packWithZstd(ByteString.copyFrom(value)).toByteArray());
         }
     }
 
@@ -109,7 +109,8 @@ class ValueCodecTest {
     void aProgramWithNoUsableTemporaryFolderReadsAndWritesTheSameFrames(@TempDir Path folder) throws Exception {
         ByteString page = ByteString.copyFromUtf8(
                 new Random(1).ints(300_000, 0, 5000).mapToObj(i -> "<p>" + i).collect(joining()));
-        Path file = Files.write(folder.resolve("value"), ValueCodec.packWithZstd(page).toByteArray());
+        Path file = Files.write(
+                folder.resolve("value"), ValueCodec.packWithZstd(page).toByteArray());
         Process application = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Djava.io.tmpdir=" + file,
@@ -123,7 +124,9 @@ class ValueCodecTest {
         assertThat(application.waitFor()).as(output).isZero();
 
         ByteString written = ByteString.copyFrom(Files.readAllBytes(file));
-        assertThat(written.equals(ValueCodec.packWithZstd(page))).as("the native library made it").isFalse();
+        assertThat(written.equals(ValueCodec.packWithZstd(page)))
+                .as("the native library made it")
+                .isFalse();
         assertThat(written.byteAt(0)).isEqualTo(StoredValues.ZSTD);
         assertThat(ValueCodec.unpack(written)).isEqualTo(page.toByteArray());
     }

@@ -5,13 +5,13 @@ import io.lhstore.core.control.retention.Countdown;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Layout;
-import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.table.Restorations;
+import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
-import io.lhstore.protocol.wire.RestorePlan;
-import java.util.List;
 import io.lhstore.protocol.wire.Parameters;
+import io.lhstore.protocol.wire.RestorePlan;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
