@@ -26,6 +26,27 @@ Puts can be repeated. But a paused executor may wake after the job has ended, an
 | Skip keys that were written since the job began | It drops a job's values without a word. |
 | **A key that exists while the write lasts, which each transaction reads serializably** | One more round trip for 1,000 keys. The key shows in the default table's scans and feeds. |
 
+## The rate of reading
+
+Spark's `local[4]` on Java 17 summed the lengths of all fields. The Java client did the same in four threads, alternately in the same process. Three nodes with TLS and 64 buckets shared those four cores, on a crowded machine.
+The tables were 1.5 million [generated](pack-files.py) links of 266 MB, and 2,500 pages of 626 MB. These are the seconds of the last three rounds or, after the change, the last five.
+
+| | links | pages | share of the client's rate, by medians |
+|---|---|---|---|
+| The Java client, before | 1.1 to 1.3 | 0.6 to 0.7 | |
+| 64 tasks, each with a store of its own | 3.1 to 3.6 | 2.6 to 2.9 | 38% and 25% |
+| The Java client, after | 0.9 to 1.0 | 0.5 to 0.6 | |
+| **64 tasks, with one store for the process** | 1.5 to 1.8 | 0.9 to 1.1 | 56% and 50% |
+| The same with `parts` = 4 | 1.0 to 1.2 | 0.6 to 1.0 | 82% and 83% |
+
+**The target of 80% is met only where a task has much to read,** here 66 MB or more. Those 64 tasks had 4 and 10 MB each, and on an empty table they took about 0.9 s.
+A bucket that is near its usual 256 MiB should be like the last row, but that was not measured. Before the change, that row had 79% and 70%.
+
+## On real processes
+
+A model tester ran the release's jars on Java 17, with two executor processes, TLS and a retention of 3 s. A copy of 515,187 keys had its source's digest, through two killed nodes and splits from 64 buckets to hundreds.
+Frames kept their snapshots beyond the retention, with a limited certificate too. A hold ended once its frames were collected. It found [four bugs](bugs/spark-fields-and-options.md).
+
 ## Not pushed down
 
 Counts, and reads of keys without values, since the nodes don't offer them yet.

@@ -9,7 +9,6 @@ import io.lhstore.client.admin.Holds;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -58,8 +57,9 @@ final class Keeper extends SparkListener {
         SparkContext spark = SparkContext.getOrCreate();
         Keeper keeper;
         synchronized (ALL) {
-            List<?> key = Arrays.asList(spark, options.cluster(), options.tls(), options.timeoutMillis());
-            keeper = ALL.computeIfAbsent(key, same -> new Keeper(key, options.connect()).start(spark));
+            List<?> key = List.of(spark, options.access());
+            keeper = ALL.computeIfAbsent(
+                    key, same -> new Keeper(key, options.access().connect()).start(spark));
         }
         return keeper.add(options);
     }

@@ -28,6 +28,6 @@ public final class LhstoreSource implements TableProvider, DataSourceRegister {
 
     @Override
     public Table getTable(StructType schema, Transform[] partitioning, Map<String, String> options) {
-        return new SparkTable(Options.of(new CaseInsensitiveStringMap(options)), schema);
+        return new SparkTable(new CaseInsensitiveStringMap(options), schema);
     }
 }

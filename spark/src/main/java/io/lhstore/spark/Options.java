@@ -1,11 +1,8 @@
 package io.lhstore.spark;
 
-import io.lhstore.client.Priority;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import java.io.Serializable;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -20,21 +17,25 @@ import org.jspecify.annotations.Nullable;
  * @param parts 0 unless the option is given
  */
 record Options(
-        String cluster,
-        @Nullable String tls,
-        long timeoutMillis,
+        Access access,
         @Nullable String table,
         List<String> columns,
         @Nullable String hold,
-        int parts)
-        implements Serializable {
+        int parts) implements Serializable {
     private static final List<String> KNOWN = List.of("cluster", "table", "columns", "hold", "parts", "tls", "timeout");
 
-    /** A mistyped one could send a write to the wrong table. */
+    /** Spark adds these to a table of its catalog, and a copy of each option with a prefix. */
+    private static final List<String> OF_CATALOG = List.of("path", "location", "owner", "provider", "comment");
+
+    /** A mistyped one could send a write to the wrong table, as could a path that was meant to name it. */
     static Options of(CaseInsensitiveStringMap given) {
         for (String name : given.keySet()) {
-            if (!KNOWN.contains(name.toLowerCase(Locale.ROOT))) {
+            String known = name.toLowerCase(Locale.ROOT).replaceFirst("^option\\.", "");
+            if (!KNOWN.contains(known) && !OF_CATALOG.contains(known)) {
                 throw new IllegalArgumentException("lhstore has no option '" + name + "', only " + KNOWN);
+            } else if (!KNOWN.contains(name.toLowerCase(Locale.ROOT)) && !given.containsKey("table")) {
+                throw new IllegalArgumentException(
+                        "name lhstore's table with the option 'table', even if it is 'default'");
             }
         }
         String parts = given.getOrDefault("parts", "0");
@@ -42,25 +43,19 @@ record Options(
             throw new IllegalArgumentException("parts must be a number below ten million, not '" + parts + "'");
         }
         String columns = given.get("columns");
+        String timeout = given.getOrDefault("timeout", "30s");
         return new Options(
-                given.getOrDefault("cluster", System.getenv().getOrDefault("LHSTORE_CLUSTER", "127.0.0.1:7400")),
-                given.getOrDefault("tls", System.getenv("LHSTORE_TLS")),
-                JavaUtils.timeStringAsSec(given.getOrDefault("timeout", "30s")) * 1000,
+                new Access(
+                        given.getOrDefault(
+                                "cluster", System.getenv().getOrDefault("LHSTORE_CLUSTER", "127.0.0.1:7400")),
+                        given.getOrDefault("tls", System.getenv("LHSTORE_TLS")),
+                        JavaUtils.timeStringAsMs(timeout.matches("[0-9]+") ? timeout + "s" : timeout)),
                 given.get("table"),
                 columns == null
                         ? List.of()
                         : Stream.of(columns.split(",", -1)).map(String::strip).toList(),
                 given.get("hold"),
                 Integer.parseInt(parts));
-    }
-
-    Store connect() {
-        Store.Builder builder = Store.builder()
-                .addresses(cluster)
-                .name("spark")
-                .priority(Priority.BATCH)
-                .timeout(Duration.ofMillis(timeoutMillis));
-        return (tls == null ? builder : builder.tls(Path.of(tls))).connect();
     }
 
     Table tableIn(Store store) {

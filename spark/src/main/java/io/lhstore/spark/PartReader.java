@@ -2,7 +2,6 @@ package io.lhstore.spark;
 
 import io.lhstore.client.Entry;
 import io.lhstore.client.Snapshot;
-import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -35,17 +34,18 @@ final class PartReader implements PartitionReader<InternalRow> {
             implements PartitionReaderFactory {
         @Override
         public PartitionReader<InternalRow> createReader(InputPartition part) {
-            Store store = options.connect();
+            SharedStore shared = SharedStore.use(options.access());
             try {
-                return new PartReader(this, (Part) part, store);
+                return new PartReader(this, (Part) part, shared);
             } catch (RuntimeException e) {
-                store.close();
+                shared.close();
                 throw e;
             }
         }
     }
 
-    private final Store store;
+    private final SharedStore shared;
+    private final Snapshot snapshot;
     private final Iterator<Entry> entries;
     private final StructField[] fields;
     private final int rowField;
@@ -58,18 +58,28 @@ final class PartReader implements PartitionReader<InternalRow> {
     private @Nullable Object[] values;
     private @Nullable Entry ahead;
 
-    private PartReader(Plan plan, Part part, Store store) {
-        this.store = store;
+    private PartReader(Plan plan, Part part, SharedStore shared) {
+        this.shared = shared;
         fields = plan.wanted.fields();
         values = new Object[fields.length];
         List<String> names = List.of(plan.wanted.fieldNames());
-        rowField = names.indexOf(Shape.ROW);
-        columnField = names.indexOf(Shape.COLUMN);
-        valueField = names.indexOf(Shape.VALUE);
+        rowField = names.indexOf(plan.shape.nameOf(Shape.ROW));
+        columnField = names.indexOf(plan.shape.nameOf(Shape.COLUMN));
+        valueField = names.indexOf(plan.shape.nameOf(Shape.VALUE));
         plan.shape.columns().forEach(name -> columnFields.put(ByteBuffer.wrap(Shape.utf8(name)), names.indexOf(name)));
-        Snapshot snapshot = plan.snapshot.open(store);
+        snapshot = shared.store().snapshotAt(plan.snapshot.timestamp());
+        try {
+            entries = read(plan, part, snapshot);
+        } catch (RuntimeException e) {
+            snapshot.close();
+            throw e;
+        }
+    }
+
+    private static Iterator<Entry> read(Plan plan, Part part, Snapshot snapshot) {
+        plan.snapshot.requireHistoryOf(snapshot);
         Table table = plan.snapshot.table();
-        entries = (plan.isOneRow
+        return (plan.isOneRow
                         ? snapshot.list(table, plan.rowPrefix, plan.columnPrefix)
                         : snapshot.scan(table.scan()
                                 .part(part.number, part.count)
@@ -125,6 +135,7 @@ final class PartReader implements PartitionReader<InternalRow> {
 
     @Override
     public void close() {
-        store.close();
+        snapshot.close();
+        shared.close();
     }
 }

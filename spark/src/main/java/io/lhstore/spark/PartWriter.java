@@ -32,23 +32,26 @@ final class PartWriter implements DataWriter<InternalRow> {
     private final Plan plan;
     private final StructField[] fields;
     private final int rowField;
-    private final Store store;
+    private final int columnField;
+    private final int valueField;
+    private final SharedStore shared;
     private final Map<Key, byte[]> batch = new HashMap<>();
     private long bytes;
 
     private PartWriter(Plan plan) {
         this.plan = plan;
         fields = plan.shape.schema().fields();
-        rowField = plan.shape.schema().fieldIndex(Shape.ROW);
-        store = plan.options.connect();
+        rowField = plan.shape.indexOf(Shape.ROW);
+        columnField = plan.shape.indexOf(Shape.COLUMN);
+        valueField = plan.shape.indexOf(Shape.VALUE);
+        shared = SharedStore.use(plan.options.access());
     }
 
     @Override
     public void write(InternalRow record) {
         byte[] row = name(record, rowField);
         if (plan.shape.columns().isEmpty()) {
-            byte[] column = name(record, plan.shape.schema().fieldIndex(Shape.COLUMN));
-            put(row, column, record, plan.shape.schema().fieldIndex(Shape.VALUE));
+            put(row, name(record, columnField), record, valueField);
         } else {
             for (int field = 0; field < fields.length; field++) {
                 if (field != rowField) {
@@ -77,7 +80,7 @@ final class PartWriter implements DataWriter<InternalRow> {
     }
 
     private void flush() {
-        commit(store, tx -> {
+        commit(shared.store(), tx -> {
             if (tx.get(Writing.mark(plan.id)).isEmpty()) {
                 throw new IllegalStateException("the write that this task belongs to has ended");
             }
@@ -116,6 +119,6 @@ final class PartWriter implements DataWriter<InternalRow> {
 
     @Override
     public void close() {
-        store.close();
+        shared.close();
     }
 }

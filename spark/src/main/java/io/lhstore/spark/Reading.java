@@ -1,5 +1,6 @@
 package io.lhstore.spark;
 
+import io.lhstore.protocol.Limits;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.spark.SparkContext;
@@ -56,14 +57,16 @@ final class Reading implements SupportsPushDownFilters, SupportsPushDownRequired
     }
 
     private boolean narrow(String field, String prefix, boolean isWhole) {
-        // Spark has put that character for bytes that are not UTF-8.
-        if (prefix.contains("\uFFFD")) {
+        // Spark has put that character for bytes that are not UTF-8. And the client refuses what no name is as long as.
+        if (prefix.contains("\uFFFD") || Shape.utf8(prefix).length > Math.min(Limits.ROW_BYTES, Limits.COLUMN_BYTES)) {
             return false;
-        } else if (field.equals(Shape.ROW) && !isOneRow && prefix.startsWith(rowPrefix)) {
+        } else if (field.equals(shape.nameOf(Shape.ROW)) && !isOneRow && prefix.startsWith(rowPrefix)) {
             rowPrefix = prefix;
             isOneRow = isWhole;
             return true;
-        } else if (field.equals(Shape.COLUMN) && shape.columns().isEmpty() && prefix.startsWith(columnPrefix)) {
+        } else if (field.equals(shape.nameOf(Shape.COLUMN))
+                && shape.columns().isEmpty()
+                && prefix.startsWith(columnPrefix)) {
             columnPrefix = prefix;
             return true;
         }

@@ -38,9 +38,11 @@ record Shape(StructType schema, List<String> columns) implements Serializable {
     /** Throws {@link IllegalArgumentException} unless every field has a meaning and a type that fits. */
     static Shape of(StructType schema, List<String> named, boolean writes) {
         List<String> fields = List.of(schema.fieldNames());
-        List<String> others = fields.stream().filter(name -> !name.equals(ROW)).toList();
-        boolean isOfKeys = named.isEmpty() && fields.contains(COLUMN);
-        List<String> needed = isOfKeys ? List.of(COLUMN, VALUE) : named.isEmpty() ? others : named;
+        String row = spelling(ROW, fields);
+        String column = spelling(COLUMN, fields);
+        List<String> others = fields.stream().filter(name -> !name.equals(row)).toList();
+        boolean isOfKeys = named.isEmpty() && fields.contains(column);
+        List<String> needed = isOfKeys ? List.of(column, spelling(VALUE, fields)) : named.isEmpty() ? others : named;
         if (others.size() != fields.size() - 1
                 || others.isEmpty()
                 || !others.stream()
@@ -59,6 +61,22 @@ record Shape(StructType schema, List<String> columns) implements Serializable {
             }
         }
         return new Shape(schema, isOfKeys ? List.of() : others);
+    }
+
+    /** How the frame spells {@link #ROW}, {@link #COLUMN} or {@link #VALUE}, since Spark ignores case. */
+    String nameOf(String role) {
+        return spelling(role, List.of(schema.fieldNames()));
+    }
+
+    /** Of the same field, or -1. */
+    int indexOf(String role) {
+        return List.of(schema.fieldNames()).indexOf(nameOf(role));
+    }
+
+    private static String spelling(String role, List<String> fields) {
+        return fields.contains(role)
+                ? role
+                : fields.stream().filter(role::equalsIgnoreCase).findFirst().orElse(role);
     }
 
     static Object toField(byte[] bytes, DataType type) {

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** What one {@code load()} or {@code save()} works on. All its reads are of one snapshot. */
 final class SparkTable implements SupportsRead, SupportsWrite {
+    private final CaseInsensitiveStringMap given;
     private final Options options;
     private final StructType schema;
     private @Nullable Pinned snapshot;
 
-    SparkTable(Options options, StructType schema) {
-        this.options = options;
+    SparkTable(CaseInsensitiveStringMap given, StructType schema) {
+        this.given = given;
+        options = Options.of(given);
         this.schema = schema;
     }
 
@@ -42,7 +44,8 @@ final class SparkTable implements SupportsRead, SupportsWrite {
     }
 
     @Override
-    public synchronized ScanBuilder newScanBuilder(CaseInsensitiveStringMap same) {
+    public synchronized ScanBuilder newScanBuilder(CaseInsensitiveStringMap ofQuery) {
+        requireSame(ofQuery);
         Shape shape = Shape.of(schema, options.columns(), false);
         if (snapshot == null) {
             snapshot = Keeper.pin(options);
@@ -52,6 +55,7 @@ final class SparkTable implements SupportsRead, SupportsWrite {
 
     @Override
     public WriteBuilder newWriteBuilder(LogicalWriteInfo info) {
+        requireSame(info.options());
         Shape shape = Shape.of(info.schema(), options.columns(), true);
         return new WriteBuilder() {
             @Override
@@ -64,5 +68,14 @@ final class SparkTable implements SupportsRead, SupportsWrite {
                 };
             }
         };
+    }
+
+    /** A query may give options to a table of Spark's catalog. To ignore one could read the wrong snapshot. */
+    private void requireSame(CaseInsensitiveStringMap ofQuery) {
+        ofQuery.forEach((name, value) -> {
+            if (!value.equals(given.get(name))) {
+                throw new IllegalArgumentException("give the option '" + name + "' where the table or view is created");
+            }
+        });
     }
 }

@@ -1,7 +1,6 @@
 package io.lhstore.spark;
 
 import io.lhstore.client.Key;
-import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import java.util.Arrays;
 import java.util.UUID;
@@ -26,8 +25,8 @@ final class Writing implements BatchWrite {
     Writing(Options options, Shape shape) {
         this.options = options;
         this.shape = shape;
-        try (Store store = options.connect()) {
-            table = options.tableIn(store);
+        try (SharedStore shared = SharedStore.use(options.access())) {
+            table = options.tableIn(shared.store());
         }
     }
 
@@ -41,8 +40,8 @@ final class Writing implements BatchWrite {
 
     @Override
     public DataWriterFactory createBatchWriterFactory(PhysicalWriteInfo info) {
-        try (Store store = options.connect()) {
-            PartWriter.commit(store, tx -> tx.put(mark(id), new byte[0]));
+        try (SharedStore shared = SharedStore.use(options.access())) {
+            PartWriter.commit(shared.store(), tx -> tx.put(mark(id), new byte[0]));
         }
         return new PartWriter.Plan(options, shape, table, id);
     }
@@ -55,8 +54,8 @@ final class Writing implements BatchWrite {
 
     @Override
     public void commit(WriterCommitMessage[] none) {
-        try (Store store = options.connect()) {
-            PartWriter.commit(store, tx -> tx.delete(mark(id)));
+        try (SharedStore shared = SharedStore.use(options.access())) {
+            PartWriter.commit(shared.store(), tx -> tx.delete(mark(id)));
         }
     }
 

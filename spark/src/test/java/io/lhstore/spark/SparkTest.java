@@ -228,6 +228,31 @@ class SparkTest {
     }
 
     @Test
+    void theThreeFieldsMayHaveAnyCase() {
+        Table table = table("cases");
+        write(spark.sql("select 'r' as row, 'c' as Column, 'v' as Value"), table)
+                .save();
+        assertThat(all(table)).containsExactly(new Entry(table.key("r", "c"), "v".getBytes(UTF_8)));
+        Dataset<Row> keys =
+                read(table).schema("ROW string, COLUMN string, VALUE string").load();
+        assertThat(keys.where("row = 'r'").collectAsList()).map(Row::toString).containsExactly("[r,c,v]");
+        assertThat(keys.where(col("row").equalTo("r".repeat(9000))).count()).isZero();
+    }
+
+    @Test
+    void aTableOfSparksCatalogSeesItsInserts() {
+        Table table = table("catalog");
+        spark.sql("create table t (row string, n string) using lhstore options (table 'catalog', cluster '%s')"
+                .formatted(cluster.addresses()));
+        assertThat(spark.sql("select * from t where row = 'a'").count()).isZero();
+        spark.sql("insert into t values ('a', '1')");
+        assertThat(spark.sql("select * from t where row = 'a'").count()).isOne();
+        assertThatThrownBy(() -> spark.sql("insert into t with (table = 'other') values ('b', '2')"))
+                .hasMessageContaining("give the option 'table' where");
+        assertThat(all(table)).hasSize(1);
+    }
+
+    @Test
     void aTaskThatOutlivesItsWriteChangesNothing() throws Exception {
         Table table = table("late");
         Writing writing = new Writing(
@@ -246,6 +271,12 @@ class SparkTest {
     void mistakesAreNamed() {
         Table table = table("mistakes");
         assertThatThrownBy(() -> read(table).option("tabel", "x").load()).hasMessageContaining("no option 'tabel'");
+        assertThatThrownBy(() -> spark.read().format("lhstore").load("mistakes"))
+                .hasMessageContaining("the option 'table'");
+        assertThat(Options.of(new CaseInsensitiveStringMap(Map.of("timeout", "500ms")))
+                        .access()
+                        .timeoutMillis())
+                .isEqualTo(500);
         assertThatThrownBy(() -> read(table).option("table", "nope").load().count())
                 .hasMessageContaining("nope");
         assertThatThrownBy(() -> read(table).option("hold", "none").load().count())
