@@ -2,6 +2,7 @@ package io.lhstore.backup.pack;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import java.io.Closeable;
 import java.io.IOException;
@@ -56,6 +57,9 @@ final class Merge implements SortedKeys {
         int order = Long.compareUnsigned(one.file().position(), other.file().position());
         if (order == 0) {
             order = Keys.ORDER.compare(one.file().key(), other.file().key());
+        }
+        if (order == 0 && Plants.isOn("pack-keeps-the-earlier-line")) {
+            return Integer.compare(one.number, other.number);
         }
         return order != 0 ? order : Integer.compare(other.number, one.number);
     }
