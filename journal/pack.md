@@ -87,5 +87,5 @@ The later rows have other changes since 0.6.0 too. The price is that `--resume` 
 `PackTest` runs four passes with tiny sizes on three machines, stops a pack at its steps one by one, and damages its files. On SeaweedFS, two processes with heaps of 64 MiB packed the links while one was killed three times, and the export matched.
 With 48 MiB they ran out of memory. The planted bug is `pack-keeps-the-earlier-line`.
 
-A model tester then compared exports with a plain model on real processes: after a full disk in a merge, two commands as one machine, a restore over TLS with tables,
+A model tester then compared exports with a plain model on real processes: after two merge passes, a full disk, two commands as one machine, a restore over TLS with tables,
 a refill after a deletion and an expiry, and an import that was killed three times. All matched. Values of 8 MiB need a heap of 256 MiB in `pack` and `import`, and 192 are too few. 0.6.0's import did with 128.

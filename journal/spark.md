@@ -40,12 +40,12 @@ The tables were 1.5 million [generated](pack-files.py) links of 266 MB, and 2,50
 | The same with `parts` = 4 | 1.0 to 1.2 | 0.6 to 1.0 | 82% and 83% |
 
 **The target of 80% is met only where a task has much to read,** here 66 MB or more. Those 64 tasks had 4 and 10 MB each, and on an empty table they took about 0.9 s.
-A bucket that is near its usual 256 MiB should be like the last row, but that was not measured. Before the change, that row had 79% and 70%.
+A bucket that is near its usual 256 MiB should be like the last row, but that was not measured. Before the change, that row had 80% and 70%. Times of a tenth of a second make all these shares rough.
 
 ## On real processes
 
 A model tester ran the release's jars on Java 17, with two executor processes, TLS and a retention of 3 s. A copy of 515,187 keys had its source's digest, through two killed nodes and splits from 64 buckets to hundreds.
-Frames kept their snapshots beyond the retention, with a limited certificate too. A hold ended once its frames were collected. It found [four bugs](bugs/spark-fields-and-options.md).
+Frames kept their snapshots beyond the retention, with a limited certificate too. A hold ended once its frames were collected. With two workers, a speculative task finished a write whose first attempt slept, and a later value stayed. It found [four bugs](bugs/spark-fields-and-options.md).
 
 ## Not pushed down
 
