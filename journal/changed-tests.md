@@ -652,3 +652,26 @@ A model that had written none of the changes read them.
 | `RestartBesideLaggardTest`, the oracle | Its scripted successor needs no seed, and names the cause. It no longer checks that every bucket serves, which the aimed seeds do. |
 | `RestartBesideLaggardTest`, a very slow link | An expected failure either way, with the same 15 s. **The script is narrower:** it holds only acknowledgements, so a fix must also be tried on links that carry half a value a second. |
 | `LaggardTest`, the oracle | **It asks for less** than the expected failure did: 8 s for 15, and buckets larger than a batch. The bug's entry says that smaller buckets with many old versions are not covered. |
+
+## The other changes since 6d6db948
+
+A model that had written none of them read every test that had lost a line since then. Those not named here only follow a changed signature, or gained cases.
+
+| test | verdict |
+|---|---|
+| `SlowClusterFaultsTest.aSweepEnds` | Stricter: the old form is back. It has one seed, and [1 of 16 still fails](bugs/slow-sweep-meets-first-handovers.md). |
+| `SocketThreadsTest` | As strict, of a changed rule. Its counts are the same, at loads that follow the new thresholds. A new test counts the parts. |
+| `ChaosTest` | It covers more. **Half of its stores are spared one check,** rightly: that a commit which was given up takes no later timestamp. A coordinator may take one. |
+| `TablesTest` | As strict, but for the silence of `delete --table`. |
+| `SegmentedLogTest` | As strict. The old cases keep their outcomes, and a lost batch with a mark is damage, as in 0.6.0. Only one whose mark was lost too comes back from its copy. |
+| `full-heap-breaks-client-class.sh` | As strict. The flag removes another failure, which kept it from reaching the bug. |
+| `SharesTest` | The same bounds at 60 ms of lateness, not 30, which is no longer an overload. `PermitsTest` demands that a ration ends though a short queue stays. |
+| `CopyPaceTest` | As strict for repairs. **It asks for less of moves,** which rise more slowly on purpose, and nothing showed that one recovers after the load has grown. A new test does: within three and a half minutes, where a repair has two and a half. Its helper rounded rates down to whole MiB/s, which held a move below 2 for ever, and now counts bytes. |
+| `CopyPaceFaultsTest` | As strict: the same bounds, over the same 20 MB. |
+| `PermitsTest`, a flood of thin clients | New. A mean of 20 samples replaced one instant, so it does not bound a peak. |
+| `CadenceTest`, deleted | Two cases moved to `ThriftTest`. The third is reversed with the design: a busy loop that has a core syncs at once. |
+| `RaftSimulationTest` | It no longer expects a fall-back, since no entry is held back. No invariant changed. |
+| `CellTableTest` | Stricter: cells also come and go while they are sorted, and it demands over 500 slicings. |
+| `FeedFaultsTest`, the lag | Stricter: an expected failure passes, and has an upper bound. |
+
+`Fallbacks` and `Stalls` had no tests of their own. The plant `doubt-floor-is-not-kept` became a switch, with the same test.

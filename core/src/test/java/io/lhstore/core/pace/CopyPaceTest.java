@@ -32,7 +32,7 @@ class CopyPaceTest {
             now += 10;
             long rate = Math.min(most, pace.bytesPerSecond() >> 20);
             if (rate > 0) {
-                pace.copied((rate << 20) / 100, isRepair);
+                pace.copied(Math.min(most << 20, pace.bytesPerSecond()) / 100, isRepair);
             }
             for (int i = 0; i < locksPerTick; i++) {
                 pace.lockTook((long) (millis.applyAsDouble((double) rate) + (double) i / locksPerTick));
@@ -70,6 +70,14 @@ class CopyPaceTest {
         assertThat(run(5, 300, 10, _ -> 9)).isEqualTo(4);
         assertThat(run(30, 300, 10, _ -> 9)).isEqualTo(4);
         assertThat(run(120, 300, 10, _ -> 9)).isGreaterThan(100);
+    }
+
+    @Test
+    void itHoldsAMoveSomewhatLonger() {
+        run(20, 0, 10, _ -> 3);
+        run(10, 300, 10, _ -> 3);
+        assertThat(run(35, 300, 10, _ -> 9)).isEqualTo(1);
+        assertThat(run(180, 300, 10, _ -> 9)).isGreaterThan(100);
     }
 
     @Test
