@@ -88,4 +88,4 @@ The later rows have other changes since 0.6.0 too. The price is that `--resume` 
 With 48 MiB they ran out of memory. The planted bug is `pack-keeps-the-earlier-line`.
 
 A model tester then compared exports with a plain model on real processes: after two merge passes, a full disk, two commands as one machine, a restore over TLS with tables,
-a refill after a deletion and an expiry, and an import that was killed three times. All matched. Values of 8 MiB need a heap of 256 MiB in `pack` and `import`, and 192 are too few. 0.6.0's import did with 128.
+a refill after a deletion and an expiry, and an import that was killed three times. All matched. Values of 8 MiB need a heap of 256 MiB in `pack` and `import`, and 192 are too few. 0.6.0's import did with 128 there, and with 192 on random bytes. Limiting the bytes in flight to a twelfth of the heap did not bring it to 192, so the manual states the limit.
