@@ -8,6 +8,8 @@ Each loop paced its own copies by its own locks. A loop that led little copied a
 
 ## What was built
 
+Only the first change was [kept](#open). The others and their tests are in the history.
+
 | change | why | its test |
 |---|---|---|
 | One `CopyRegulator` for a process, in place of one for each loop | All loops' locks count, and the loops that copy share its rate. | `soDoesOneWhoseWritersAreOnAnotherLoop` |
@@ -35,5 +37,14 @@ The other two changes came from that. Some runs also had 144 to 251 ms in the fi
 
 ## Open
 
-**The last two changes have not run on a quiet machine, so the aim is not shown.** One run of `bin/lab copies --pages 60000 --peak 3000 --stores 50` with all four, on crowded cores and with one loop a node,
-had a calm p99 of 49 ms. It was 82 while 102 MB filled the new node in 13 s, and 243 during a repair of 7 s. The entries after a copy, and hand-overs to a cold node, are still not paced.
+The same experiment then ran with all four changes, and an [allowance for noise](bugs/copies-stay-at-least-rate.md) without which a move could stay at its least rate:
+
+| | calm p99, ms | while it filled | seconds |
+|---|---|---|---|
+| As it was | 49, 47, 63 | 92, 139, 162 | 18, 20, 20 |
+| All changes | 51, 48, 89 | 126, 216, 117 | 25, 26, 26 |
+
+The rate no longer swung, but p99 was no better and the filling took a third longer. So the gentle pace and the sender's usual wait were taken out. One regulator for a process stays, though only the simulator shows its gain.
+
+**The aim is missed.** The worst seconds, of 189 to 342 ms, came at 14 to 27 MB/s, while the new node was taking over its first buckets. The entries after a copy, and hand-overs to a cold node, are still not paced.
+In one run on crowded cores, a repair raised p99 from 49 to 243 ms.

@@ -52,7 +52,12 @@ Three nodes on five cores of a quiet machine, and 1,500 stores on five more. Thr
 | Twice the peak: % of it in the first 4 s | 84, 84, 68 | 70, 40, 60 |
 | In the last 8 s of 16 | 98, 96, 87 | 98, 87, 105 |
 
-So a flood's first seconds had become worse. A queue had to stand for 0.3 s before the mean even began to rise. Now five late ticks in a row stand too, and the mean of all waits rises meanwhile. That has run only in the simulator.
+So a flood's first seconds had become worse. A queue had to stand for 0.3 s before the mean even began to rise. Now five late ticks in a row stand too, and the mean of all waits rises meanwhile.
+
+Timed again, with and without that: the paused nodes' p99 fell from 1,106, 416 and 1,221 ms to 315, 246 and 217. A flood's first 4 s showed no clear gain: 61, 100 and 75% of the peak before, and 78, 78 and 73% after.
+
+On crowded cores and with TLS, 800 Python transactions of 100 keys at once flooded three nodes: beside one of 0.6.0, without it, and while one was killed. None failed, and in the two floods that it watched `status` named the overload.
+Beside the old node, one stretch of 3 s had only 10 commits a second, where the calm rate was about 100.
 
 ## Limits
 

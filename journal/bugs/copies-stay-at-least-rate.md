@@ -16,4 +16,4 @@ Mean MiB/s over ten minutes, of 100 that the sender could do. Each window's mean
 | 1 | 1.3 | 93 | 1.2 | 5.9 |
 | 1.5 | 1.1 | 76 | 1.1 | 3.6 |
 
-**Tests.** `CopyPaceTest.waitsThatVaryByThemselvesDoNotHoldAMoveToTheLeastRate` and `aCopyThatReplacesAnAilingReplicaIsARepair`.
+**Later** the gentle pace [gained nothing on real processes](../copies-for-a-process.md#open), and was taken out with this fix and its tests. All copies have a repair's pace again.

@@ -3,10 +3,6 @@ package io.lhstore.core.pace;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.Plants;
-import io.lhstore.protocol.table.Layout;
-import io.lhstore.protocol.wire.Impairment;
-import io.lhstore.protocol.wire.Member;
-import io.lhstore.protocol.wire.Placement;
 import java.util.function.LongSupplier;
 
 /** One loop's part in its process's {@link CopyRegulator}. */
@@ -25,25 +21,6 @@ public final class CopyPace {
     /** For copying that nothing regulates, and for estimates of how long a copy may take. */
     public static long steadyBytesPerSecond(Settings settings) {
         return Math.min(STEADY_BYTES_PER_SECOND, settings.get(Setting.SNAPSHOT_BYTES_PER_SECOND));
-    }
-
-    /** Whether a copy to that node does more than move a group which has all its replicas, on nodes that are sound and stay. */
-    public static boolean isRepair(Layout layout, int group, int receiver) {
-        Placement placement = layout.placement(group);
-        return placement == null
-                || placement.getReplicasCount() < layout.replicaCount()
-                || placement.getReplicasList().contains(receiver)
-                || placement.getReplicasList().stream()
-                        .map(layout::member)
-                        .anyMatch(holder -> holder == null || !isSoundAndStays(holder));
-    }
-
-    /** Writes leave a full, stuck or very slow replica behind, though its node is up. */
-    private static boolean isSoundAndStays(Member holder) {
-        return holder.getState() == Member.State.UP
-                && !holder.getLost()
-                && !holder.getLeaving()
-                && holder.getImpairment() == Impairment.UNIMPAIRED;
     }
 
     public void share(CopyRegulator ofProcess) {
@@ -65,18 +42,8 @@ public final class CopyPace {
         tally.squaredMillis += (double) millis * (double) millis;
     }
 
-    public void copied(long bytes, boolean isRepair) {
+    public void copied(long bytes) {
         tally.bytes += bytes;
-        tally.repairs |= isRepair;
-    }
-
-    /** For an offer of a snapshot. */
-    public float usualWait() {
-        return (float) regulator.usualWait();
-    }
-
-    public void offered(float sendersUsualWait) {
-        regulator.learnFrom(sendersUsualWait);
     }
 
     public void tick() {

@@ -11,19 +11,11 @@ import java.util.List;
 public final class CopyRegulator {
     static final long UNLIMITED = 1L << 40;
 
-    /**
-     * @param least bytes a second, at which copies also begin
-     * @param tolerance of the mean squared wait, to its usual value
-     * @param leastRise and {@code steepestRise} of the rate in a window, while the waits allow it
-     * @param fall the power of the room by which it falls otherwise. With a slow rise, noise would else keep it down.
-     */
-    private record Gait(long least, double tolerance, double leastRise, double steepestRise, double fall) {}
+    /** Copies also begin at this rate. A repair must end however busy the cluster is. */
+    private static final long LEAST_BYTES_PER_SECOND = 4 << 20;
 
-    /** It must end however busy the cluster is. */
-    private static final Gait REPAIR = new Gait(4 << 20, 1.5, 1.05, 1.2, 1);
-
-    /** A copy's harm shows about a second late, and the worst seconds make the p99. The least rate moves 600 GB in a week. */
-    private static final Gait MOVE = new Gait(1 << 20, 1.4, 1.02, 1.06, 0.5);
+    /** Of the mean squared wait, to its usual value. The worst windows make the p99, which may double. */
+    private static final double TOLERANCE = 1.5;
 
     private static final long WINDOW_MILLIS = 250;
     /** Fewer locks in a window are no load to yield to. */
@@ -36,6 +28,8 @@ public final class CopyRegulator {
 
     private static final int LEAST_REMEMBERED = 8;
     private static final double STEEPEST_FALL = 0.7;
+    private static final double LEAST_RISE = 1.05;
+    private static final double STEEPEST_RISE = 1.2;
     /** Flushes and compactions follow a copy for about as long. */
     private static final long AFTERMATH_MILLIS = 5000;
 
@@ -47,7 +41,6 @@ public final class CopyRegulator {
         long locks;
         double squaredMillis;
         long bytes;
-        boolean repairs;
         private long sharesUntil;
     }
 
@@ -58,14 +51,8 @@ public final class CopyRegulator {
     private double squaredMillis;
     private long bytes;
     private long disturbedUntil;
-    private long repairsUntil;
     private double usual = 1;
     private int remembered;
-    private double lastWait;
-
-    /** By how much the wait usually differs from one window to the next, as a logarithm. */
-    private double jitter;
-
     private long bytesPerSecond = UNLIMITED;
 
     /**
@@ -95,19 +82,6 @@ public final class CopyRegulator {
         return bytesPerSecond / sharing;
     }
 
-    /** 0 until it knows. */
-    synchronized double usualWait() {
-        return remembered < LEAST_REMEMBERED ? 0 : usual;
-    }
-
-    /** A new node has never led without copies, and would take their harm for usual. So it goes by a sender's waits. */
-    synchronized void learnFrom(double sendersUsualWait) {
-        if (remembered == 0 && sendersUsualWait >= 1) {
-            usual = sendersUsualWait;
-            remembered = REMEMBERED;
-        }
-    }
-
     private void take(Tally loop) {
         if (loop.bytes > 0) {
             if (!loops.contains(loop)) {
@@ -115,10 +89,6 @@ public final class CopyRegulator {
             }
             loop.sharesUntil = now + SHARE_MILLIS;
             disturbedUntil = now + AFTERMATH_MILLIS;
-            if (loop.repairs) {
-                repairsUntil = disturbedUntil;
-                bytesPerSecond = Math.max(bytesPerSecond, REPAIR.least);
-            }
         }
         locks += loop.locks;
         squaredMillis += loop.squaredMillis;
@@ -126,33 +96,23 @@ public final class CopyRegulator {
         loop.locks = 0;
         loop.squaredMillis = 0;
         loop.bytes = 0;
-        loop.repairs = false;
     }
 
     private long regulate(double wait, long reached) {
-        Gait gait = now < repairsUntil ? REPAIR : MOVE;
-        long least = gait.least;
         boolean undisturbed = now >= disturbedUntil;
         // What is left at the least rate is the load's own doing, which may have changed since the copies began.
-        if (undisturbed || bytesPerSecond <= least) {
+        if (undisturbed || bytesPerSecond <= LEAST_BYTES_PER_SECOND) {
             remembered = Math.min(REMEMBERED, remembered + 1);
             double weight = undisturbed || remembered < REMEMBERED ? 1 : WEIGHT_WHILE_COPYING;
             usual *= StrictMath.pow(wait / usual, weight / remembered);
-            double step = lastWait == 0 ? 0 : Math.abs(StrictMath.log(wait / lastWait));
-            jitter += (step - jitter) * weight / remembered;
         }
-        lastWait = wait;
         if (undisturbed || remembered < LEAST_REMEMBERED) {
-            return least;
+            return LEAST_BYTES_PER_SECOND;
         }
-        // A move's rate falls far more steeply than it rises, so noise alone would hold it at the least.
-        double tolerance = gait.tolerance * (gait == MOVE ? StrictMath.exp(jitter / 2) : 1);
-        double room = Math.sqrt(tolerance * usual / wait);
-        double factor = room > 1
-                ? Math.clamp(room, gait.leastRise, gait.steepestRise)
-                : Math.max(StrictMath.pow(room, gait.fall), STEEPEST_FALL);
+        double room = Math.sqrt(TOLERANCE * usual / wait);
+        double factor = Math.clamp(room, room > 1 ? LEAST_RISE : STEEPEST_FALL, STEEPEST_RISE);
         // A rate that was not used says nothing, so it does not rise.
         double base = bytesPerSecond != UNLIMITED ? bytesPerSecond : reached;
-        return Math.max(least, (long) (base * (base > 2.0 * reached ? Math.min(1, factor) : factor)));
+        return Math.max(LEAST_BYTES_PER_SECOND, (long) (base * (base > 2.0 * reached ? Math.min(1, factor) : factor)));
     }
 }

@@ -3,7 +3,6 @@ package io.lhstore.core.replica;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Mending.Keeping;
 import io.lhstore.core.pace.Allowance;
-import io.lhstore.core.pace.CopyPace;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.SnapshotRoom;
 import io.lhstore.core.runtime.Context;
@@ -214,7 +213,6 @@ final class SnapshotReceiver {
                 Kind.SNAPSHOTS,
                 () -> "taking a snapshot of about %d bytes from node %d, at entry %d"
                         .formatted(offer.getBytes(), from, offer.getPoint().getIndex()));
-        context.copyPace.offered(offer.getUsualWait());
         replica.beginInstall(offer.getLevel());
         Range range = replica.range();
         if (range != null) {
@@ -272,8 +270,7 @@ final class SnapshotReceiver {
         if (!part.getRows().isEmpty()) {
             replica.log(LogRecord.newBuilder().setRows(part.getRows()));
             write(replica, part.getRows());
-            context.copyPace.copied(
-                    part.getRows().size(), CopyPace.isRepair(context.layout, replica.group(), context.self()));
+            context.copyPace.copied(part.getRows().size());
         }
         if (part.getLast()) {
             installs.remove(replica.group());

@@ -3,7 +3,6 @@ package io.lhstore.core.replica;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.pace.Allowance;
-import io.lhstore.core.pace.CopyPace;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.replica.chunks.RowFeed;
 import io.lhstore.core.runtime.Context;
@@ -260,7 +259,6 @@ final class SnapshotSender {
                     .setLevel(machine.level())
                     .setBytes(replica.bytes())
                     .setLockBytes(machine.lockBytes())
-                    .setUsualWait(context.copyPace.usualWait())
                     .setMissed(leader.misses(destination.node))
                     .addAllSplits(machine.splits()));
         }
@@ -383,8 +381,7 @@ final class SnapshotSender {
             sentAt = context.now();
             bytesSent += part.getSerializedSize();
             allowance.spend(part.getSerializedSize());
-            context.copyPace.copied(
-                    part.getSerializedSize(), CopyPace.isRepair(context.layout, destination.group, destination.node));
+            context.copyPace.copied(part.getSerializedSize());
             context.counters.add(Counter.SNAPSHOT_BYTES, part.getSerializedSize());
             context.outbox.send(
                     destination.node,
