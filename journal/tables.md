@@ -61,5 +61,5 @@ No cost shows. But runs differ by a tenth, so these can't prove the goal of at m
 
 ## Not done
 
-- The simulator's random runs with tables have no restores, sweeps of users, lost disks or standbys. Scripted tests and tests on real processes cover some of those.
+- The simulator's random runs with tables have no restores, sweeps of users or lost disks. Scripted tests and tests on real processes cover some of those.
 - `locks` and `observers` of 0.6.0 can fail at a table's key. Its `top` shows tables' rows as if they were the default one's.

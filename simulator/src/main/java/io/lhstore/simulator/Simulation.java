@@ -106,7 +106,7 @@ public final class Simulation {
             if (seed >= AimedRuns.FIRST_SEED) {
                 AimedRuns.play(world, seed);
             } else if (seed >= TwoSites.FIRST_SEED && seed < FIRST_MIXED_SEED) {
-                new TwoSites(world).play();
+                new TwoSites(world).play(seed >= TwoSites.FIRST_TABLED_SEED);
             } else {
                 new Simulation(world, scenarios)
                         .play(

@@ -1,5 +1,7 @@
 package io.lhstore.simulator;
 
+import java.util.Optional;
+import io.lhstore.simulator.load.Tabling;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Fault;
@@ -22,6 +24,9 @@ final class TwoSites {
     /** The seeds from here on are such runs. */
     static final long FIRST_SEED = 1_000_000_000_000L;
 
+    /** From here on, the source creates, uses and drops tables. */
+    static final long FIRST_TABLED_SEED = 1_500_000_000_000L;
+
     private static final Weather CALM = new Weather(0, 0, Latency.steady(300));
 
     private record Site(Cluster cluster, Workload workload, Nemesis nemesis, Operator operator) {
@@ -40,7 +45,7 @@ final class TwoSites {
         dice = world.newDice();
     }
 
-    void play() {
+    void play(boolean tabled) {
         Scenario load = Scenario.draw(dice);
         Site source = found(load, load, EnumSet.of(Fault.EMPTY_DISKS));
         Site standby = found(
@@ -49,6 +54,10 @@ final class TwoSites {
                 EnumSet.of(Fault.EMPTY_DISKS, Fault.WORKER_DEATH, Fault.WORKER_PAUSE, Fault.WORKER_CUT_OFF));
         Sites sites = new Sites(source.cluster, standby.cluster, dice.scaled(100, 50 * World.MILLI));
         source.workload.start();
+        Optional<Tabling> tabling = tabled
+                ? Optional.of(new Tabling(source.cluster, scenario(load, load, EnumSet.of(Fault.EMPTY_DISKS))))
+                : Optional.empty();
+        tabling.ifPresent(Tabling::start);
         if (load.observed()) {
             new Observing(
                             source.cluster,
@@ -78,6 +87,7 @@ final class TwoSites {
         }
         healed = true;
         source.workload.stop();
+        tabling.ifPresent(Tabling::calmDown);
         source.nemesis.heal();
         sites.cut = _ -> true;
         Nemesis last = new Nemesis(

@@ -1,5 +1,7 @@
 package io.lhstore.simulator.standby;
 
+import java.util.function.LongPredicate;
+import io.lhstore.protocol.table.Catalog;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.standby.SourceClient;
@@ -51,9 +53,11 @@ public final class Sites {
     private final NavigableMap<Long, Set<ByteString>> snapshots = new TreeMap<>();
 
     private final List<Reading> readings = new ArrayList<>();
+    private final Cluster source;
     private boolean promoting;
 
     public Sites(Cluster source, Cluster standby, long oneWay) {
+        this.source = source;
         world = source.world;
         dice = world.newDice();
         link = new Caller(source, "standby");
@@ -160,9 +164,10 @@ public final class Sites {
         world.count("standby snapshots", snapshots.size());
         world.count("promotions in the middle of a snapshot", snapshots.lastKey() > kept ? 1 : 0);
         long opened = job().getRestore().getTimestamp();
+        LongPredicate swept = checkTables(kept);
         // A read that has waited for the promotion sees what was kept.
         for (Reading reading : readings) {
-            compare(reading, reading.timestamp > opened ? kept : reading.timestamp);
+            compare(reading, reading.timestamp > opened ? kept : reading.timestamp, reading.timestamp > opened ? swept : _ -> false);
         }
         Request.Builder keepAll = Request.newBuilder();
         keepAll.getAdminBuilder().getConfigureBuilder().setRetentionMillis(TimeUnit.DAYS.toMillis(1));
@@ -177,7 +182,7 @@ public final class Sites {
             page.getEntriesList().forEach(entry -> after.keys.put(entry.getKey(), entry.getValue()));
             from = page.getResume();
         }
-        compare(after, kept);
+        compare(after, kept, swept);
         compareNotices(after.timestamp, kept);
         return kept;
     }
@@ -202,8 +207,28 @@ public final class Sites {
         }
     }
 
-    private void compare(Reading reading, long snapshot) {
-        Map<ByteString, ByteString> wanted = history.keysAt(snapshot);
+    /** Gives the tables that the promoted standby goes on to delete. */
+    private LongPredicate checkTables(long kept) {
+        Catalog original = source.layout.catalog();
+        if (original.set().getLastSerial() == 0) {
+            return _ -> false;
+        }
+        Request.FetchTable.Builder header = Request.FetchTable.newBuilder().setSince(Long.MAX_VALUE).setPage(0).setConfirmed(true);
+        Catalog copied = new Catalog(insist(Request.newBuilder().setFetchTable(header)).getTable().getTables());
+        for (ByteString key : history.keysAt(kept).keySet()) {
+            long table = Keys.table(key);
+            Violation.unless(
+                    copied.exists(table) || !original.exists(table),
+                    () -> "the promoted standby lacks the table of " + FrameText.key(key));
+        }
+        world.count("tables that came with a promotion", copied.existing().size());
+        return table -> !copied.exists(table);
+    }
+
+    private void compare(Reading reading, long snapshot, LongPredicate swept) {
+        Map<ByteString, ByteString> wanted = new TreeMap<>(Keys.ORDER);
+        wanted.putAll(history.keysAt(snapshot));
+        wanted.keySet().removeIf(key -> swept.test(Keys.table(key)) && !reading.keys.containsKey(key));
         Violation.unless(
                 reading.keys.equals(wanted),
                 () -> "the standby at " + reading.timestamp + " differs from the source at " + snapshot + " in "
