@@ -1,13 +1,12 @@
 package io.lhstore.simulator;
 
-import java.util.Optional;
-import io.lhstore.simulator.load.Tabling;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.simulator.cluster.Cluster;
 import io.lhstore.simulator.cluster.Fault;
 import io.lhstore.simulator.cluster.Health;
 import io.lhstore.simulator.cluster.Scenario;
 import io.lhstore.simulator.load.Observing;
+import io.lhstore.simulator.load.Tabling;
 import io.lhstore.simulator.load.Workload;
 import io.lhstore.simulator.standby.Sites;
 import io.lhstore.simulator.world.Dice;
@@ -17,6 +16,7 @@ import io.lhstore.simulator.world.Wires.Weather;
 import io.lhstore.simulator.world.World;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** One seed's run with a standby: both clusters have faults and change their shape, and then the source is lost. The standby may be recovered before. */

@@ -1,13 +1,12 @@
 package io.lhstore.simulator.standby;
 
-import java.util.function.LongPredicate;
-import io.lhstore.protocol.table.Catalog;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.standby.SourceClient;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.table.Restorations;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -34,6 +33,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -167,7 +167,10 @@ public final class Sites {
         LongPredicate swept = checkTables(kept);
         // A read that has waited for the promotion sees what was kept.
         for (Reading reading : readings) {
-            compare(reading, reading.timestamp > opened ? kept : reading.timestamp, reading.timestamp > opened ? swept : _ -> false);
+            compare(
+                    reading,
+                    reading.timestamp > opened ? kept : reading.timestamp,
+                    reading.timestamp > opened ? swept : _ -> false);
         }
         Request.Builder keepAll = Request.newBuilder();
         keepAll.getAdminBuilder().getConfigureBuilder().setRetentionMillis(TimeUnit.DAYS.toMillis(1));
@@ -213,8 +216,12 @@ public final class Sites {
         if (original.set().getLastSerial() == 0) {
             return _ -> false;
         }
-        Request.FetchTable.Builder header = Request.FetchTable.newBuilder().setSince(Long.MAX_VALUE).setPage(0).setConfirmed(true);
-        Catalog copied = new Catalog(insist(Request.newBuilder().setFetchTable(header)).getTable().getTables());
+        Request.FetchTable.Builder header = Request.FetchTable.newBuilder()
+                .setSince(Long.MAX_VALUE)
+                .setPage(0)
+                .setConfirmed(true);
+        Catalog copied = new Catalog(
+                insist(Request.newBuilder().setFetchTable(header)).getTable().getTables());
         for (ByteString key : history.keysAt(kept).keySet()) {
             long table = Keys.table(key);
             Violation.unless(
