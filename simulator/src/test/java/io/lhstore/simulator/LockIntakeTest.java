@@ -8,6 +8,7 @@ import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,36 @@ class LockIntakeTest extends Script {
 
         aPrimaryEndsOnceAnotherNodeIsDown(late, reconnect);
         assertThat(counter("snapshots_sent")).isZero();
+    }
+
+    /** The other has more locks here, and its writes need no help from this node. */
+    @Test
+    void soItDoesBesideOneThatNeverCatchesUp() {
+        settings = settings.with(Setting.TAIL_BYTES, 1 << 30);
+        startWithLittleRoom(3);
+        Host late = followers(0).getFirst();
+        Runnable reconnect = isolate(late.port());
+        IntStream.range(0, 3).forEach(i -> put(keyIn(0, BUCKETS, "missed" + i), VALUE));
+        Hold<RaftMessage> old = hold(
+                        RaftMessage.class,
+                        message -> message.getGroup() == 1
+                                && !message.getMissed()
+                                && message.getEntriesCount() > 0
+                                && message.getCommit() > message.getIndex() + message.getEntriesCount())
+                .to(late.port());
+
+        aPrimaryEndsOnceAnotherNodeIsDown(late, () -> {
+            reconnect.run();
+            until("it is sent old entries", old::hasCaught);
+            repeat(old.caught.getFirst(), 400);
+            old.release();
+        });
+    }
+
+    private void repeat(Hold.Caught<RaftMessage> sent, int times) {
+        for (int i = 1; i <= times; i++) {
+            world.after(i * 100 * World.MILLI, () -> cluster.wires.inject(sent.from(), sent.to(), sent.frame()));
+        }
     }
 
     @Test

@@ -69,9 +69,11 @@ public final class LockIntake {
         long current =
                 heldBytes - lags.keySet().stream().mapToLong(this::lockBytes).sum();
         boolean isFull = heldBytes > most && current > limit / 2;
+        // Another may never catch up with its load, and its writes go on meanwhile.
+        boolean onlyMissed = isFull || lags.values().stream().anyMatch(Lag::missed);
         goesOn = -1;
         lags.forEach((group, lag) -> {
-            if ((lag.missed || !isFull) && (goesOn < 0 || lockBytes(group) > lockBytes(goesOn))) {
+            if ((lag.missed || !onlyMissed) && (goesOn < 0 || lockBytes(group) > lockBytes(goesOn))) {
                 goesOn = group;
             }
         });
@@ -82,8 +84,9 @@ public final class LockIntake {
                 && message.getCommit() > message.getIndex() + message.getEntriesCount()
                 && Groups.isBucket(message.getGroup());
         if (behind) {
-            lags.put(message.getGroup(), new Lag(context.now(), message.getMissed()));
-            if (crowded && goesOn < 0) {
+            Lag earlier = lags.put(message.getGroup(), new Lag(context.now(), message.getMissed()));
+            // A slow leader's next try may come only after this one is forgotten.
+            if (crowded && (goesOn < 0 || (message.getMissed() && earlier == null))) {
                 choose();
             }
         }
