@@ -675,3 +675,7 @@ A model that had written none of them read every test that had lost a line since
 | `FeedFaultsTest`, the lag | Stricter: an expected failure passes, and has an upper bound. |
 
 `Fallbacks` and `Stalls` had no tests of their own. The plant `doubt-floor-is-not-kept` became a switch, with the same test.
+
+## A second reading of the commit path's changed test
+
+`SlowClusterFaultsTest.aSweepEnds` is stricter: it has its old form again, with no wait for the hand-overs. By its author's count one seed of 16 still fails it, so its fixed seed may come to fail after any change in timing.

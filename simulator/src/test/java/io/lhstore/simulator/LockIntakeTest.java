@@ -57,7 +57,7 @@ class LockIntakeTest extends Script {
 
     private void repeat(Hold.Caught<RaftMessage> sent, int times) {
         for (int i = 1; i <= times; i++) {
-            world.after(i * 100 * World.MILLI, () -> cluster.wires.inject(sent.from(), sent.to(), sent.frame()));
+            world.after(100 * World.MILLI * i, () -> cluster.wires.inject(sent.from(), sent.to(), sent.frame()));
         }
     }
 
