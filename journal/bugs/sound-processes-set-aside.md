@@ -25,4 +25,4 @@ The 5 minutes begin anew after a node has kept up for 20 s.
 
 One seed each. The price is that among such machines, a pausing node that is no worse than their bad moments is found only [after some seconds](pausing-process-finds-no-place.md).
 
-**Tests.** `LateProcessesTest`, and `PromptLeadersTest.pausesThatAllMachinesHaveNowAndThenMoveNoLeader` with the plant `common-pauses-are-chased`.
+**Tests.** `PromptLeadersTest.pausesThatAllMachinesHaveNowAndThenMoveNoLeader`, and `LateProcessesTest`. Only the latter catches the plant `common-pauses-are-chased`, which takes away just the recent worst. So the table shows the fixes together.

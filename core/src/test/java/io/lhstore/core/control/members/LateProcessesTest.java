@@ -94,6 +94,17 @@ class LateProcessesTest {
     }
 
     @Test
+    void pausesThatAreNoWorseThanAllHaveJustHadAreNotChased() {
+        Judged cluster = new Judged(7, 0);
+        IntStream.rangeClosed(1, 7).forEach(node -> cluster.hear(400, pausing(node)));
+        cluster.hear(1000, id -> id == 3 ? still(40) : prompt());
+
+        assertThat(cluster.everAside).isEmpty();
+        assertThat(cluster.hear(1000, id -> id == 3 ? still(90) : prompt()).everAside)
+                .containsExactly(3);
+    }
+
+    @Test
     void idleNodesAreNoMeasureForThoseThatServe() {
         IntFunction<Vitals.Builder> reports = id -> id <= 3 ? accusing(id % 3 + 1) : Vitals.newBuilder();
 
