@@ -31,7 +31,7 @@ A rollback now names a lock with a long key by its number, and such a key counts
 What is left is mostly the take-over itself, twice, since the bucket is handed back: about 5 s each on that machine.
 
 **The count of the memory was the third.** The test failed once more, with 11.6 s. We blamed the take-over, but a profile showed 45 to 80% of all three loops in `LockMemory`, which added up every lock at each heartbeat,
-and 10% in a search for the newest start. A bucket with over 512 locks now keeps those sums as locks come and go. A new leader sorts nothing, and neither does the resolver: the keys are put in order only for a listing, or beside new writes, and in slices.
+and 10% in a search for the newest start. A bucket with over 512 locks now keeps those sums as locks come and go, for as long as it is being asked. A new leader sorts nothing, and neither does the resolver: the keys are put in order only for a listing, or beside new writes, and in slices.
 
 **Cost.** Nothing for a commit. A replica forgets its silences when it restarts or installs a snapshot, and a split's child begins without any.
 

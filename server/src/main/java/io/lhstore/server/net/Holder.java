@@ -62,7 +62,7 @@ public final class Holder {
     /** The frame with the requests that go on. The others are answered. */
     Frame admit(Frame frame, Consumer<Frame> sender) {
         if (role == Role.NODE
-                || (requests == null && frame.getRequestsList().stream().noneMatch(Holder::needsAdmin))) {
+                || (requests == null && !needsAdmin(frame))) {
             return frame;
         }
         Frame.Builder admitted = frame.toBuilder().clearRequests();
@@ -95,7 +95,16 @@ public final class Holder {
         return Response.newBuilder().setCode(Response.Code.FORBIDDEN).setDetail(reason);
     }
 
-    private static boolean needsAdmin(Request request) {
+    private static boolean needsAdmin(Frame frame) {
+ for (int i = 0; i < frame.getRequestsCount(); i++) {
+ if (needsAdmin(frame.getRequests(i))) {
+ return true;
+ }
+ }
+ return false;
+ }
+
+ private static boolean needsAdmin(Request request) {
         return Operation.of(request).access() != Operation.Access.CLIENT;
     }
 
