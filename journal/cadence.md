@@ -35,3 +35,5 @@ One sync in a bar of 4 ms, or of 8 where cores are short. It replaces [a spacing
 A bar therefore outlasts its cause by 0.4 s.
 
 That common bars wait less than unaligned ones is reasoned, since a commit waits for the last of up to three syncs. The two were not timed against each other.
+
+The bars of 4 ms [were later removed](batching.md).

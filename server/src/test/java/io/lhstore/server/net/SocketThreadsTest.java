@@ -22,8 +22,8 @@ class SocketThreadsTest {
     void aCrowdGetsAsFewThreadsAsKeepUpAndGivesThemBack() {
         SocketThreads threads = onCores(16);
         assertThat(settle(threads, 2000, 0.5, 0)).isZero();
-        assertThat(settle(threads, 2000, 0.95, 1.9)).isEqualTo(3);
-        assertThat(settle(threads, 2000, 0.8, 0.4)).isOne();
+        assertThat(settle(threads, 2000, 0.9, 1.9)).isEqualTo(3);
+        assertThat(settle(threads, 2000, 0.7, 0.4)).isOne();
         assertThat(settle(threads, 2000, 0.1, 0.1)).isZero();
     }
 
@@ -31,8 +31,8 @@ class SocketThreadsTest {
     void aLoneLoopGivesUpOnlyAsManyClientsAsItMust() {
         SocketThreads threads = onCores(6);
 
-        assertThat(partsAfterReviews(threads, 0.75, 0.4)).isEqualTo(3);
-        assertThat(partsAfterReviews(threads, 0.55, 0.36)).isOne();
+        assertThat(partsAfterReviews(threads, 0.65, 0.4)).isEqualTo(3);
+        assertThat(partsAfterReviews(threads, 0.45, 0.36)).isOne();
         assertThat(partsAfterReviews(threads, 0.4, 0.2)).isZero();
     }
 
