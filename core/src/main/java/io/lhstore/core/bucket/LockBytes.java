@@ -10,9 +10,9 @@ final class LockBytes {
 
     private final LockTable locks;
     /** Kept only while somebody keeps asking, which is when the memory is short. */
- private @Nullable Long2LongOpenHashMap byStart;
+    private @Nullable Long2LongOpenHashMap byStart;
 
- private int unlockedSinceAsked;
+    private int unlockedSinceAsked;
     private long held;
     private long released;
 
@@ -33,35 +33,35 @@ final class LockBytes {
         held += lock.bytes();
         if (byStart != null) {
             byStart.addTo(lock.start(), lock.bytes());
- }
+        }
     }
 
     void unlocked(HeldLock lock) {
         held -= lock.bytes();
         released += lock.bytes();
         if (byStart == null) {
- return;
- } else if (++unlockedSinceAsked > locks.size()) {
- byStart = null;
- } else if ( byStart.addTo(lock.start(), -lock.bytes()) == lock.bytes()) {
+            return;
+        } else if (++unlockedSinceAsked > locks.size()) {
+            byStart = null;
+        } else if (byStart.addTo(lock.start(), -lock.bytes()) == lock.bytes()) {
             byStart.remove(lock.start());
         }
     }
 
     void addTo(Long2LongOpenHashMap sums) {
- unlockedSinceAsked = 0;
- if (byStart == null && locks.size() > MANY) {
- byStart = new Long2LongOpenHashMap();
- count(byStart);
- }
- if (byStart == null) {
+        unlockedSinceAsked = 0;
+        if (byStart == null && locks.size() > MANY) {
+            byStart = new Long2LongOpenHashMap();
+            count(byStart);
+        }
+        if (byStart == null) {
             count(sums);
         } else {
             byStart.long2LongEntrySet().fastForEach(one -> sums.addTo(one.getLongKey(), one.getLongValue()));
         }
     }
 
- private void count(Long2LongOpenHashMap sums) {
- locks.forEach(lock -> sums.addTo(lock.start(), lock.bytes()));
- }
+    private void count(Long2LongOpenHashMap sums) {
+        locks.forEach(lock -> sums.addTo(lock.start(), lock.bytes()));
+    }
 }

@@ -61,8 +61,7 @@ public final class Holder {
 
     /** The frame with the requests that go on. The others are answered. */
     Frame admit(Frame frame, Consumer<Frame> sender) {
-        if (role == Role.NODE
-                || (requests == null && !needsAdmin(frame))) {
+        if (role == Role.NODE || (requests == null && !needsAdmin(frame))) {
             return frame;
         }
         Frame.Builder admitted = frame.toBuilder().clearRequests();
@@ -96,15 +95,15 @@ public final class Holder {
     }
 
     private static boolean needsAdmin(Frame frame) {
- for (int i = 0; i < frame.getRequestsCount(); i++) {
- if (needsAdmin(frame.getRequests(i))) {
- return true;
- }
- }
- return false;
- }
+        for (int i = 0; i < frame.getRequestsCount(); i++) {
+            if (needsAdmin(frame.getRequests(i))) {
+                return true;
+            }
+        }
+        return false;
+    }
 
- private static boolean needsAdmin(Request request) {
+    private static boolean needsAdmin(Request request) {
         return Operation.of(request).access() != Operation.Access.CLIENT;
     }
 
