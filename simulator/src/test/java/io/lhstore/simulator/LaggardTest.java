@@ -121,6 +121,27 @@ class LaggardTest extends LaggardScript {
         assertThat(counter("benches")).isEqualTo(GROUPS);
     }
 
+    /** A beat that leaves with other messages waits for no tick, and may be back within the one that times it. */
+    @ParameterizedTest
+    @CsvSource({"10, 100, 500", "25, 50, 50"})
+    void aBenchEndsOnABusyLinkThatIsQuickerThanATick(int tickMillis, int heartbeatMillis, int reportMillis) {
+        settings = settings.with(Setting.TICK_MILLIS, tickMillis)
+                .with(Setting.HEARTBEAT_MILLIS, heartbeatMillis)
+                .with(Setting.REPORT_MILLIS, reportMillis);
+        start(3);
+        Host back = bench(cluster.host(3));
+        Hold<RaftMessage> entries = hold(RaftMessage.class, message -> message.getKind() == RaftMessage.Kind.APPEND)
+                .to(back.port());
+        back.start();
+        world.after(SECOND, entries::release);
+
+        for (long end = world.now() + 3 * SECOND; world.now() < end; ) {
+            await(write(someone, "busy", everyBucket));
+        }
+
+        assertThat(status().benched()).isZero();
+    }
+
     /** Its beats are punctual, so only what it owes gives it away. */
     @Test
     void anotherRestartsBesideADiskThatCannotKeepUp() {

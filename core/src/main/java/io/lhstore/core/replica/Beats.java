@@ -123,9 +123,9 @@ final class Beats {
         partner.beating = true;
         context.pace.told(node, heard.getSyncMillis());
         long trip = 0;
-        // One from the future is of an earlier process's clock.
-        if (heard.getEcho() > 0 && heard.getEcho() <= context.now()) {
-            trip = context.now() - heard.getEcho();
+        // Both clocks move by ticks, so a quick echo may seem early. One from further ahead is of an earlier process.
+        if (heard.getEcho() > 0 && heard.getEcho() <= context.now() + 2 * context.settings.get(Setting.TICK_MILLIS)) {
+            trip = Math.max(0, context.now() - heard.getEcho());
             context.pace.timed(node, trip);
             laggards.timed(node, boot, heard.getSentAt(), trip);
         }
