@@ -31,6 +31,27 @@ class ManySmallBucketsTest extends Script {
                 .isLessThan(5);
     }
 
+    /** While pages take longer than a move may, moves are given up before their nodes have heard of them. */
+    @KnownIssue("the milliseconds that the table takes")
+    void aNodeAsksForOnePageOfTheTableAfterAnother() {
+        settings = settings.with(Setting.BATCH_BYTES, 100).with(Setting.REPAIR_MILLIS, 1000);
+        start(4, BUCKETS);
+        Host away = cluster.host(4);
+        away.kill();
+        eventually(
+                "its buckets have left it",
+                () -> IntStream.range(0, BUCKETS)
+                        .noneMatch(bucket -> cluster.layout.replicas(bucket).contains(4)));
+        long version = cluster.layout.version();
+        long began = world.now();
+        away.start();
+        eventually("it has the table", () -> away.inspect().getTableVersion() >= version);
+
+        assertThat((world.now() - began) / MILLI)
+                .as("the milliseconds that the table takes")
+                .isLessThan(1500);
+    }
+
     @Test
     void theSimulatorScansALargeFileInStretchesSideBySide() {
         int buckets = 1024;

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.checker.History;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.standby.StandbyStatus;
+import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -28,6 +30,7 @@ import io.lhstore.simulator.world.Host;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -79,6 +82,37 @@ class RecoveredStandbyTest extends Script {
 
         assertThat(value(UNTOUCHED)).isEqualTo("old");
         sites.promote();
+    }
+
+    /** Two of five replicas are left, and each has another key with damage that nobody has read yet. */
+    @KnownIssue("the refusals")
+    void itKeepsTheValuesThatEitherSurvivorHas() {
+        start(3, 1);
+        standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
+        IntStream.range(0, 5).forEach(_ -> standby.add(Member.Role.ANY));
+        standby.init(cluster.layout.parameters().toBuilder().setReplicas(5));
+        world.await(Cluster.PATIENCE, () -> new Health(standby).unrest());
+        sites = new Sites(cluster, standby, 40 * World.MILLI);
+        await(write(someone, "old", LOW, HIGH));
+        sites.start();
+        sites.awaitCaughtUp();
+        seconds(2);
+        lost = List.copyOf(standby.hosts().subList(2, 5));
+        loseTheOthers(List.of());
+        standby.hosts().get(0).disk().rows().rot(Span.of(Recorded.encode(LOW)), 2);
+        standby.hosts().get(1).disk().rows().rot(Span.of(Recorded.encode(HIGH)), 2);
+
+        recover();
+        sites.awaitCaughtUp();
+        seconds(10);
+
+        List<String> refusals = new ArrayList<>();
+        for (String key : List.of(LOW, HIGH)) {
+            CompletableFuture<Response> answer = new CompletableFuture<>();
+            standby.probe.ask(standby.leader(0).orElseThrow(), getAt(key, present()), answer::complete);
+            refusals.add(await(answer).getDetail());
+        }
+        assertThat(refusals).as("the refusals").containsOnly("");
     }
 
     @Test

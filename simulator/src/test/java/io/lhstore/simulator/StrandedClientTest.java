@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.Member.State;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.Wires.Cut;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -39,5 +43,38 @@ class StrandedClientTest extends Script {
         assertThatThrownBy(() -> await(read(idle, "k/")))
                 .isInstanceOf(UnavailableException.class)
                 .hasMessageContaining(first.self().getAddress());
+    }
+
+    /** A recovery that gives up the side which the clients last heard from leaves them in the same place. */
+    @KnownIssue("clients that find it")
+    void clientsFindTheOnlyNodeLeftThoughTheirTableCallsItDown() {
+        start(9, 1);
+        put("k/", "v");
+        Host survivor = followers(0).getFirst();
+        List<Host> others =
+                cluster.hosts().stream().filter(host -> !host.equals(survivor)).toList();
+        survivor.kill();
+        eventually("it is down", () -> cluster.member(survivor).orElseThrow().getState() == State.DOWN);
+        List<Client> idle =
+                Stream.generate(() -> client(impatient(10_000))).limit(10).toList();
+        idle.forEach(client -> assertThat(await(read(client, "k/"))).isEqualTo("v"));
+        seconds(2);
+        survivor.start();
+        awaitRest();
+        // They stand for machines that are gone, with others in their place that the clients have not heard of.
+        Cut gone = cluster.wires.cut(
+                idle.stream().map(client -> client.port).toList(),
+                others.stream().map(Host::port).toList(),
+                false);
+
+        List<CompletableFuture<String>> reads =
+                idle.stream().map(client -> read(client, "k/")).toList();
+        seconds(9);
+        long found = reads.stream()
+                .filter(read -> read.isDone() && !read.isCompletedExceptionally())
+                .count();
+        gone.repair();
+
+        assertThat(found).as("clients that find it").isEqualTo(idle.size());
     }
 }
