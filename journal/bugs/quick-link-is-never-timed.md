@@ -9,4 +9,4 @@ The dropping came with 74b1d409, and did no harm until benches began to depend o
 
 **Fix.** An echo that is up to two ticks early counts as a round trip of 0.
 
-**Test.** `LaggardTest.aBenchEndsOnABusyLinkThatIsQuickerThanATick`. Without the fix, and with the default settings, all ten groups are still benched two seconds after the node could catch up.
+**Test.** `LaggardTest.aBenchEndsOnABusyLinkThatIsQuickerThanATick`. Without the fix, all ten groups are still benched two seconds after the node could catch up. One case has the default tick and heartbeat, and reports every 500 ms. With the default 200 ms, the one run that was tried did not show it.
