@@ -8,3 +8,4 @@
 For the command to do it afterwards would have left a moment in which programs write zstd, and for ever if it died.
 
 **Test.** `CompressionTest` and `RestoreFaultsTest.theClusterGetsTheBackupsCompressionOnlyAsItOpens` failed without the fix.
+The fix broke `PointChoiceTest`, which only the full CI showed: it makes a plan by hand, and that did not yet say that its backup has zstd.

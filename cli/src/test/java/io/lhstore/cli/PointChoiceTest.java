@@ -40,6 +40,7 @@ class PointChoiceTest {
             orphan.getRestoreBuilder()
                     .setUrl(url("bad"))
                     .setBackup(Contents.read(Archive.at(url("good"))).identity())
+                    .setZstd(true)
                     .setBackupTimestamp(good);
             restores.submit(orphan.setCommand(1).setAttended(true).build());
 
