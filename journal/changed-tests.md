@@ -679,3 +679,5 @@ A model that had written none of them read every test that had lost a line since
 ## A second reading of the commit path's changed test
 
 `SlowClusterFaultsTest.aSweepEnds` is stricter: it has its old form again, with no wait for the hand-overs. By its author's count one seed of 16 still fails it, so its fixed seed may come to fail after any change in timing.
+
+A model that changed neither read two late changes, and found both as strict as before. `PointChoiceTest`'s hand-made plan now says that its backup has zstd, as the command's does. `SocketThreadsTest`'s loads follow the thresholds that f0345794 lowered.
