@@ -1,6 +1,6 @@
 # The short way of a commit
 
-**The aim was twice the commits for each core. It was missed:** the closed loop gained up to a third, and the median wait fell by half. That a higher rate holds within 50 ms was not shown here. [The design](new-leader-design.md) asked for more to be replaced than was, and the last sections say why, and what is in the way.
+**The aim was twice the commits for each core. It was missed:** short phases showed a peak that was up to a third higher, but [a second measurement](#a-second-measurement) found no gain in rate or CPU. [The design](new-leader-design.md) asked for more to be replaced than was, and the last sections say why, and what is in the way.
 
 ## The problem
 
@@ -51,6 +51,26 @@ afdbb2ea then took turns with 0.6.0, three times each. A second cluster ran at t
 | Servers' CPU a commit there, µs | 504; 376; 388 | **503; 470; 482** |
 
 So direct commits gained little, and cost more CPU where there is some to spare. We blame the [shorter waits](batching.md), but did not time those apart. The slower start was not traced: there are now two ways to compile.
+
+## A second measurement
+
+A model that had not written the code then timed it by [the usual method](costs-0.7.0.md#the-method), in turn, with a new cluster for each run. No answer was wrong.
+
+| closed loop, 576 at once, 25 s of warm-up and 10 s | a second | p99, ms | servers' CPU for each, µs |
+|---|---|---|---|
+| 0.6.0 | 16,475; 20,236; 20,689 | 62; 45; 43 | 291; 239; 234 |
+| 0.6.0, with two cores for each node | 16,217; 18,998; 19,454 | 62; 53; 54 | 265; 228; 219 |
+| b90b5f3e | 22,590; 20,765; 20,237 | 49; 57; 110 | 235; 256; 260 |
+
+| open loop, 30 s of warm-up at the full rate and 180 s | p50, ms | p99, ms | seconds with p99 over 50 ms | CPU, µs |
+|---|---|---|---|---|
+| 0.6.0 at 14,000 a second | 1,303; 21; 23 | 7,832; 44; 61 | 180; 8; 29 | 352; 283; 303 |
+| c820b8ad at 17,000 | 1,237; 20; 14 | 13,632; 6,455; 897 | 180; 82; 23 | 323; 314; 298 |
+
+The host starved both sides of the first open pair, which dropped over 100,000 transactions each. The new code's second run dropped 4,383, and 6 failed.
+
+**So neither a higher rate nor less CPU is shown,** only a lower median. The new code began both quiet runs with a backlog from its warm-up, for 34 and 11 s. After that one run's seconds mostly had a p99 of 20 to 35 ms, but the other fell behind twice more. Nobody has traced that.
+The two rates differ, so these runs can't say whether the new code is worse at 14,000. The start, the compactions and the way out of a backlog are the next things to profile.
 
 ## Where the loop's time goes
 
