@@ -85,6 +85,7 @@ class SavedStoreTest {
                 "5-821164de",
                 "5-2877d852",
                 "5-6d6db948",
+                "5-9668958a",
                 "5-zstd"
             })
     void aSavedBackupBringsItsObserversAndWhatWasPending(String format) throws IOException {
