@@ -107,6 +107,13 @@ public final class Keys {
         return key.byteAt(POSITION_BYTES) < 0;
     }
 
+    /** Takes any bytes. For a key of the default table it looks at one, and for any other at two. */
+    public static boolean isInOrderedTable(ByteString key) {
+        return key.size() >= HEADER_BYTES + TableIds.BYTES
+                && isInNamedTable(key)
+                && key.byteAt(HEADER_BYTES) == TableIds.ORDERED_KIND;
+    }
+
     /** What every choice of keys by their rows comes to. */
     public static boolean rowStartsWith(ByteString key, long table, ByteString prefix) {
         return table(key) == table && rowStartsWith(key, prefix);

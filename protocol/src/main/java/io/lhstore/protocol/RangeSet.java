@@ -33,6 +33,10 @@ public final class RangeSet {
                 && near.getValue().contains(range.last());
     }
 
+    public boolean contains(long position) {
+        return covers(new Range(position, position));
+    }
+
     /** In order. */
     public List<Range> ranges() {
         return new ArrayList<>(byFirst.values());

@@ -22,6 +22,9 @@ public final class TableIds {
     /** No kind may be 0xff, by which {@link KeyKind} knows reserved rows, and rights tell the default table. */
     private static final long PLAIN = 1L << SERIAL_BITS;
 
+    static final byte ORDERED_KIND = 2;
+    private static final long ORDERED = (long) ORDERED_KIND << SERIAL_BITS;
+
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,63}");
 
     private TableIds() {}
@@ -43,7 +46,17 @@ public final class TableIds {
 
     /** Whether a named table can have it. */
     public static boolean isValid(long id) {
-        return id - serial(id) == PLAIN;
+        return id - serial(id) == PLAIN || isOrdered(id);
+    }
+
+    /** The id of an ordered table with that one's serial. */
+    public static long ordered(long id) {
+        return ORDERED | serial(id);
+    }
+
+    /** Whether nodes keep the names of its rows in order. */
+    public static boolean isOrdered(long id) {
+        return id - serial(id) == ORDERED;
     }
 
     public static String text(long id) {

@@ -14,6 +14,7 @@ import io.lhstore.storage.erase.Eraser;
 import io.lhstore.storage.gc.Census;
 import io.lhstore.storage.gc.Collector;
 import io.lhstore.storage.gc.Compactor;
+import io.lhstore.storage.gc.NameTidying;
 import io.lhstore.storage.gc.ValueCleaner;
 import io.lhstore.storage.kept.KeptFiles;
 import io.lhstore.storage.memory.KeyFilter;
@@ -32,12 +33,14 @@ import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.FarCommits;
 import io.lhstore.storage.rows.LongBurials;
 import io.lhstore.storage.rows.RangeExport;
+import io.lhstore.storage.rows.RowSearch;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.Scans;
 import io.lhstore.storage.rows.Staging;
 import io.lhstore.storage.rows.ValueSalvage;
 import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.salvage.HoleLedger;
+import io.lhstore.storage.salvage.LostNames;
 import io.lhstore.storage.salvage.SavedHoles;
 import io.lhstore.storage.salvage.TableSalvage;
 import io.lhstore.storage.values.ValueLog;
@@ -90,6 +93,7 @@ final class RocksRows implements Rows, AutoCloseable {
     private final LongBurials burials;
     private final FarCommits farCommits;
     private final Eraser eraser;
+    private final NameTidying nameTidying;
     private final DeadRanges dead = new DeadRanges();
     private final List<RangeExport> exports = new CopyOnWriteArrayList<>();
 
@@ -146,6 +150,8 @@ final class RocksRows implements Rows, AutoCloseable {
         compactor = new Compactor(database, writer::drain, dead);
         burials = new LongBurials(database, reader, writer, disk);
         farCommits = new FarCommits(database, values, reader, writer);
+        nameTidying = new NameTidying(
+                staging.names, new RowSearch(database, staging, reader), writer, ledger, tables.names, compactor);
         eraser = new Eraser(
                 database,
                 values,
@@ -312,6 +318,14 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
+    public @Nullable List<ByteString> names(long table, ByteString from, @Nullable ByteString to, int limit) {
+        long state = tables.names.state();
+        List<ByteString> names =
+                database.call(() -> database.salvaging(() -> staging.names.read(table, from, to, limit)));
+        return LostNames.isWhole(state) && tables.names.state() == state ? names : null;
+    }
+
+    @Override
     public Holes holes() {
         return ledger.holes();
     }
@@ -443,6 +457,7 @@ final class RocksRows implements Rows, AutoCloseable {
             if (hasRoom) {
                 flushIfOld(nowMillis);
                 farCommits.advance(nowMillis, withinMillis);
+                nameTidying.advance(nowMillis, withinMillis);
             }
             eraser.erase(floor, nowMillis, withinMillis, hasRoom);
         });
@@ -473,6 +488,7 @@ final class RocksRows implements Rows, AutoCloseable {
     @Override
     public boolean isErasureLate(long nowMillis, long withinMillis) {
         return eraser.isLate(nowMillis, withinMillis)
+                || Eraser.isPastDeadline(nameTidying.unerasedSinceMillis(), nowMillis, withinMillis)
                 || farCommits.wasLateSince(eraser.oldestMillis(), nowMillis, withinMillis);
     }
 
@@ -535,6 +551,7 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_value_excess_bytes", cleaner.excessGarbageBytes());
         metrics.put("rows_value_reads_untried_total", values.untriedReads());
         metrics.put("rows_value_erased_bytes_total", values.bytesErased());
+        metrics.put("rows_names_rebuilding", LostNames.isWhole(tables.names.state()) ? 0L : 1L);
         metrics.put("erasure_running", eraser.isAtWork() ? 1L : 0L);
         metrics.put("erasure_compacting", eraser.isCompacting() ? 1L : 0L);
         metrics.put("erasure_pace_bytes", eraser.bytesPerCall());

@@ -237,6 +237,15 @@ public interface Rows {
     /** A scan of the keys whose version committed at {@code since} or later, deletions included. */
     Page changes(Query query);
 
+    /**
+     * The first names of an ordered table's rows, from one on and below another, in byte order. Each row with a version
+     * that a snapshot may show has its name here, unless that version is in a hole. Other rows may too.
+     *
+     * @return fewer than the limit only at the end. Null while they are being found again, after damage
+     */
+    @Nullable
+    List<ByteString> names(long table, ByteString from, @Nullable ByteString to, int limit);
+
     Export export(Span span);
 
     default Export export(Range range) {

@@ -17,6 +17,7 @@ import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** For a node that replays its log and never runs. It reaches no disk and no peer, and a replay reads no rows. */
 final class ReplayEnvironment {
@@ -125,6 +126,11 @@ final class ReplayEnvironment {
 
         @Override
         public Answer readAtOnce(ByteString key, long before) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public List<ByteString> names(long table, ByteString from, @Nullable ByteString to, int limit) {
             throw new UnsupportedOperationException();
         }
 

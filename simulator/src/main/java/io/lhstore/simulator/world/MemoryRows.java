@@ -338,6 +338,20 @@ public final class MemoryRows implements Rows {
         return page;
     }
 
+    /** Exactly those of the rows that it has, which is the fewest that are allowed. */
+    @Override
+    public List<ByteString> names(long table, ByteString from, @Nullable ByteString to, int limit) {
+        return keys.entrySet().stream()
+                .filter(key -> Keys.table(key.getKey()) == table
+                        && !key.getValue().versions().isEmpty())
+                .map(key -> ByteString.copyFrom(Keys.row(key.getKey())))
+                .filter(row -> Keys.ORDER.compare(row, from) >= 0 && (to == null || Keys.ORDER.compare(row, to) < 0))
+                .distinct()
+                .sorted(Keys.ORDER)
+                .limit(limit)
+                .toList();
+    }
+
     public long pagesRead() {
         return pagesRead;
     }

@@ -121,6 +121,11 @@ public final class Eraser {
         return now - erasedThroughMillis > deadline || now - leftSinceMillis > deadline / 4;
     }
 
+    /** For what has waited since that time to be erased. */
+    public static boolean isPastDeadline(long sinceMillis, long now, long withinMillis) {
+        return now - sinceMillis > Math.max(withinMillis, LEAST_DEADLINE_MILLIS);
+    }
+
     /** A node that was down gets a step's time to check its files. */
     private boolean isOverdue(long now, long withinMillis) {
         long deadline = Math.max(withinMillis, LEAST_DEADLINE_MILLIS);

@@ -3,6 +3,7 @@ package io.lhstore.storage.gc;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.memory.SizeSample;
+import io.lhstore.storage.names.NameKeys;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.record.Note;
 import io.lhstore.storage.record.Stored;
@@ -12,8 +13,10 @@ import io.lhstore.storage.rows.DeadRanges;
 import io.lhstore.storage.rows.RowWriter;
 import io.lhstore.storage.rows.VersionReader;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -85,7 +88,9 @@ public final class Collector {
         if (room == 0) {
             return;
         }
-        try (RocksIterator notes = database.rocks.newIterator(database.notes)) {
+        try (Slice end = new Slice(NameKeys.start());
+                ReadOptions options = new ReadOptions().setIterateUpperBound(end);
+                RocksIterator notes = database.rocks.newIterator(database.notes, options)) {
             notes.seek(cursor);
             for (int seen = 0; seen < NOTES_PER_CALL && room > 0 && Database.hasEntry(notes); seen++, notes.next()) {
                 Note note = Note.decode(notes.key());

@@ -74,6 +74,12 @@ public final class Compactor implements AutoCloseable {
                 thread);
     }
 
+    /** The same for those keys of the notes' family. */
+    CompletableFuture<Boolean> eraseNotes(byte[] start, byte[] end) {
+        return CompletableFuture.supplyAsync(
+                () -> attempt(options -> database.rocks.compactRange(database.notes, start, end, options)), thread);
+    }
+
     private long compact(List<Range> ranges) {
         long began = System.nanoTime();
         List<Range> putOff =

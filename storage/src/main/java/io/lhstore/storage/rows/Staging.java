@@ -5,6 +5,7 @@ import io.lhstore.core.io.Encoding;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.memory.Stage;
+import io.lhstore.storage.names.NameIndex;
 import io.lhstore.storage.os.ThreadPriority;
 import io.lhstore.storage.record.FlatKey;
 import io.lhstore.storage.record.Stored;
@@ -45,6 +46,7 @@ public final class Staging implements AutoCloseable {
     private static final int MAX_CHANGED_KEYS = 4096;
 
     public final ChangeIndex changeIndex;
+    public final NameIndex names;
     public final CheckpointFiles checkpoints;
 
     private final Database database;
@@ -76,6 +78,7 @@ public final class Staging implements AutoCloseable {
         long stamp = progress.hasRemaining() ? progress.getLong(Long.BYTES) : 0;
         stagedFrom = stamp + 1;
         changeIndex = new ChangeIndex(database, stamp, Stage.capacity(database.tuning.stageBytes) / 2);
+        names = new NameIndex(database);
         this.database = database;
         this.values = values;
         this.checkpoints = checkpoints;
@@ -206,6 +209,7 @@ public final class Staging implements AutoCloseable {
                     put(entry.getKey(), entry.getValue());
                 }
             }
+            names.write();
             values.sync();
             database.write(
                     batch,
@@ -278,6 +282,7 @@ public final class Staging implements AutoCloseable {
     @Override
     public void close() {
         drainer.close();
+        names.close();
         batch.close();
         arena.close();
     }

@@ -5,6 +5,7 @@ import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.Span;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.names.NameKeys;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.parity.Parities;
 import io.lhstore.storage.rocks.ClosedTables;
@@ -30,6 +31,8 @@ import org.slf4j.LoggerFactory;
 public final class TableSalvage {
     private static final Logger LOG = LoggerFactory.getLogger(TableSalvage.class);
 
+    public final LostNames names;
+
     private final Path folder;
     private final Disk disk;
     private final HoleLedger ledger;
@@ -48,6 +51,7 @@ public final class TableSalvage {
         this.folder = folder;
         this.disk = disk;
         file = new LostKeys(folder.resolveSibling("lost_keys"), disk);
+        names = new LostNames(folder.resolveSibling("."), disk);
         parities = Parities.ofTables(folder.resolveSibling("."));
         unflushed = file.read();
         unflushed.forEach(ledger::add);
@@ -79,6 +83,7 @@ public final class TableSalvage {
                     new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0), ByteBuffer.allocate(0)));
             if (!salvage.parities.repair(table.path()) && !salvage.blankBadBlocks(table, refusal.getMessage())) {
                 LOG.warn("{} is damaged, and is given up: {}", table.path(), refusal.getMessage());
+                salvage.willLoseKeysOf(table);
                 salvage.file.write(salvage.unflushedAnd(keysOf(table)));
                 ClosedTables.drop(folder, table);
             }
@@ -230,6 +235,7 @@ public final class TableSalvage {
             if (BadBlock.in(failure.getMessage()) == null) {
                 throw failure;
             }
+            willLoseKeysOf(table);
             ByteString before = last;
             List<Span> earlier = unflushed;
             write(unflushedAnd(spanOf(table, before, table.last())));
@@ -275,12 +281,25 @@ public final class TableSalvage {
         }
     }
 
+    private void willLoseKeysOf(Table table) {
+        try {
+            if (!table.hasVersions() && NameKeys.includes(table.last())) {
+                names.mark();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("Cannot record that names are damaged: " + e.getMessage(), e);
+        }
+    }
+
     private static Span keysOf(Table table) {
         return spanOf(table, table.first(), table.last());
     }
 
-    /** Notes are not quite in the order of their keys, but in that of their positions. */
+    /** Notes are not quite in the order of their keys, but in that of their positions. Names are no row's keys. */
     private static Span spanOf(Table table, ByteString first, ByteString last) {
+        if (NameKeys.includes(first)) {
+            return new Span(first, first);
+        }
         return table.hasVersions()
                 ? Span.closed(first, last)
                 : Span.of(new Range(Keys.position(first), Keys.position(last)));
