@@ -101,7 +101,7 @@ class TableKeysTest {
 
     @Test
     void aKeyWithNoTablesIdIsMalformed() {
-        for (long id : List.of(1L, -1L, 0xFF6C_6870_7269_6DFFL, PAGES << 1)) {
+        for (long id : List.of(1L, -1L, 0xFF6C_6870_7269_6DFFL, PAGES << 2)) {
             assertThat(Keys.isValid(Keys.encode(id, new byte[8], COLUMN))).isFalse();
         }
         ByteString key = Keys.encode(PAGES, new byte[0], new byte[0]);
