@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Runs the program as a process of its own, against one cluster. */
 record Cli(Path folder, String addresses) {
@@ -36,17 +38,36 @@ record Cli(Path folder, String addresses) {
     }
 
     Result piped(String input, String... arguments) {
+        return finished(process(List.of(arguments)), input);
+    }
+
+    /** Runs the shell examples of a page of the manual, with these options on each command, and asserts success. */
+    Result example(String page, String... options) throws IOException {
+        String script = Pattern.compile("(?s)```sh\n(.*?)```")
+                .matcher(Files.readString(Path.of("../docs", page)))
+                .results()
+                .map(example -> example.group(1))
+                .collect(Collectors.joining());
+        ProcessBuilder shell = process(List.of());
+        String function = "program=(\"$@\"); lhstore() { \"${program[@]}\" \"$@\" %s; }\n";
+        shell.command()
+                .addAll(0, List.of("bash", "-ec", function.formatted(String.join(" ", options)) + script, "bash"));
+        Result result = finished(shell, "");
+        result.ok();
+        return result;
+    }
+
+    private Result finished(ProcessBuilder builder, String input) {
         try {
             Path streams = Files.createTempDirectory(folder, "streams");
-            ProcessBuilder builder = process(List.of(arguments))
-                    .redirectInput(
+            builder.redirectInput(
                             Files.writeString(streams.resolve("in"), input).toFile())
                     .redirectOutput(streams.resolve("out").toFile())
                     .redirectError(streams.resolve("err").toFile());
             Process process = builder.start();
             if (!process.waitFor(3, TimeUnit.MINUTES)) {
                 process.destroyForcibly();
-                throw new AssertionError("never ended: " + List.of(arguments));
+                throw new AssertionError("never ended: " + builder.command());
             }
             return new Result(process.exitValue(), read(streams.resolve("out")), read(streams.resolve("err")));
         } catch (IOException e) {

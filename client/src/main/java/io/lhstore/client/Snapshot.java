@@ -103,6 +103,12 @@ public interface Snapshot extends AutoCloseable {
      */
     Stream<Change> changes(Cursor since, Scan scan);
 
+    /**
+     * Those of the keys that {@link #changes(long, Scan)} would give, each with the timestamp of its last write or
+     * deletion. It asks only for their rows. A transaction that writes the others overwrites nothing newer.
+     */
+    Map<Key, Long> changedSince(long sinceTimestamp, Collection<Key> keys);
+
     @Override
     void close();
 }

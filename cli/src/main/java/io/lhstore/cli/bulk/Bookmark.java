@@ -35,11 +35,16 @@ public final class Bookmark {
 
     /** The cursor is from before the run that came so far, and tells whether the cluster still has that history. */
     record Saved(
-            long line, long cells, long checksum, @Nullable String cursor) {}
+            long line,
+            long cells,
+            long checksum,
+            @Nullable String cursor,
+            @Nullable String hold) {}
 
     private final Store store;
     private final Path folder;
     private final String part;
+    private final @Nullable String hold;
     private final boolean resumes;
     private final Consumer<String> say;
     private final CRC32C checksum = new CRC32C();
@@ -52,10 +57,13 @@ public final class Bookmark {
     private Place committed = Place.START;
     private long savedAt = System.nanoTime();
 
-    public Bookmark(Store store, Path folder, String part, boolean resumes, Consumer<String> say) {
+    /** The hold is that of {@link LiveWrites}. */
+    public Bookmark(
+            Store store, Path folder, String part, @Nullable String hold, boolean resumes, Consumer<String> say) {
         this.store = store;
         this.folder = folder;
         this.part = part;
+        this.hold = hold;
         this.resumes = resumes;
         this.say = say;
     }
@@ -117,7 +125,7 @@ public final class Bookmark {
         }
         try {
             Path next = Files.createTempFile(Files.createDirectories(folder), "next", "");
-            Saved saved = new Saved(committed.line, committed.cells, committed.checksum, began.toString());
+            Saved saved = new Saved(committed.line, committed.cells, committed.checksum, began.toString(), hold);
             Files.write(next, new ObjectMapper().writeValueAsBytes(saved), StandardOpenOption.SYNC);
             Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
             try (FileChannel names = FileChannel.open(folder)) {
@@ -154,7 +162,10 @@ public final class Bookmark {
     private Place placeIn(Path named) throws IOException {
         try {
             Saved saved = new ObjectMapper().readValue(named.toFile(), Saved.class);
-            if (saved.cursor != null && isInHistory(saved.cursor)) {
+            if (saved.hold != null && !saved.hold.equals(hold)) {
+                throw new BadInputException(
+                        "the interrupted import had --unless-changed-since " + saved.hold + ", so give that again");
+            } else if (saved.cursor != null && isInHistory(saved.cursor)) {
                 return new Place(saved.line, saved.cells, saved.checksum);
             }
         } catch (JsonProcessingException e) {

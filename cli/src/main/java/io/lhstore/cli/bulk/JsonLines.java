@@ -10,6 +10,7 @@ import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import io.lhstore.client.driver.ValueCodec;
@@ -22,6 +23,7 @@ import java.io.OutputStream;
 import java.util.Iterator;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Export and import. */
 public final class JsonLines {
@@ -57,9 +59,15 @@ public final class JsonLines {
      * @return whether it brought {@linkplain ImportedAdditions additions for a combiner}
      */
     public static boolean load(
-            InputStream in, Table table, Scan part, Bookmark bookmark, Store store, Progress progress)
+            InputStream in,
+            Table table,
+            Scan part,
+            Bookmark bookmark,
+            @Nullable LiveWrites live,
+            Store store,
+            Progress progress)
             throws IOException {
-        try (Loader loader = new Loader(store, progress, bookmark)) {
+        try (Loader loader = new Loader(store, progress, bookmark, live)) {
             AtomicBoolean hasAdditions = new AtomicBoolean();
             ChunkedLines<Cell> reader = new ChunkedLines<>(table, cell -> cell, (cell, line) -> {
                 if (cell == null) {
@@ -91,7 +99,9 @@ public final class JsonLines {
                 throw new UnfinishedException(
                         "everything before line %d was imported, and lines from there to %d may have been;"
                                         .formatted(bookmark.committedLine() + 1, reader.line())
-                                + " import the file again with --resume to finish",
+                                + (live != null && e instanceof SnapshotTooOldException
+                                        ? " the rest can't be imported under this hold"
+                                        : " import the file again with --resume to finish"),
                         e);
             }
             bookmark.save();

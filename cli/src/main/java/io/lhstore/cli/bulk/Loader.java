@@ -3,6 +3,7 @@ package io.lhstore.cli.bulk;
 import io.lhstore.backup.archive.Tasks;
 import io.lhstore.cli.text.Cell;
 import io.lhstore.client.Store;
+import io.lhstore.client.Transaction;
 import io.lhstore.protocol.Keys;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +30,7 @@ final class Loader implements AutoCloseable {
         final Window.@Nullable End end;
 
         Duration took = Duration.ZERO;
+        List<Cell> written = List.of();
 
         Batch(List<Cell> cells, Window.@Nullable End end) {
             this.cells = cells;
@@ -56,6 +58,7 @@ final class Loader implements AutoCloseable {
     private final Store store;
     private final Progress progress;
     private final Bookmark bookmark;
+    private final @Nullable LiveWrites live;
     private final Width width = new Width();
     private final Windows windows = new Windows(width);
     private final Pipeline<Batch> commits = new Pipeline<>(width::batches, this::committed);
@@ -64,7 +67,8 @@ final class Loader implements AutoCloseable {
     private final Future<?> sending;
     private int countedInWindow;
 
-    Loader(Store store, Progress progress, Bookmark bookmark) {
+    Loader(Store store, Progress progress, Bookmark bookmark, @Nullable LiveWrites live) {
+        this.live = live;
         this.bookmark = bookmark;
         this.store = store;
         this.progress = progress;
@@ -123,10 +127,14 @@ final class Loader implements AutoCloseable {
 
     private Batch write(Batch batch) {
         long began = System.nanoTime();
-        store.transact(tx -> {
-            batch.cells.forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
-            return batch;
+        Transaction done = store.transact(tx -> {
+            batch.written = live == null ? batch.cells : live.without(batch.cells, tx);
+            batch.written.forEach(cell -> ImportedAdditions.write(tx, cell.key(), cell.value()));
+            return tx;
         });
+        if (live != null && !batch.written.isEmpty()) {
+            live.imported(done.commitTimestamp());
+        }
         batch.took = Duration.ofNanos(System.nanoTime() - began);
         return batch;
     }
@@ -139,6 +147,12 @@ final class Loader implements AutoCloseable {
         if (batch.end != null) {
             bookmark.advance(batch.end.place());
         }
-        progress.add(lines, batch.bytes);
+        int leftOut = batch.cells.size() - batch.written.size();
+        progress.leaveOut(leftOut);
+        progress.add(
+                lines - leftOut,
+                leftOut == 0
+                        ? batch.bytes
+                        : batch.written.stream().mapToLong(Cell::bytes).sum());
     }
 }

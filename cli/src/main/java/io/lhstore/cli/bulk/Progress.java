@@ -14,6 +14,7 @@ public final class Progress {
     private long reported = started;
     private long keys;
     private long bytes;
+    private long leftOut;
 
     public Progress(PrintStream out, String verb) {
         this.out = out;
@@ -24,6 +25,10 @@ public final class Progress {
         keys += moreKeys;
         bytes += moreBytes;
         report("");
+    }
+
+    void leaveOut(long changedKeys) {
+        leftOut += changedKeys;
     }
 
     public void set(Backups.Progress now) {
@@ -64,7 +69,7 @@ public final class Progress {
 
     @Override
     public String toString() {
-        return describe(verb);
+        return describe(verb) + (leftOut == 0 ? "" : ", and left out %,d that had changed".formatted(leftOut));
     }
 
     private String describe(String lead) {

@@ -10,6 +10,7 @@ import io.lhstore.cli.backup.BackupCommands;
 import io.lhstore.cli.bulk.Bookmark;
 import io.lhstore.cli.bulk.ImportedAdditions;
 import io.lhstore.cli.bulk.JsonLines;
+import io.lhstore.cli.bulk.LiveWrites;
 import io.lhstore.cli.bulk.Progress;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.ScanOptions;
@@ -180,6 +181,13 @@ public final class BulkCommands {
                 description = "Skip what an interrupted import of this input has written from this machine.")
         boolean resume;
 
+        @Option(
+                names = "--unless-changed-since",
+                paramLabel = "HOLD",
+                description = "Leave out the keys that were written or deleted since the hold of this name.")
+        @Nullable
+        String hold;
+
         @Option(names = "--state", hidden = true, defaultValue = "${env:XDG_STATE_HOME:-${sys:user.home}/.local/state}")
         Path state = Path.of("");
 
@@ -201,8 +209,8 @@ public final class BulkCommands {
             }
             try (InputStream in = file == null ? null : open(file);
                     Store store = cluster.connect()) {
-                var bookmark =
-                        new Bookmark(store, state.resolve("lhstore", "imports"), part, resume, System.err::println);
+                var bookmark = new Bookmark(
+                        store, state.resolve("lhstore", "imports"), part, hold, resume, System.err::println);
                 if (in != null) {
                     load(in, rows, bookmark, store);
                 }
@@ -221,7 +229,8 @@ public final class BulkCommands {
 
         private void load(InputStream in, Scan rows, Bookmark bookmark, Store store) throws IOException {
             Progress progress = new Progress(System.err, "imported");
-            boolean hasAdditions = JsonLines.load(in, table.in(store), rows, bookmark, store, progress);
+            LiveWrites live = hold == null ? null : LiveWrites.since(hold, store);
+            boolean hasAdditions = JsonLines.load(in, table.in(store), rows, bookmark, live, store, progress);
             System.err.println(progress);
             if (hasAdditions && !finish) {
                 System.err.println("a combiner's additions were among them, and wait: run `lhstore import --finish`"

@@ -23,7 +23,7 @@ class BookmarkTest {
         try (LocalCluster cluster = LocalCluster.at(home.resolve("cluster"))
                         .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
                 Store store = cluster.builder().connect()) {
-            Bookmark bookmark = new Bookmark(store, folder, "1/1", false, said::add);
+            Bookmark bookmark = new Bookmark(store, folder, "1/1", null, false, said::add);
             bookmark.advance(bookmark.pass(first, 1));
             bookmark.save();
             Path away = Files.move(folder, home.resolve("away"));
@@ -35,7 +35,7 @@ class BookmarkTest {
 
             bookmark.discard();
 
-            assertThat(new Bookmark(store, folder, "1/1", true, said::add).pass(first, 1))
+            assertThat(new Bookmark(store, folder, "1/1", null, true, said::add).pass(first, 1))
                     .as("the place of a line that is not skipped")
                     .isNotNull();
         }

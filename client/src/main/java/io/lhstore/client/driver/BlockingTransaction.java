@@ -271,6 +271,18 @@ public final class BlockingTransaction implements Transaction {
 
     @Override
     public Stream<Change> changes(long sinceTimestamp, Scan scan) {
+        checkMayReadChanges(sinceTimestamp);
+        return changesSince(sinceTimestamp, scan);
+    }
+
+    @Override
+    public Map<Key, Long> changedSince(long sinceTimestamp, Collection<Key> keys) {
+        checkMayReadChanges(sinceTimestamp);
+        ScanPages.requireOrder(sinceTimestamp, timestamp());
+        return readChanges(() -> KeyChanges.find(session, sinceTimestamp, timestamp(), keys));
+    }
+
+    private void checkMayReadChanges(long sinceTimestamp) {
         checkMayScan();
         if (sinceTimestamp > 0
                 && sinceTimestamp <= timestamp()
@@ -278,7 +290,6 @@ public final class BlockingTransaction implements Transaction {
             throw new SnapshotTooOldException("timestamp " + sinceTimestamp + " is too old, or may be: nodes that a"
                     + " recovery gave up may have issued it. Give its cursor, or start again from 0");
         }
-        return changesSince(sinceTimestamp, scan);
     }
 
     @Override
@@ -292,14 +303,19 @@ public final class BlockingTransaction implements Transaction {
         Pager pages = ScanPages.changes(session, sinceTimestamp, timestamp(), scan, false);
         Changes changes = new Changes(() -> {
             checkOpen();
-            try {
-                return pages.next();
-            } catch (SnapshotTooOldException e) {
-                session.awaitInTime(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
-                throw e;
-            }
+            return this.<@Nullable List<Response.Entry>>readChanges(pages::next);
         });
         return StreamSupport.stream(changes, false);
+    }
+
+    /** Either snapshot may be the one that is too old, and a rerun helps only if it is this one. */
+    private <T extends @Nullable Object> T readChanges(Supplier<T> changes) {
+        try {
+            return changes.get();
+        } catch (SnapshotTooOldException e) {
+            session.awaitInTime(engine -> txn.noteIfTooOld().exceptionally(unanswered -> null));
+            throw e;
+        }
     }
 
     /** For a serializable one: its commit checks these as if it had read them. */

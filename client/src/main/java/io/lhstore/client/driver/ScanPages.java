@@ -64,14 +64,18 @@ public final class ScanPages {
 
     /** See {@code Snapshot.changes}. Each entry has its commit, and says whether it is a deletion. */
     public static Pager changes(Driver driver, long since, long timestamp, Scan scan, boolean keysOnly) {
-        if (since < 0 || since > timestamp) {
-            throw new IllegalArgumentException(
-                    "changes are read from an earlier snapshot to a later one, not from " + since + " to " + timestamp);
-        }
+        requireOrder(since, timestamp);
         Request.Scan changes =
                 Request.Scan.newBuilder().setSince(since).setKeysOnly(keysOnly).build();
         int level = Math.max(bucketLevel(driver), ScanFilters.isRecent(since, timestamp) ? 0 : LEVEL_FOR_MANY);
         return Pager.withFullPages(new ScanPages(driver, timestamp, scan, changes, false, level).stretches());
+    }
+
+    static void requireOrder(long since, long timestamp) {
+        if (since < 0 || since > timestamp) {
+            throw new IllegalArgumentException(
+                    "changes are read from an earlier snapshot to a later one, not from " + since + " to " + timestamp);
+        }
     }
 
     public static Pager of(Driver driver, long timestamp, Scan scan, boolean dated) {

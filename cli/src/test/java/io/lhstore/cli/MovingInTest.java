@@ -1,0 +1,184 @@
+package io.lhstore.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.lhstore.client.Key;
+import io.lhstore.client.Snapshot;
+import io.lhstore.client.Store;
+import io.lhstore.client.Table;
+import io.lhstore.client.testing.Crashes;
+import io.lhstore.server.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** {@code import --unless-changed-since}. */
+@Execution(ExecutionMode.SAME_THREAD)
+class MovingInTest {
+    private static LocalCluster cluster;
+    private static Store store;
+    private static Cli cli;
+    private static String tls;
+
+    @BeforeAll
+    static void start(@TempDir Path folder) {
+        cluster = LocalCluster.at(folder.resolve("cluster"))
+                .up(LocalCluster.Options.forTests().nodes(1).replicas(1).tls());
+        Path admin = cluster.tlsFolder("admin").orElseThrow();
+        store = cluster.builder().tls(admin).connect();
+        cli = new Cli(folder, cluster.addresses());
+        tls = "--tls=" + admin;
+    }
+
+    @AfterAll
+    static void stop() {
+        store.close();
+        cluster.close();
+    }
+
+    @Test
+    void theManualsExampleKeepsWhatTheWorkerDid() throws IOException {
+        Files.writeString(
+                cli.folder().resolve("dump.jsonl"),
+                line("example.org/", "title", "old")
+                        + line("example.net/", "title", "old")
+                        + line("example.com/", "title", "old"));
+
+        String output = cli.example("moving-in.md", tls).err();
+
+        assertThat(output).contains("imported 1 key", "left out 2");
+        assertThat(contents(Table.DEFAULT))
+                .isEqualTo(
+                        Map.of(Key.of("example.org/", "title"), "New title", Key.of("example.com/", "title"), "old"));
+        cli.run("import", "dump.jsonl", "--unless-changed-since", "move", tls).fails(2, "no hold named move");
+    }
+
+    @Test
+    void workersWinWheneverTheyWrite() {
+        Table table = held("racing");
+        List<Key> keys = IntStream.range(0, 6000)
+                .mapToObj(i -> table.key("row" + i % 1500, "column" + i))
+                .toList();
+        Map<Key, String> expected = new HashMap<>();
+        keys.forEach(key -> expected.put(key, "dumped"));
+        String dump = keys.stream()
+                .map(key -> line(new String(key.row(), UTF_8), new String(key.column(), UTF_8), "dumped"))
+                .collect(Collectors.joining());
+        // It has committed, but all that shows of it at one key is a lock.
+        var dying = store.begin();
+        keys.subList(0, 2).forEach(dying::delete);
+        keys.subList(0, 2).forEach(expected::remove);
+        Crashes.dieAt(dying, Crashes.Stage.PRIMARY_COMMITTED);
+
+        var importing = CompletableFuture.supplyAsync(() -> importInto(table, dump));
+        for (int i = 2; i < keys.size() && !importing.isDone(); i += 2) {
+            Key key = keys.get(i);
+            boolean deletes = i % 4 == 0;
+            store.transact(tx -> {
+                if (deletes) {
+                    tx.delete(key);
+                } else {
+                    tx.put(key, "live".getBytes(UTF_8));
+                }
+                return true;
+            });
+            expected.compute(key, (_, _) -> deletes ? null : "live");
+        }
+
+        importing.join().ok();
+        assertThat(contents(table)).isEqualTo(expected);
+    }
+
+    @Test
+    void aLaterLineReplacesItsOwnEarlierOne() {
+        Table table = held("repeating");
+        String commitFirst = "{\"complete\":\"1\"}\n";
+
+        importInto(table, line("row", "", "first") + commitFirst + line("row", "", "second"))
+                .ok();
+
+        assertThat(contents(table)).isEqualTo(Map.of(table.key("row"), "second"));
+    }
+
+    @Test
+    void aResumedImportCannotForgetItsHold() {
+        Table table = held("resumed");
+        String state = "--state=" + cli.folder().resolve("state");
+        String good = line("a", "", "dumped");
+        cli.piped(good + "bad\n", "import", "-", "--table=resumed", "--unless-changed-since=resumed", state, tls)
+                .fails(2, "line 2");
+
+        cli.piped(good + line("b", "", "dumped"), "import", "-", "--table=resumed", "--resume", state, tls)
+                .fails(2, "--unless-changed-since resumed");
+
+        assertThat(contents(table)).containsOnlyKeys(table.key("a"));
+    }
+
+    @Test
+    void changesAreFoundAmongARowsManyOthers() {
+        Table table = held("wide");
+        long since = store.timestamp();
+        List<Key> asked = new ArrayList<>(List.of(table.key("row"), table.key("other", "1")));
+        List<Key> changed = new ArrayList<>();
+        for (int i = 0; i < 12_000; i++) {
+            Key key = table.key("row", String.valueOf(i));
+            if (i % 500 < 2) {
+                asked.add(key);
+            }
+            if (i % 500 != 0) {
+                changed.add(key);
+            }
+        }
+        long commit = store.transact(tx -> {
+            changed.forEach(tx::delete);
+            return tx.commit();
+        });
+        changed.retainAll(asked);
+
+        try (Snapshot now = store.snapshot()) {
+            assertThat(now.changedSince(since, asked))
+                    .hasSize(24)
+                    .isEqualTo(changed.stream().collect(Collectors.toMap(key -> key, _ -> commit)));
+            assertThat(now.changedSince(commit + 1, asked)).isEmpty();
+            assertThatThrownBy(() -> now.changedSince(now.timestamp() + 1, asked))
+                    .isInstanceOf(IllegalArgumentException.class);
+        }
+    }
+
+    private static Table held(String name) {
+        Table table = store.admin().tables().create(name);
+        store.admin().holds().keepDeletions(name, store.timestamp(), Duration.ofHours(1));
+        return table;
+    }
+
+    private static Cli.Result importInto(Table table, String dump) {
+        return cli.piped(dump, "import", "-", "--table=" + table, "--unless-changed-since=" + table, tls);
+    }
+
+    private static String line(String row, String column, String value) {
+        return "{\"row\":\"%s\",\"column\":\"%s\",\"value\":\"%s\"}\n".formatted(row, column, value);
+    }
+
+    private static Map<Key, String> contents(Table table) {
+        try (Snapshot now = store.snapshot()) {
+            return now.scan(table.scan())
+                    .collect(Collectors.toMap(entry -> entry.key(), entry -> new String(entry.value(), UTF_8)));
+        }
+    }
+}
