@@ -12,8 +12,6 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Objects;
@@ -43,11 +41,10 @@ public final class ValueFile {
     /** All its keys are in this range, which was a shard when the file was begun. */
     public final Range range;
 
-    final FileChannel channel;
-    private final Path path;
+    final OpenFiles.Handle handle;
 
-    /** For {@link CachedPages}. */
-    final int descriptor;
+    /** Held during a sync. */
+    final Object syncing = new Object();
 
     /** The bytes of records that have been written to the file. Stale ones may follow them. */
     public volatile int length;
@@ -69,18 +66,10 @@ public final class ValueFile {
 
     private long lastPageAt;
 
-    ValueFile(int id, Range range, Path path, FileChannel channel) {
+    ValueFile(int id, Range range, OpenFiles.Handle handle) {
         this.range = range;
         this.id = id;
-        this.channel = channel;
-        this.path = path;
-        descriptor = CachedPages.open(path);
-    }
-
-    /** To be called once. */
-    public void close() throws IOException {
-        CachedPages.close(descriptor);
-        channel.close();
+        this.handle = handle;
     }
 
     public long address(int offset) {
@@ -150,7 +139,19 @@ public final class ValueFile {
 
     /** See {@link BadSectors#read}. */
     ByteBuffer read(int offset, ByteBuffer into, LongConsumer lostPage) throws IOException {
-        return BadSectors.read(path, channel, offset, into, lostPage);
+        return handle.read(channel -> BadSectors.read(handle.path, channel, offset, into, lostPage));
+    }
+
+    /** Has the disk begin to read. */
+    void willRead(int offset, int bytes) {
+        try {
+            handle.read(_ -> {
+                CachedPages.willRead(handle.descriptor(), offset, bytes);
+                return true;
+            });
+        } catch (IOException _) {
+            // The read itself will meet that.
+        }
     }
 
     /** Returns false if its last page is lost. */
@@ -172,12 +173,12 @@ public final class ValueFile {
     synchronized int append(int offset, ByteBuffer bytes) throws IOException {
         byte[] page = Objects.requireNonNull(lastPage);
         try {
-            Disk.write(channel, offset, bytes);
+            write(offset, bytes);
         } catch (IOException e) {
-            for (long lost : BadSectors.explain(e, path, offset, bytes.limit())) {
-                BadSectors.replace(path, channel, lost, lost == lastPageAt ? page : new byte[PAGE_BYTES]);
+            for (long lost : BadSectors.explain(e, handle.path, offset, bytes.limit())) {
+                replace(lost, lost == lastPageAt ? page : new byte[PAGE_BYTES]);
             }
-            Disk.write(channel, offset, bytes.rewind());
+            write(offset, bytes.rewind());
         }
         long end = (long) offset + bytes.limit();
         if (end >= lastPageAt + PAGE_BYTES) {
@@ -192,17 +193,28 @@ public final class ValueFile {
     synchronized boolean writeOver(int offset, ByteBuffer bytes) throws IOException {
         noteInLastPage(offset, bytes);
         try {
-            Disk.write(channel, offset, bytes);
+            write(offset, bytes);
             return true;
         } catch (IOException e) {
-            var _ = BadSectors.explain(e, path, offset, bytes.limit());
+            var _ = BadSectors.explain(e, handle.path, offset, bytes.limit());
             return false;
         }
     }
 
     /** For a lost page of a sealed file, of which nothing is needed. */
     void clear(long page) throws IOException {
-        BadSectors.replace(path, channel, page, new byte[PAGE_BYTES]);
+        replace(page, new byte[PAGE_BYTES]);
+    }
+
+    private void write(int offset, ByteBuffer bytes) throws IOException {
+        handle.write(channel -> Disk.write(channel, offset, bytes));
+    }
+
+    private void replace(long page, byte[] bytes) throws IOException {
+        handle.write(channel -> {
+            BadSectors.replace(handle.path, channel, page, bytes);
+            return true;
+        });
     }
 
     private void noteInLastPage(long offset, ByteBuffer bytes) {

@@ -1,9 +1,5 @@
 package io.lhstore.storage.values;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.READ;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
@@ -12,7 +8,6 @@ import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,6 +38,7 @@ public final class ValueLog implements AutoCloseable {
     private final Disk disk;
     private final Map<Integer, ValueFile> files = new ConcurrentHashMap<>();
     private final CachedPages cachedPages = new CachedPages();
+    private final OpenFiles openFiles = new OpenFiles();
     private final FreedFiles freed = new FreedFiles();
     private final ValueSyncs syncs;
 
@@ -97,15 +93,18 @@ public final class ValueLog implements AutoCloseable {
     }
 
     private void open(int id, Range range, int length, long retiredAt, long floor) throws IOException {
-        boolean isWhole = Disk.exists(path(id)) && Files.size(path(id)) >= length;
+        long size = Disk.exists(path(id)) ? Files.size(path(id)) : -1;
+        boolean isWhole = size >= length;
         if (isWhole || retiredAt == 0 || retiredAt >= floor) {
-            ValueFile file = new ValueFile(id, range, path(id), FileChannel.open(path(id), CREATE, READ, WRITE));
+            ValueFile file = new ValueFile(id, range, openFiles.new Handle(path(id)));
             file.length = length;
             file.retiredAt = retiredAt;
             file.sealed = retiredAt != 0;
             files.put(id, file);
-            // What a crash left beyond the length would never be erased.
-            file.channel.truncate(length);
+            if (size != length) {
+                // What a crash left beyond the length would never be erased.
+                file.handle.read(channel -> channel.truncate(length));
+            }
             if (!isWhole) {
                 file.sealed = true;
                 suspect(file);
@@ -180,8 +179,7 @@ public final class ValueLog implements AutoCloseable {
         for (long page : stretches.lostPages) {
             file.clear(page);
         }
-        syncs.writtenOver(file);
-        syncs.syncAll();
+        syncs.syncWrittenOver(file);
     }
 
     /** From now on, values go to the files of these shards. */
@@ -244,10 +242,9 @@ public final class ValueLog implements AutoCloseable {
             }
         }
         int id = ++lastId;
-        ValueFile file = new ValueFile(
-                id, range, path(id), whenThereIsRoom(0, () -> FileChannel.open(path(id), CREATE, READ, WRITE)));
-        syncs.created();
+        ValueFile file = new ValueFile(id, range, openFiles.new Handle(path(id)));
         var _ = whenThereIsRoom(0, file::beginAppending);
+        syncs.created();
         files.put(id, file);
         return file;
     }
@@ -285,15 +282,14 @@ public final class ValueLog implements AutoCloseable {
             synchronized (erasing) {
                 bytesErased.add(blanks.writeInto(file, disk, () -> suspect(file)));
             }
-            syncs.writtenOver(file);
-            syncs.syncAll();
+            syncs.syncWrittenOver(file);
         }
     }
 
     public void willRead(long address, ByteString key, int valueBytes) {
         ValueFile file = fileOf(address);
         if (file != null && valueBytes <= MOST_BYTES_READ_AHEAD) {
-            CachedPages.willRead(file.descriptor, (int) address, ValueFile.HEADER_BYTES + key.size() + valueBytes);
+            file.willRead((int) address, ValueFile.HEADER_BYTES + key.size() + valueBytes);
         }
     }
 
@@ -305,7 +301,7 @@ public final class ValueLog implements AutoCloseable {
             return null;
         }
         int length = ValueFile.HEADER_BYTES + key.size() + valueBytes;
-        return valueIn(cachedPages.read(file.descriptor, offset, length), address, key);
+        return valueIn(cachedPages.read(file.handle.descriptor(), offset, length), address, key);
     }
 
     static @Nullable ByteString valueIn(@Nullable ByteBuffer record, long address, ByteString key) {
@@ -392,8 +388,8 @@ public final class ValueLog implements AutoCloseable {
         for (ValueFile file : files()) {
             if (file.retiredAt != 0 && file.retiredAt < stamp) {
                 files.remove(file.id);
-                file.close();
-                freed.add(path(file.id));
+                file.handle.closeForGood();
+                freed.add(path(file.id), file.length);
             }
         }
         freed.trim(Math.max(freed.bytes() - spareBytes / 8, DELETED_BYTES_PER_CALL + freed.bytes() / 32));
@@ -477,7 +473,7 @@ public final class ValueLog implements AutoCloseable {
         try {
             for (ValueFile file : files()) {
                 files.remove(file.id);
-                file.close();
+                file.handle.closeForGood();
             }
         } catch (IOException e) {
             throw failure(e);

@@ -2,7 +2,6 @@ package io.lhstore.storage.values;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Range;
-import io.lhstore.storage.os.CachedPages;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.NullMarked;
@@ -37,7 +36,7 @@ public final class ValuesAhead {
         long end = address + ValueFile.HEADER_BYTES + key.size() + valueBytes;
         for (long stretch = address & -STRETCH_BYTES; stretch < end; stretch += STRETCH_BYTES) {
             if (begun.add(stretch)) {
-                CachedPages.willRead(file.descriptor, (int) stretch, STRETCH_BYTES);
+                file.willRead((int) stretch, STRETCH_BYTES);
             }
         }
     }

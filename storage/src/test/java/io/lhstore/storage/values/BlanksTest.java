@@ -1,13 +1,10 @@
 package io.lhstore.storage.values;
 
-import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,14 +13,13 @@ class BlanksTest {
     /** Only a writer that has begun to wait learns that the node is closing. */
     @Test
     void writingOverWaitsForRoom(@TempDir Path folder) throws IOException {
-        Path path = Files.write(folder.resolve("1.values"), new byte[4096]);
-        ValueFile file = new ValueFile(1, Range.ALL, path, FileChannel.open(Path.of("/dev/full"), WRITE));
+        ValueFile file = new ValueFile(1, Range.ALL, new OpenFiles().new Handle(Path.of("/dev/full")));
         Blanks blanks = new Blanks(1);
         blanks.add(0, 2000);
         Disk disk = new Disk(folder);
         disk.stopWaiting();
         assertThatThrownBy(() -> blanks.writeInto(file, disk, () -> {}))
                 .hasMessage("The disk of " + folder + " is full");
-        file.close();
+        file.handle.closeForGood();
     }
 }

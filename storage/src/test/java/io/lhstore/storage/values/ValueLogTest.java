@@ -1,17 +1,28 @@
 package io.lhstore.storage.values;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,9 +76,112 @@ class ValueLogTest {
         }
     }
 
+    @Test
+    void thousandsOfFilesAreEachSyncedAndFewStayOpen() throws IOException {
+        LongAdder syncs = new LongAdder();
+        Disk disk = diskThatSyncs(syncs::increment);
+        List<ValueFile.Entry> appended;
+        ValueLog.Saved saved;
+        try (ValueLog values = open(NOTHING, disk)) {
+            appended = appendToShards(values, 12);
+            saved = values.save();
+            values.sync();
+            assertThat(syncs.sum()).isEqualTo(4096);
+        }
+        try (ValueLog values = open(saved, disk)) {
+            assertThat(descriptors()).isZero();
+            appended.parallelStream()
+                    .forEach(entry -> assertThat(read(values, entry)).isEqualTo(entry.value()));
+            assertThat(descriptors()).isBetween(1L, 2L * OpenFiles.MOST);
+        }
+        assertThat(descriptors()).isZero();
+    }
+
+    @Test
+    void syncsRunSideBySideAndOneFailureFailsAllLaterOnes() throws IOException {
+        CyclicBarrier together = new CyclicBarrier(4);
+        AtomicInteger begun = new AtomicInteger();
+        Disk disk = diskThatSyncs(() -> {
+            int number = begun.incrementAndGet();
+            if (number <= 4) {
+                assertThatCode(() -> together.await(1, MINUTES)).doesNotThrowAnyException();
+            } else if (number == 100) {
+                throw new IOException("Input/output error");
+            }
+        });
+        try (ValueLog values = open(NOTHING, disk)) {
+            appendToShards(values, 7);
+            values.save();
+            assertThatThrownBy(values::sync).hasMessageContaining("Input/output error");
+            assertThatThrownBy(values::sync).hasMessageContaining("Input/output error");
+        }
+    }
+
+    @Test
+    void aFileThatIsDeletedFromOutsideReadsAsDamageAndCanBeFreed() throws IOException {
+        ValueFile.Entry entry;
+        ValueLog.Saved saved;
+        try (ValueLog values = open(NOTHING)) {
+            entry = append(values, 20 << 20);
+            saved = values.save();
+        }
+        try (ValueLog values = open(saved)) {
+            ValueFile file = values.files().getFirst();
+            Files.delete(values.path(file.id));
+            assertThat(read(values, entry)).isNull();
+            assertThat(values.isSuspect(file)).isTrue();
+
+            Files.delete(values.path(file.id));
+            file.retiredAt = 1;
+            values.free(2, Long.MAX_VALUE);
+            assertThat(values.bytes()).isZero();
+        }
+    }
+
+    private interface Sync {
+        void run() throws IOException;
+    }
+
+    private Disk diskThatSyncs(Sync sync) throws IOException {
+        return new Disk(folder) {
+            @Override
+            public void syncData(FileChannel file) throws IOException {
+                sync.run();
+            }
+        };
+    }
+
+    /** One value to each of 2 to the power of so many. */
+    private static List<ValueFile.Entry> appendToShards(ValueLog values, int bits) {
+        List<Range> ranges = IntStream.range(0, 1 << bits)
+                .mapToObj(shard -> Range.of(shard, bits))
+                .sorted(Comparator.comparing(Range::first, Long::compareUnsigned))
+                .toList();
+        values.divide(new Shards(ranges, 1 << 20));
+        return ranges.stream()
+                .map(range -> Keys.startOf(range.first()))
+                .map(key -> new ValueFile.Entry(values.append(key, key), key, key))
+                .toList();
+    }
+
+    private static @Nullable ByteString read(ValueLog values, ValueFile.Entry entry) {
+        return values.read(entry.address(), entry.key(), entry.value().size());
+    }
+
+    private long descriptors() throws IOException {
+        long count = 0;
+        for (Path descriptor : Disk.list(Path.of("/proc/self/fd"))) {
+            count += descriptor.toFile().getCanonicalFile().toPath().startsWith(folder.toRealPath()) ? 1 : 0;
+        }
+        return count;
+    }
+
     private ValueLog open(ValueLog.Saved saved) throws IOException {
-        return new ValueLog(
-                folder, ByteBuffer.wrap(saved.files()), ByteBuffer.wrap(saved.ranges()), 0, new Disk(folder));
+        return open(saved, new Disk(folder));
+    }
+
+    private ValueLog open(ValueLog.Saved saved, Disk disk) throws IOException {
+        return new ValueLog(folder, ByteBuffer.wrap(saved.files()), ByteBuffer.wrap(saved.ranges()), 0, disk);
     }
 
     private ValueFile.Entry append(ValueLog values, int bytes) {
