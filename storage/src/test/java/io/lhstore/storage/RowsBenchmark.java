@@ -8,39 +8,45 @@ import io.lhstore.core.io.Encoding;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Rows;
+import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.os.Disk;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
  * The CPU that the rows cost one crawl commit: the whole process's, with flushes, compactions and clean-up. It plays
  * one of three replicas, so it makes all writes and reads a third of the keys, and multiplies by three. Timestamps
- * run at 60,000 commits a second, whatever the real pace. The scale divides that rate and the key spaces.
+ * run at the given rate, whatever the real pace. To scale a node down, divide all three sizes alike.
  *
- * <p>Arguments: an unused folder, the scale, MiB of memory, and the number of retention periods to run.
+ * <p>Arguments: an unused folder, commits a second, pages, MiB of memory, and the number of retention periods to run.
  */
 final class RowsBenchmark {
     private static final int RETENTION_SECONDS = 60;
     private static final int COMMITS_PER_BATCH = 128;
-    private static final int COMMITS_PER_CHECKPOINT = 1800 * COMMITS_PER_BATCH;
 
     /** What the client's compression leaves of a page. */
-    private static final int PAGE_BYTES = 1400;
+    private static final int PAGE_BYTES = 1300;
 
     private static final int LINKS = 3;
     private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final List<Range> BUCKETS =
             IntStream.range(0, 64).mapToObj(bucket -> Range.of(bucket, 6)).toList();
 
@@ -49,29 +55,30 @@ final class RowsBenchmark {
     private final Rows rows;
     private final int rate;
     private final int pages;
+    private final long commitsPerCheckpoint;
     private int newPages;
     private long commits;
     private long longestWriteNanos;
     private long readNanos;
     private long writeNanos;
 
-    private RowsBenchmark(Rows rows, int scale) {
+    private RowsBenchmark(Rows rows, int rate, int pages, long mebibytes) {
         this.rows = rows;
-        this.rate = 60_000 / scale;
-        pages = 1_000_000 / scale;
+        this.rate = rate;
+        this.pages = pages;
+        // A node of 4 GiB has 1,742 MiB for its rows, and takes a checkpoint after about so many batches.
+        commitsPerCheckpoint = mebibytes * COMMITS_PER_BATCH;
         random.nextBytes(text);
-        for (int at = 0; at < text.length; at += 64) {
-            System.arraycopy(text, at, text, at + 32, 32);
-        }
     }
 
     public static void main(String[] arguments) throws Exception {
         Path path = Files.createDirectory(Path.of(arguments[0]));
-        try (DataFolder folder = DataFolder.open(path, Long.parseLong(arguments[2]) << 20, 0);
-                ExecutorService bulk = Executors.newFixedThreadPool(2)) {
-            RowsBenchmark benchmark = new RowsBenchmark(folder.rows(), Integer.parseInt(arguments[1]));
+        long mebibytes = Long.parseLong(arguments[3]);
+        try (DataFolder folder = DataFolder.open(path, mebibytes << 20, 0);
+                ExecutorService bulk = Executors.newFixedThreadPool(2, Thread.ofPlatform().name("bulk").factory())) {
+            RowsBenchmark benchmark = new RowsBenchmark(folder.rows(), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), mebibytes);
             benchmark.load();
-            for (int period = 1; period <= Integer.parseInt(arguments[3]); period++) {
+            for (int period = 1; period <= Integer.parseInt(arguments[4]); period++) {
                 System.out.println(benchmark.runPeriod(bulk) + ", disk " + (bytesUnder(path) >> 20) + " MiB");
             }
             System.out.println(folder.metrics());
@@ -83,17 +90,15 @@ final class RowsBenchmark {
     private void load() {
         rows.collect(1);
         for (int page = 0; page < pages; page++) {
-            long now = now();
             List<RowChange> changes = new ArrayList<>();
-            changes.add(new Version(policy(page), now - 1, now, value(64)));
-            addPage(page, now - 1, changes);
+            addPage(page, policy(page), smallValue(), changes);
             write(changes);
         }
         rows.flush();
     }
 
     private String runPeriod(ExecutorService bulk) throws Exception {
-        long cpu = cpuNanos();
+        Map<String, Long> cpu = cpuNanos();
         long began = System.nanoTime();
         long count = (long) rate * RETENTION_SECONDS;
         longestWriteNanos = readNanos = writeNanos = 0;
@@ -101,18 +106,22 @@ final class RowsBenchmark {
         Future<?> flush = chores;
         for (long end = commits + count, nextChores = 0; commits < end; ) {
             List<RowChange> changes = new ArrayList<>();
+            List<ByteString> reads = new ArrayList<>();
             for (int i = 0; i < COMMITS_PER_BATCH; i++) {
-                commit(changes);
+                commit(changes, reads);
             }
+            long cpuBefore = THREADS.getCurrentThreadCpuTime();
+            reads.forEach(key -> rows.read(key, now()));
+            readNanos += THREADS.getCurrentThreadCpuTime() - cpuBefore;
             write(changes);
-            if (commits % COMMITS_PER_CHECKPOINT == 0) {
+            if (commits % commitsPerCheckpoint == 0) {
                 write(List.of(
                         new RowChange.SaveCheckpoint(Encoding.of(value(64 << 10).toByteArray()))));
                 flush.get();
                 flush = bulk.submit(rows::flush);
             }
-            if (commits >= nextChores && chores.isDone()) {
-                nextChores = commits + rate / 4;
+            if (commits >= nextChores) {
+                nextChores = commits + rate;
                 long safePoint = now() - Timestamps.ofMillis(RETENTION_SECONDS * 1000);
                 chores.get();
                 chores = bulk.submit(() -> {
@@ -123,50 +132,68 @@ final class RowsBenchmark {
         }
         chores.get();
         flush.get();
-        return "%.1f us of CPU a commit (in write %.1f, in read %.1f), %.0f commits/s, longest write %d ms, sizes %d MiB"
+        Map<String, Long> used = cpuNanos();
+        used.replaceAll((thread, nanos) -> nanos - cpu.getOrDefault(thread, 0L));
+        // The rest of this thread makes the keys, and that of the JVM is not the rows'.
+        used.keySet().removeIf(thread -> !thread.matches("rows.*|rocksdb.*|bulk"));
+        used.put("write", writeNanos);
+        used.put("read", readNanos);
+        return "%.1f us a commit (%s), %.0f commits/s, longest write %d ms"
                 .formatted(
-                        3e-3 * (cpuNanos() - cpu) / count,
-                        3e-3 * writeNanos / count,
-                        3e-3 * readNanos / count,
+                        3e-3 * used.values().stream().mapToLong(nanos -> nanos).sum() / count,
+                        used.entrySet().stream()
+                                .filter(thread -> 3e-3 * thread.getValue() / count >= 0.3)
+                                .map(thread -> "%s %.1f".formatted(thread.getKey(), 3e-3 * thread.getValue() / count))
+                                .collect(Collectors.joining(", ")),
                         1e9 * count / (System.nanoTime() - began),
-                        longestWriteNanos / 1_000_000,
-                        Arrays.stream(rows.sizes(BUCKETS)).sum() >> 20);
+                        longestWriteNanos / 1_000_000);
     }
 
-    private void commit(List<RowChange> changes) {
-        long start = now();
+    private void commit(List<RowChange> changes, List<ByteString> reads) {
         int page = random.nextInt(20) == 0 ? pages + newPages++ : random.nextInt(pages);
-        ByteString score = key("crawl-1000000/score/" + zipf(10L * pages, 0.6), "score");
+        ByteString score = key("crawl-200000/score/" + zipf(10L * pages, 0.6), "score");
         for (ByteString key : List.of(key(url(page), "page"), score, policy(zipf(pages, 0.9)))) {
             if (Math.floorMod(Keys.position(key), 3) == 0) {
-                long began = System.nanoTime();
-                rows.read(key, start);
-                readNanos += System.nanoTime() - began;
+                reads.add(key);
             }
         }
         commits++;
-        changes.add(new Version(score, start, start + 1, value(8)));
-        addPage(page, start, changes);
+        addPage(page, score, ByteString.copyFrom(ByteBuffer.allocate(8).putLong(0, random.nextInt(50))), changes);
     }
 
-    private void addPage(int page, long start, List<RowChange> changes) {
-        changes.add(new Version(key(url(page), "page"), start, start + 1, value(PAGE_BYTES)));
+    private void addPage(int page, ByteString other, ByteString otherValue, List<RowChange> changes) {
+        List<ByteString> keys = new ArrayList<>(List.of(other, key(url(page), "page")));
         for (int link = 1; link <= LINKS; link++) {
-            String target = url((page + link * (pages / (LINKS + 1))) % pages);
-            changes.add(new Version(key(target, "from:" + url(page)), start, start + 1, value(64)));
+            keys.add(key(url((page + link * (pages / (LINKS + 1))) % pages), "from:" + url(page)));
+        }
+        ByteString footprint = Footprints.of(keys);
+        long commit = Timestamps.ofMillis(Timestamps.millis(now())) + commits % 1000;
+        long start = commit - Timestamps.ofMillis(5 + random.nextInt(20)) + random.nextInt(100);
+        for (int i = 0; i < keys.size(); i++) {
+            ByteString value = i == 0 ? otherValue : i == 1 ? value(PAGE_BYTES) : smallValue();
+            changes.add(new Version(keys.get(i), start, commit, value, footprint));
         }
     }
 
+    /** As the crawl's: a version, a seal, and a body whose second half repeats the first. */
+    private ByteString smallValue() {
+        ByteBuffer value = ByteBuffer.allocate(64).putLong(random.nextInt(50)).putInt(random.nextInt());
+        while (value.position() < 44) {
+            value.putLong(random.nextLong());
+        }
+        return UnsafeByteOperations.unsafeWrap(value.put(value.slice(12, value.remaining())).array());
+    }
+
     private static ByteString policy(long host) {
-        return key("crawl-1000000/host/" + host, "policy");
+        return key("crawl-200000/host/" + host, "policy");
     }
 
     private void write(List<RowChange> changes) {
         long began = System.nanoTime();
+        long cpuBefore = THREADS.getCurrentThreadCpuTime();
         rows.write(commits, changes);
-        long took = System.nanoTime() - began;
-        writeNanos += took;
-        longestWriteNanos = Math.max(longestWriteNanos, took);
+        writeNanos += THREADS.getCurrentThreadCpuTime() - cpuBefore;
+        longestWriteNanos = Math.max(longestWriteNanos, System.nanoTime() - began);
     }
 
     private long now() {
@@ -182,15 +209,23 @@ final class RowsBenchmark {
     }
 
     private static String url(int page) {
-        return "crawl-1000000/page/" + page;
+        return "crawl-200000/page/" + page;
     }
 
     private static ByteString key(String row, String column) {
         return Keys.encode(row.getBytes(US_ASCII), column.getBytes(US_ASCII));
     }
 
-    private static long cpuNanos() {
-        return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+    /** By the threads' names. */
+    private static Map<String, Long> cpuNanos() throws IOException {
+        Map<String, Long> nanos = new TreeMap<>();
+        for (Path thread : Disk.list(Path.of("/proc/self/task"))) {
+            nanos.merge(
+                    Files.readString(thread.resolve("comm")).strip(),
+                    Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]),
+                    Long::sum);
+        }
+        return nanos;
     }
 
     private static long bytesUnder(Path folder) throws IOException {
