@@ -75,8 +75,10 @@ final class RowsBenchmark {
         Path path = Files.createDirectory(Path.of(arguments[0]));
         long mebibytes = Long.parseLong(arguments[3]);
         try (DataFolder folder = DataFolder.open(path, mebibytes << 20, 0);
-                ExecutorService bulk = Executors.newFixedThreadPool(2, Thread.ofPlatform().name("bulk").factory())) {
-            RowsBenchmark benchmark = new RowsBenchmark(folder.rows(), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), mebibytes);
+                ExecutorService bulk = Executors.newFixedThreadPool(
+                        2, Thread.ofPlatform().name("bulk").factory())) {
+            RowsBenchmark benchmark = new RowsBenchmark(
+                    folder.rows(), Integer.parseInt(arguments[1]), Integer.parseInt(arguments[2]), mebibytes);
             benchmark.load();
             for (int period = 1; period <= Integer.parseInt(arguments[4]); period++) {
                 System.out.println(benchmark.runPeriod(bulk) + ", disk " + (bytesUnder(path) >> 20) + " MiB");
@@ -121,7 +123,7 @@ final class RowsBenchmark {
                 flush = bulk.submit(rows::flush);
             }
             if (commits >= nextChores) {
-                nextChores = commits + rate;
+                nextChores = commits + rate / 5;
                 long safePoint = now() - Timestamps.ofMillis(RETENTION_SECONDS * 1000);
                 chores.get();
                 chores = bulk.submit(() -> {
@@ -181,7 +183,8 @@ final class RowsBenchmark {
         while (value.position() < 44) {
             value.putLong(random.nextLong());
         }
-        return UnsafeByteOperations.unsafeWrap(value.put(value.slice(12, value.remaining())).array());
+        return UnsafeByteOperations.unsafeWrap(
+                value.put(value.slice(12, value.remaining())).array());
     }
 
     private static ByteString policy(long host) {

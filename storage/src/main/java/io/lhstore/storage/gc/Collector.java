@@ -64,6 +64,7 @@ public final class Collector {
             if (error == null) {
                 floor = stamp;
                 reader.refuseBelow(stamp);
+                database.ages.observeFloor(stamp);
             } else {
                 // It is higher already, from before a restart, or the disk is full. Worse trouble also fails writes.
                 LOG.debug("The history floor stays below {}: {}", stamp, error);

@@ -34,6 +34,10 @@ final class Evacuation {
     /** While the tables are in memory, looking up each live value costs as much as surveying so many times their bytes. */
     private static final int SURVEYED_PER_LIVE_BYTE = 1;
 
+    /** Files with their garbage take at least so many times the bytes that their live keys do in the cache. */
+    private static final int FILE_BYTES_PER_CACHED = 16;
+
+    private static final int CACHED_LOOKUP_BYTES = 1 << 10;
     private static final int REMEMBERED_KEY_OVERHEAD = 80;
 
     private final ValueLog values;
@@ -41,6 +45,7 @@ final class Evacuation {
     private final RowWriter writer;
     private final Deque<ValueFile> files;
     private final LongAdder bytesMoved;
+    private final int lookupBytes;
     private final Rewrites rewrites;
     private final @Nullable Survey survey;
 
@@ -74,7 +79,9 @@ final class Evacuation {
         roomForKnown = database.tuning.stageBytes / 16;
         boolean hasFewKeys = database.tableBytesIn(range) > SURVEYED_PER_LIVE_BYTE * liveBytes
                 && database.tableBytesIn(Range.ALL) < database.tuning.memoryBytes;
-        survey = hasFewKeys && liveBytes > 0 ? null : Survey.ifWorthwhile(database, files);
+        boolean areCached = values.bytesInUse() / FILE_BYTES_PER_CACHED < database.tuning.newestCacheBytes;
+        lookupBytes = areCached ? CACHED_LOOKUP_BYTES : Survey.LOOKUP_BYTES;
+        survey = (hasFewKeys || areCached) && liveBytes > 0 ? null : Survey.ifWorthwhile(database, files);
     }
 
     boolean isDone() {
@@ -123,7 +130,7 @@ final class Evacuation {
         for (ValueFile.Entry record : some) {
             moveIfAlive(record);
         }
-        return from.offset() - offset + (survey == null ? Survey.LOOKUP_BYTES * (lookups - lookupsBefore) : 0);
+        return from.offset() - offset + (survey == null ? lookupBytes * (lookups - lookupsBefore) : 0);
     }
 
     private void moveIfAlive(ValueFile.Entry record) throws RocksDBException {

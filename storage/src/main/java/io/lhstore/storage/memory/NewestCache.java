@@ -161,22 +161,19 @@ public final class NewestCache implements AutoCloseable {
 
     /**
      * To be called for each write, once a lookup would find it. Most keys that are written are not read soon. So a key
-     * keeps an entry that it has earned, and a new key gets one on trial, which its next write drops unless it was read.
+     * keeps an entry that it has earned, and one that {@code isLikely} to be read gets one on trial, which is the first to make room.
      */
-    public synchronized void written(FlatKey key, ByteBuffer value, boolean isNew) {
+    public synchronized void written(FlatKey key, ByteBuffer value, boolean isLikely) {
         tickets.setRelease(ticketOf(key), ticket(key) + 1);
         long at = slotOf(key);
         long slot = slotAt(at);
         boolean earned = isEarned(slot, key);
-        if (earned && overwrite(offsetOf(slot), key, value)) {
-            return;
-        }
-        if (earned) {
-            put(at, key, value, EARNED);
-        } else if (isNew) {
-            put(at, key, value, 0);
-        } else if (hasTag(slot, key)) {
-            SLOTS.setRelease(slots, at, slot & TAG);
+        if (!earned && !isLikely) {
+            if (hasTag(slot, key)) {
+                SLOTS.setRelease(slots, at, slot & TAG);
+            }
+        } else if (!isHeld(slot, key) || !overwrite(offsetOf(slot), key, value)) {
+            put(at, key, value, earned ? EARNED : 0);
         }
     }
 
@@ -221,7 +218,7 @@ public final class NewestCache implements AutoCloseable {
         int found = 0;
         for (int i = 0; i < count; i++) {
             long slot = slotAt(slotOf(keys[i]));
-            if (isEarned(slot, keys[i])) {
+            if (isHeld(slot, keys[i])) {
                 ahead[found++] = offsetOf(slot);
             }
         }
@@ -235,7 +232,11 @@ public final class NewestCache implements AutoCloseable {
     }
 
     private boolean isEarned(long slot, FlatKey key) {
-        return hasTag(slot, key) && (slot & EARNED) != 0 && offsetOf(slot) >= tail;
+        return (slot & EARNED) != 0 && isHeld(slot, key);
+    }
+
+    private boolean isHeld(long slot, FlatKey key) {
+        return hasTag(slot, key) && offsetOf(slot) >= tail;
     }
 
     private void put(long slot, FlatKey key, ByteBuffer value, long earned) {

@@ -33,6 +33,7 @@ public final class Stored {
 
     private static final int KIND_AT = HEADER_BYTES - 1;
     private static final int KIND_BITS = 2;
+    private static final int KIND_MASK = (1 << KIND_BITS) - 1;
     private static final byte DELETION = 0;
     private static final byte INLINE = 1;
     private static final byte LARGE = 2;
@@ -74,7 +75,7 @@ public final class Stored {
     }
 
     private int kind() {
-        return bytes.get(KIND_AT) & ((1 << KIND_BITS) - 1);
+        return bytes.get(KIND_AT) & KIND_MASK;
     }
 
     private int footprintCode() {
@@ -100,6 +101,11 @@ public final class Stored {
 
     public boolean isLarge() {
         return kind() == LARGE;
+    }
+
+    /** Of a stored form, or of a removal's empty one. */
+    public static boolean isLarge(ByteBuffer stored) {
+        return stored.limit() > KIND_AT && (stored.get(KIND_AT) & KIND_MASK) == LARGE;
     }
 
     public boolean pointsTo(long address) {

@@ -23,17 +23,31 @@ public final class JobSizes {
     private static final int FEW_LEVEL0_TABLES = 8;
     private static final int MANY_LEVEL0_TABLES = 24;
 
+    // A merge drops nothing of young tables, and the next must pass it all again. So if they have more bytes than some
+    // stages, it waits until they are a small part of level 0.
+    private static final int YOUNG_STAGES_TO_WAIT = 2;
+    private static final int LEVEL0_PER_YOUNG = 4;
+    private static final int MOST_WAITING_TABLES = 32;
+
     /** From this size on, few rows are in more than one table of level 0, and compactions cost the most. */
     private static final int STAGES_OF_LARGE_STORE = 64;
 
     private final RocksDB rocks;
     private final ColumnFamilyHandle versions;
     private final List<ColumnFamilyHandle> others;
+    private final TableAges ages;
     private final long stageBytes;
     private volatile long firstLevelBytes;
-    private volatile int level0Tables;
+    private volatile boolean isLargeStore;
+    private int level0Tables;
 
-    JobSizes(RocksDB rocks, ColumnFamilyHandle versions, List<ColumnFamilyHandle> others, long stageBytes) {
+    JobSizes(
+            RocksDB rocks,
+            ColumnFamilyHandle versions,
+            List<ColumnFamilyHandle> others,
+            TableAges ages,
+            long stageBytes) {
+        this.ages = ages;
         this.rocks = rocks;
         this.versions = versions;
         this.others = others;
@@ -47,11 +61,7 @@ public final class JobSizes {
 
     /** For {@link Level0Merges}. A small store keeps too few tables in level 0 for those. */
     long mergedLevel0Bytes() {
-        return isLargeStore() ? firstLevelBytes / FEW_LEVEL0_TABLES : 0;
-    }
-
-    private boolean isLargeStore() {
-        return level0Tables == MANY_LEVEL0_TABLES;
+        return isLargeStore ? firstLevelBytes / FEW_LEVEL0_TABLES : 0;
     }
 
     public long tableBytes() {
@@ -80,8 +90,12 @@ public final class JobSizes {
 
     private void fitLevel0() throws RocksDBException {
         long stages = rocks.getLongProperty(versions, "rocksdb.live-sst-files-size") / stageBytes;
-        boolean isLarge = stages >= STAGES_OF_LARGE_STORE / (isLargeStore() ? 2 : 1);
-        int wanted = isLarge ? MANY_LEVEL0_TABLES : FEW_LEVEL0_TABLES;
+        isLargeStore = stages >= STAGES_OF_LARGE_STORE / (isLargeStore ? 2 : 1);
+        int least = isLargeStore ? MANY_LEVEL0_TABLES : FEW_LEVEL0_TABLES;
+        TableAges.Level0 level0 = ages.level0();
+        boolean waits =
+                level0.youngBytes() > Math.max(YOUNG_STAGES_TO_WAIT * stageBytes, level0.bytes() / LEVEL0_PER_YOUNG);
+        int wanted = waits ? MOST_WAITING_TABLES : least;
         if (wanted != level0Tables) {
             rocks.setOptions(
                     versions,

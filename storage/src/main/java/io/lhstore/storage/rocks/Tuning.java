@@ -68,7 +68,7 @@ public final class Tuning implements AutoCloseable {
     private static final int STAGES_OF_DISK = 64;
 
     /** With so many, RocksDB stops writes. It slows them from three quarters as many on. */
-    static final int MOST_LEVEL0_TABLES = 60;
+    static final int MOST_LEVEL0_TABLES = 80;
 
     /** RocksDB begins a new manifest once the old one has grown by this much. */
     static final int MANIFEST_GROWTH_PERCENT = 500;

@@ -113,7 +113,8 @@ public final class VersionReader implements AutoCloseable {
     void written(FlatKey key, ByteBuffer value, boolean mayBeReadSoon) {
         // In this order, a reader that the filter misled holds a ticket that the cache refuses.
         boolean isNew = filter.add(key);
-        cache.written(key, value, isNew && mayBeReadSoon);
+        // The cleaner will ask for the key of each large value, also on a replica that serves no reads.
+        cache.written(key, value, mayBeReadSoon && (isNew || Stored.isLarge(value)));
         // An empty value only removes a deletion.
         if (value.limit() > 0) {
             deadSpans.written(key);

@@ -47,6 +47,16 @@ class NewestCacheTest {
     }
 
     @Test
+    void anEntryThatStaysOnTrialIsWrittenOverAndDoesNotTurnTheRing() {
+        write(READ, 1, true);
+        for (int i = 0; i < 1_000_000; i++) {
+            write(UNREAD, i % 100, true);
+        }
+        assertThat(cache.get(READ, false)).containsExactly(1);
+        assertThat(cache.get(UNREAD, false)).containsExactly(99);
+    }
+
+    @Test
     void anEntryThatIsReadOutlivesLapsOfTheRing() {
         writeAndRead(READ, 1);
         writeAndRead(UNREAD, 1);
