@@ -1,6 +1,7 @@
 import asyncio
 import functools
 import math
+import operator
 import os
 import threading
 import time
@@ -11,7 +12,7 @@ from conftest import eventually
 
 import lhstore
 from lhstore._runs import Runs
-from lhstore.recipes import Combiner, Counter, DueQueue, Index
+from lhstore.recipes import Combiner, Counter, DueQueue, Index, MergingCombiner, Versions
 
 
 @pytest.mark.parametrize("error", [0, 0.1, 600, -600])
@@ -167,3 +168,52 @@ def test_a_fold_that_passes_its_deadline_is_halved(store, row, monkeypatch):
     finally:
         over.set()
         store.observers.drop(row)
+
+
+@pytest.mark.parametrize(
+    ("kind", "merge", "additions", "stored"),
+    [
+        (float, operator.add, [0.25, 2, -0.5], b"1.75"),
+        (float, max, [-math.inf, math.inf], b"Infinity"),
+        (int, min, [3, 0, 1 << 70], b"0"),
+        (bytes, lambda a, b: bytes(sorted({*a, *b})), [b"", b"ca", b"b" * 16384], b"abc"),
+    ],
+)
+def test_a_merge_function_meets_every_addition_also_in_folds_that_shrink(store, row, kind, merge, additions, stored):
+    def listener(tx, changes):
+        if len(changes) > 3:
+            raise lhstore.LimitError("too much")
+        tx.put(row, changes[0].column + " told", b"")
+
+    combiner, keys = MergingCombiner(store, row, kind, merge, 1), [(row, str(i)) for i in range(5)]
+    combiner.define()
+    try:
+        with combiner.run(listener):
+            for addition in additions:
+                store.transact(functools.partial(combiner.add, amounts=dict.fromkeys(keys, addition)))
+            store.observers.await_idle(120)
+    finally:
+        store.observers.drop(row)
+    with store.begin() as tx:
+        assert tx.get_all(keys) == dict.fromkeys(keys, stored)
+        assert (combiner.get(tx, row, "0"), combiner.get(tx, row, "none")) == (kind(stored), None)
+        assert tx.get(row, "0 told") == b""
+        with pytest.raises(TypeError):
+            combiner.add(tx, {(row, "0"): "text"})
+
+
+def test_versions_are_the_last_few_with_their_commits(store, row):
+    versions, commits = Versions(3), []
+    store.transact(lambda tx: tx.put(row, "body@example.org", b"another column"))
+    for i in range(5):
+        with store.begin() as tx:
+            versions.put(tx, row, "body", b"%d" % i)
+            commits.append(tx.commit())
+    with store.begin() as tx:
+        assert versions.get(tx, row, "body") == b"4"
+        assert versions.list(tx, row, "body") == [(b"%d" % i, commits[i]) for i in (4, 3, 2)]
+        assert versions.list(tx, row, "body", limit=1) == [(b"4", commits[4])]
+        assert [name for name, _ in tx.list(row)][:3] == [f"body@00000000000{i}" for i in (3, 4, 5)]
+        versions.delete(tx, row, "body")
+        assert versions.get(tx, row, "body") is None
+        assert list(tx.list(row)) == [("body@example.org", b"another column")]

@@ -3,7 +3,7 @@
 import copy
 from collections.abc import Awaitable, Callable, Iterable, Iterator
 from functools import wraps
-from typing import Any, Concatenate, ParamSpec, Self, TypeVar, Unpack
+from typing import Any, Concatenate, Generic, ParamSpec, Self, TypeVar, Unpack
 
 from lhstore._attempt import Attempt
 from lhstore._blocking import Snapshot, Store, Transaction, Worker
@@ -15,9 +15,10 @@ from lhstore._runs import DEADLINE_SECONDS
 from lhstore._tables import In
 from lhstore._threads import MOST_THREADS, Threads, require_plain
 from lhstore.aio import recipes as aio
-from lhstore.aio.recipes import Change, Claim
+from lhstore.aio.recipes import Change, Claim, Merged
+from lhstore.aio.recipes._additions import C, Queues
 
-__all__ = ["Change", "Claim", "Combiner", "Counter", "DueQueue", "Index"]
+__all__ = ["Change", "Claim", "Combiner", "Counter", "DueQueue", "Index", "Merged", "MergingCombiner", "Versions"]
 
 P = ParamSpec("P")
 T = TypeVar("T")
@@ -109,30 +110,62 @@ class Counter:
     fold = blocking(aio.Counter.fold)
 
 
-class Combiner:
-    """Numbers at any keys, to which any transactions may add without conflicting. Nothing else should write those keys.
-
-    An observer of this name folds the queued additions into the keys a moment later, each exactly once.
-    """
-
-    def __init__(self, store: Store, name: str, queues: int = 4) -> None:
+class _Folding(Generic[C]):
+    def __init__(self, store: Store, queues: Queues[Any, C]) -> None:
         self._loop = store._loop
-        self._aio = aio.Combiner(store._store, name, queues)
+        self._aio = queues
 
-    define = blocking(aio.Combiner.define)
-    add = _buffering(aio.Combiner.add)
-    get = _reading(aio.Combiner.get)
+    define = blocking(Queues.define)
+    add = _buffering(Queues[Any, Any].add)
 
-    def run(
-        self, listener: Callable[[Transaction, list[Change]], object] | None = None, *, concurrency: int = 16
-    ) -> Worker:
+    def run(self, listener: Callable[[Transaction, list[C]], object] | None = None, *, concurrency: int = 16) -> Worker:
         """Folds until the worker is closed. What `listener(tx, changes)` writes commits exactly with those changes."""
         if listener is None:
             return Worker(self._aio.run(concurrency=concurrency), self._loop)
         require_plain(listener)
         threads = Threads(DEADLINE_SECONDS)
 
-        def tell(attempt: Attempt, queue: bytes, changes: list[Change]) -> Awaitable[None]:
+        def tell(attempt: Attempt, queue: bytes, changes: list[C]) -> Awaitable[None]:
             return threads.call(queue, lambda: listener(Transaction(attempt, self._loop), changes))
 
         return Worker(self._aio._run(tell, min(concurrency, MOST_THREADS)), self._loop)
+
+
+class Combiner(_Folding[Change]):
+    """Numbers at any keys, to which any transactions may add without conflicting. Nothing else should write those keys.
+
+    An observer of this name folds the queued additions into the keys a moment later, each exactly once.
+    """
+
+    def __init__(self, store: Store, name: str, queues: int = 4) -> None:
+        super().__init__(store, aio.Combiner(store._store, name, queues))
+
+    get = _reading(aio.Combiner.get)
+
+
+class MergingCombiner(_Folding[Merged[T]]):
+    """A `Combiner` of `int`, `float` or `bytes`, with a merge function of your own, such as `max` or `operator.add`.
+
+    Each addition is merged in exactly once, but in any order and grouping, so the function must be associative and
+    commutative. It runs on the store's own thread, and so must be quick and not call the store.
+    """
+
+    def __init__(self, store: Store, name: str, kind: type[T], merge: Callable[[T, T], T], queues: int = 4) -> None:
+        super().__init__(store, aio.MergingCombiner(store._store, name, kind, merge, queues))
+
+    get = _reading(aio.MergingCombiner[Any].get)
+
+
+class Versions:
+    """The last 1 to 1,000 values of a key, however old they are. Nothing fetches a value that it does not return.
+
+    Each has a column of its own: the key's, `@`, and a number of 12 digits. Concurrent puts of one key conflict.
+    """
+
+    def __init__(self, keep: int) -> None:
+        self._aio = aio.Versions(keep)
+
+    put = _reading(aio.Versions.put)
+    get = _reading(aio.Versions.get)
+    delete = _reading(aio.Versions.delete)
+    list = _reading(aio.Versions.list)

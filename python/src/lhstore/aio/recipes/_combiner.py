@@ -1,35 +1,26 @@
-"""Numbers at any keys, whose additions are queued, and folded by an observer."""
+"""Values at any keys, whose additions are queued, and folded by an observer."""
 
-import asyncio
-import contextlib
+import json
 import operator
-import re
-from collections import defaultdict
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
-from typing import NamedTuple, TypeAlias
+from collections.abc import Callable
+from typing import Any, Generic, NamedTuple
 
-from lhstore._attempt import Attempt, K
-from lhstore._columns import Columns
-from lhstore._encoding import Key, Name, decode, key_of, millis_of, read_row, stored_row, unscoped
-from lhstore._errors import Error, LimitError, RefusedError, UnavailableError
-from lhstore._notices import checked_name, hash_of_row
-from lhstore._tables import DEFAULT, In
-from lhstore._writes import refuse_reserved
-from lhstore.aio._observers import Worker
+from lhstore._attempt import Attempt
+from lhstore._encoding import Key, Name, decode
+from lhstore._errors import LimitError
+from lhstore._tables import DEFAULT, In, Table
 from lhstore.aio._store import Store
-from lhstore.aio._transactions import Transaction
-from lhstore.aio.recipes._shared import Reader, Writer, long_bytes, unique
+from lhstore.aio.recipes._additions import HAS_OPERANDS, Queues, T
+from lhstore.aio.recipes._shared import Reader, long_bytes
 
-_MOST_QUEUES = 4096
-_RECORD_BYTES = 64 << 10
-#: A worker that knows no tables takes such a key's row for 32 KiB long. It fails only if the record is shorter.
-_TABLES_RECORD_BYTES = 15 << 10
-_KEYS_PER_FOLD = 5000
-#: Other workers may finish the slots that this one has halved.
-_SIZES_KEPT = 100_000
-#: A fold that takes longer no longer keeps the next waiting. Conflicts keep the two right.
-_TURN_SECONDS = 5.0
-_PARKED = b"\xff\xff"
+_OPERAND_BYTES = 16 << 10
+
+#: JSON spells infinities as Java does.
+_ENCODERS: dict[type, Callable[[Any], bytes]] = {
+    int: lambda value: b"%d" % operator.index(value),
+    float: lambda value: json.dumps(value * 1.0).encode(),
+    bytes: lambda value: bytes(memoryview(value)),
+}
 
 
 class _Numbers(NamedTuple):
@@ -45,175 +36,80 @@ class Change(_Numbers):
     table = DEFAULT
 
 
-#: It is also given the row of the queue.
-Listener: TypeAlias = Callable[[Attempt, bytes, list[Change]], Awaitable[object]]
+class Merged(NamedTuple, Generic[T]):
+    """A value that a fold has changed."""
+
+    row: str
+    column: str
+    before: T | None
+    after: T
+    table: Table
 
 
-class Combiner:
+class Combiner(Queues[int, Change]):
     """See `lhstore.recipes.Combiner`."""
-
-    def __init__(self, store: Store, name: str, queues: int = 4) -> None:
-        if operator.index(queues) < 1:
-            raise ValueError("a combiner needs at least one queue")
-        self._observers = store.observers
-        self._name = checked_name(name)
-        self._queues = min(queues, _MOST_QUEUES)
-
-    async def define(self) -> None:
-        """Defines its observer. Additions that were queued when that was dropped are folded after all."""
-        await self._observers.define(self._name)
-
-    def add(self, tx: Writer, amounts: Mapping[K, int], *, table: In = None) -> None:
-        """Adds to each `(row, column)` if the transaction commits. If it raises, it has added to none."""
-        queues: dict[int, list[bytearray]] = defaultdict(lambda: [bytearray()])
-        table_id = tx._attempt.table_id(table)
-        for name, amount in amounts.items():
-            row, column = key_of(name, table_id)
-            refuse_reserved(row)
-            records = queues[hash_of_row(row) % self._queues]
-            if len(records[-1]) >= (_TABLES_RECORD_BYTES if table_id else _RECORD_BYTES):
-                records.append(bytearray())
-            records[-1] += stored_row(row) + len(column).to_bytes(2) + column + long_bytes(amount)
-        with tx._attempt.all_or_none():
-            for queue, records in queues.items():
-                for record in records:
-                    self._enqueue(tx, f"combiner:{self._name}:{queue}", bytes(record))
-
-    def _enqueue(self, tx: Writer, row: str, record: bytes) -> None:
-        """One notification covers a queue's additions of one second, its slot, so a fold never lists older ones."""
-        name = unique()
-        slot = (millis_of(int.from_bytes(name[:8])) // 1000).to_bytes(8)
-        tx.trigger(self._name, row, slot)
-        tx.put(row, slot + name, record)
 
     async def get(self, snapshot: Reader, row: Name, column: Name = b"", *, table: In = None) -> int:
         """The number as folded so far. After `await_idle` it holds every addition."""
         return int(await snapshot._attempt.get(row, column, table=await snapshot._attempt.tables.of(table)) or 0)
 
-    def run(
-        self, listener: Callable[[Transaction, list[Change]], Awaitable[object]] | None = None, *, concurrency: int = 16
-    ) -> Worker:
-        """Folds until the worker is closed. What `listener(tx, changes)` writes commits exactly with those changes."""
-        if listener is None:
-            return self._run(None, concurrency)
-        if not callable(listener):
-            raise TypeError(f"a listener must be callable, not {type(listener).__name__}")
-        return self._run(lambda attempt, _, changes: listener(Transaction(attempt), changes), concurrency)
+    def _amount_bytes(self, amount: int) -> bytes:
+        return long_bytes(amount)
 
-    def _run(self, listener: Listener | None, concurrency: int) -> Worker:
-        folds = _Folds(self._name, listener)
-        return self._observers._worker(self._name, folds.fold, concurrency, False, guard=folds.guard)
+    def _read_amount(self, record: bytes, at: int) -> tuple[int, int]:
+        return int.from_bytes(record[at : at + 8], signed=True), at + 8
+
+    def _merge(self, first: int, second: int) -> int:
+        return first + second
+
+    def _write(self, attempt: Attempt, table: Table, key: Key, stored: bytes | None, amount: int) -> Change | None:
+        if not amount:
+            return None
+        before = int(stored or 0)
+        if after := before + amount:
+            attempt.put(*key, b"%d" % after, table)
+        else:
+            attempt.delete(*key, table)
+        change = Change(decode(key[0]), decode(key[1]), before, after)
+        change.table = table
+        return change
 
 
-class _Folds:
-    """One worker's folds. Those of a queue share their busiest keys, so they take turns."""
+class MergingCombiner(Queues[T, Merged[T]]):
+    """See `lhstore.recipes.MergingCombiner`."""
 
-    def __init__(self, name: str, listener: Listener | None) -> None:
-        self._name = name
-        self._is_queue = re.compile(re.escape(f"combiner:{name}:".encode()) + rb"\d{1,4}").fullmatch
-        self._listener = listener
-        self._tables = {DEFAULT.id: DEFAULT}
-        self._turns: dict[bytes, asyncio.Lock] = defaultdict(asyncio.Lock)
-        self._running: dict[bytes, int] = defaultdict(int)
-        #: The most keys in the next fold of each slot that has had one too large, and the keys in its present one.
-        self._sizes: dict[Key, int] = {}
-        self._taken: dict[Key, int] = {}
+    _MARK = HAS_OPERANDS
 
-    @contextlib.asynccontextmanager
-    async def guard(self, slot: Key) -> AsyncIterator[None]:
-        """What the listener needs is unknown beforehand, so a slot's folds halve after one too large or too slow."""
-        async with self._turn(slot[0]) if self._is_queue(slot[0]) else contextlib.nullcontext():
-            try:
-                yield
-            except LimitError:
-                self._halve(slot)
-                raise
-            except asyncio.CancelledError:
-                if slot in self._taken:
-                    self._halve(slot)
-                raise
-            finally:
-                self._taken.pop(slot, None)
+    def __init__(self, store: Store, name: str, kind: type[T], merge: Callable[[T, T], T], queues: int = 4) -> None:
+        if kind not in _ENCODERS or not callable(merge):
+            raise TypeError("a merging combiner needs a kind, which is int, float or bytes, and then a function")
+        super().__init__(store, name, queues)
+        self._encode = _ENCODERS[kind]
+        self._decode: Callable[[bytes], T] = kind
+        self._function = merge
 
-    def _halve(self, slot: Key) -> None:
-        if len(self._sizes) >= _SIZES_KEPT:
-            self._sizes.clear()
-        self._sizes[slot] = max(1, self._taken.get(slot, 0) // 2)
+    async def get(self, snapshot: Reader, row: Name, column: Name = b"", *, table: In = None) -> T | None:
+        """The value as folded so far. After `await_idle` it holds every addition."""
+        stored = await snapshot._attempt.get(row, column, table=await snapshot._attempt.tables.of(table))
+        return None if stored is None else self._decode(stored)
 
-    @contextlib.asynccontextmanager
-    async def _turn(self, queue: bytes) -> AsyncIterator[None]:
-        await self._turns[queue].acquire()
-        with contextlib.ExitStack() as turn:
-            turn.callback(self._turns[queue].release)
-            if self._running[queue] >= 2:
-                # Or one queue would take all of the worker's places.
-                raise UnavailableError("earlier folds of its queue have not returned")
-            turn.callback(asyncio.get_running_loop().call_later(_TURN_SECONDS, turn.close).cancel)
-            self._running[queue] += 1
-            try:
-                yield
-            finally:
-                self._running[queue] -= 1
+    def _amount_bytes(self, amount: T) -> bytes:
+        if len(operand := self._encode(amount)) > _OPERAND_BYTES:
+            raise LimitError(f"an addition of {len(operand)} bytes is over the limit of {_OPERAND_BYTES}")
+        return len(operand).to_bytes(2) + operand
 
-    async def fold(self, attempt: Attempt, slot: Key) -> None:
-        # A backfill or a trigger may name any key.
-        if not self._is_queue(slot[0]):
-            return
-        sums = await self._dequeue(attempt, slot, self._sizes.get(slot, _KEYS_PER_FOLD))
-        self._taken[slot] = len(sums)
-        by_table: dict[int, dict[tuple[bytes, bytes], int]] = defaultdict(dict)
-        for (scope, column), amount in sums.items():
-            if amount:
-                table, row = unscoped(scope)
-                by_table[table][row, column] = amount
-        changes = []
-        for table, amounts in by_table.items():
-            changes += await self._apply(attempt, table, amounts)
-        if self._listener and changes:
-            await self._listener(attempt, slot[0], changes)
+    def _read_amount(self, record: bytes, at: int) -> tuple[T, int]:
+        end = at + 2 + int.from_bytes(record[at : at + 2])
+        return self._decode(record[at + 2 : end]), end
 
-    async def _apply(self, attempt: Attempt, table_id: int, amounts: dict[tuple[bytes, bytes], int]) -> list[Change]:
-        """Additions to a table that has been dropped are left out, or they would hold up their queue for good."""
-        if table_id not in self._tables:
-            self._tables |= {table.id: table for table in (await attempt.tables.existing()).values()}
-        if not (table := self._tables.get(table_id)):
-            return []
-        try:
-            stored = await attempt.get_all(amounts, table)
-        except RefusedError:
-            if table == DEFAULT or table in (await attempt.tables.existing()).values():
-                raise
-            return []
-        changes = []
-        for (row, column), amount in amounts.items():
-            before = int(stored.get((row, column), 0))
-            if after := before + amount:
-                attempt.put(row, column, b"%d" % after, table)
-            else:
-                attempt.delete(row, column, table)
-            if self._listener:
-                changes.append(Change(decode(row), decode(column), before, after))
-                changes[-1].table = table
-        return changes
+    def _merge(self, first: T, second: T) -> T:
+        return self._function(first, second)
 
-    async def _dequeue(self, attempt: Attempt, slot: Key, most: int) -> dict[Key, int]:
-        """Sums up the slot's additions to at most that many keys, and leaves the rest for another run."""
-        sums: dict[Key, int] = defaultdict(int)
-        read = 0
-        async for name, record in attempt.list_row(slot[0], Columns(slot[1], limit=most + 1)):
-            if record.startswith(_PARKED):
-                raise Error("imported additions wait: run `lhstore import --finish` once every file is imported")
-            read += 1
-            at = 0
-            while at < len(record) and len(sums) < most and read <= most:
-                row, row_end = read_row(record, at)
-                end = row_end + 2 + (record[row_end] << 8 | record[row_end + 1])
-                amount = int.from_bytes(record[end : end + 8], signed=True)
-                sums[row, record[row_end + 2 : end]] += amount
-                at = end + 8
-            if at < len(record) or read > most:
-                attempt.put(slot[0], name, record[at:])
-                attempt.trigger(self._name, *slot)
-                break
-            attempt.delete(slot[0], name)
-        return sums
+    def _write(self, attempt: Attempt, table: Table, key: Key, stored: bytes | None, amount: T) -> Merged[T] | None:
+        before = None if stored is None else self._decode(stored)
+        after = amount if before is None else self._function(before, amount)
+        # Java spells some fractions differently, so the bytes of an unchanged value may differ.
+        if after == before:
+            return None
+        attempt.put(*key, self._encode(after), table)
+        return Merged(decode(key[0]), decode(key[1]), before, after, table)

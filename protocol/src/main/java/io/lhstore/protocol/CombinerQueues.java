@@ -26,7 +26,51 @@ public final class CombinerQueues {
     /** Where a record has the length of its first row, so no worker of any release can fold one that begins so. */
     private static final short PARKED = -1;
 
+    /** Likewise, and after that mark if it has both. */
+    private static final short HAS_OPERANDS = -2;
+
+    public static final int OPERAND_BYTES = 16 << 10;
+
+    /** What a record's additions have after their keys. */
+    public enum Form {
+        /** Eight bytes, for a sum. */
+        INTEGERS,
+        /** A length and so many bytes, for a merge function. */
+        OPERANDS;
+
+        /** Reads the start of a record that is not parked. */
+        public static Form read(ByteBuffer record) {
+            if (record.remaining() < Short.BYTES || record.getShort(0) != HAS_OPERANDS) {
+                return INTEGERS;
+            }
+            record.position(Short.BYTES);
+            return OPERANDS;
+        }
+
+        public byte[] record(byte[] additions) {
+            return this == INTEGERS ? additions : marked(HAS_OPERANDS, additions);
+        }
+
+        /** The key's row with its length, as in the key, the column with its length, and the amount. */
+        public byte[] addition(ByteString key, byte[] amount) {
+            ByteString row = RowSpan.rowOf(key).substring(Keys.POSITION_BYTES);
+            byte[] column = Keys.column(key);
+            byte[] tail = this == INTEGERS ? amount : marked((short) amount.length, amount);
+            ByteBuffer addition = ByteBuffer.allocate(row.size() + Short.BYTES + column.length + tail.length);
+            row.copyTo(addition);
+            return addition.putShort((short) column.length).put(column).put(tail).array();
+        }
+
+        public byte[] readAmount(ByteBuffer record) {
+            return field(record, this == INTEGERS ? Long.BYTES : record.getShort());
+        }
+    }
+
     private CombinerQueues() {}
+
+    private static byte[] marked(short mark, byte[] rest) {
+        return ByteBuffer.allocate(Short.BYTES + rest.length).putShort(mark).put(rest).array();
+    }
 
     public static byte[] row(String combiner, int queue) {
         return (PREFIX + combiner + ":" + queue).getBytes(UTF_8);
@@ -77,11 +121,12 @@ public final class CombinerQueues {
     public static boolean addsOnlyTo(byte[] record, Predicate<ByteString> test) {
         try {
             ByteBuffer rest = ByteBuffer.wrap(unparked(record));
+            Form form = Form.read(rest);
             while (rest.hasRemaining()) {
                 if (!test.test(readKey(rest))) {
                     return false;
                 }
-                rest.position(rest.position() + Long.BYTES);
+                form.readAmount(rest);
             }
             return true;
         } catch (RuntimeException garbled) {
@@ -98,19 +143,7 @@ public final class CombinerQueues {
         }
     }
 
-    /** One addition of a record: the key's row with its length, as in the key, the column with its length, and the amount. */
-    public static byte[] addition(ByteString key, long amount) {
-        ByteString row = RowSpan.rowOf(key).substring(Keys.POSITION_BYTES);
-        byte[] column = Keys.column(key);
-        ByteBuffer addition = ByteBuffer.allocate(row.size() + Short.BYTES + column.length + Long.BYTES);
-        row.copyTo(addition);
-        return addition.putShort((short) column.length)
-                .put(column)
-                .putLong(amount)
-                .array();
-    }
-
-    /** Reads an {@link #addition} up to its amount. */
+    /** Reads an {@link Form#addition} up to its amount. */
     public static ByteString readKey(ByteBuffer record) {
         short length = record.getShort();
         long table = length < 0 ? record.getLong() : TableIds.DEFAULT;
@@ -130,12 +163,7 @@ public final class CombinerQueues {
     }
 
     public static byte[] parked(byte[] record) {
-        return isParked(record)
-                ? record
-                : ByteBuffer.allocate(Short.BYTES + record.length)
-                        .putShort(PARKED)
-                        .put(record)
-                        .array();
+        return isParked(record) ? record : marked(PARKED, record);
     }
 
     public static byte[] unparked(byte[] record) {

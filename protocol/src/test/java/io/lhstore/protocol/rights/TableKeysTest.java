@@ -64,7 +64,7 @@ class TableKeysTest {
                 assertThat(ScanFilters.accepts(
                                 ScanFilter.newBuilder().setTable(PAGES).build(), key))
                         .isEqualTo(table == PAGES);
-                assertThat(CombinerQueues.readKey(ByteBuffer.wrap(CombinerQueues.addition(key, 1))))
+                assertThat(CombinerQueues.readKey(ByteBuffer.wrap(CombinerQueues.Form.INTEGERS.addition(key, new byte[Long.BYTES]))))
                         .isEqualTo(key);
             }
         }
