@@ -9,6 +9,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import io.lhstore.client.testing.Crashes;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +28,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code import --unless-changed-since}. */
 @Execution(ExecutionMode.SAME_THREAD)
@@ -130,10 +133,13 @@ class MovingInTest {
         assertThat(contents(table)).containsOnlyKeys(table.key("a"));
     }
 
-    @Test
-    void changesAreFoundAmongARowsManyOthers() {
-        Table table = held("wide");
+    /** Nodes look for old changes in another way than for recent ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 6000})
+    void changesAreFoundAmongARowsManyOthers(int ageMillis) {
+        Table table = held("wide" + ageMillis);
         long since = store.timestamp();
+        store.admin().advanceOracle(since + Timestamps.ofMillis(ageMillis));
         List<Key> asked = new ArrayList<>(List.of(table.key("row"), table.key("other", "1")));
         List<Key> changed = new ArrayList<>();
         for (int i = 0; i < 12_000; i++) {

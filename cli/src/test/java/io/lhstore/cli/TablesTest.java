@@ -274,7 +274,10 @@ class TablesTest {
         Key record = Key.of(CombinerQueues.row("foreign", 0), new byte[CombinerQueues.COLUMN_BYTES]);
         Key foreign = new Table(own.name(), own.id() - 1).key("n");
         store.transact(tx -> {
-            tx.put(record, CombinerQueues.parked(CombinerQueues.Form.INTEGERS.addition(foreign.encoded(), new byte[Long.BYTES])));
+            tx.put(
+                    record,
+                    CombinerQueues.parked(
+                            CombinerQueues.Form.INTEGERS.addition(foreign.encoded(), new byte[Long.BYTES])));
             return true;
         });
 

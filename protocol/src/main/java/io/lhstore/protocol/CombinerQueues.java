@@ -58,7 +58,10 @@ public final class CombinerQueues {
             byte[] tail = this == INTEGERS ? amount : marked((short) amount.length, amount);
             ByteBuffer addition = ByteBuffer.allocate(row.size() + Short.BYTES + column.length + tail.length);
             row.copyTo(addition);
-            return addition.putShort((short) column.length).put(column).put(tail).array();
+            return addition.putShort((short) column.length)
+                    .put(column)
+                    .put(tail)
+                    .array();
         }
 
         public byte[] readAmount(ByteBuffer record) {
@@ -69,7 +72,10 @@ public final class CombinerQueues {
     private CombinerQueues() {}
 
     private static byte[] marked(short mark, byte[] rest) {
-        return ByteBuffer.allocate(Short.BYTES + rest.length).putShort(mark).put(rest).array();
+        return ByteBuffer.allocate(Short.BYTES + rest.length)
+                .putShort(mark)
+                .put(rest)
+                .array();
     }
 
     public static byte[] row(String combiner, int queue) {

@@ -194,12 +194,11 @@ final class Additions<T> {
                         + ", and neither can fold the other's additions");
             }
             while (bytes.hasRemaining() && sums.size() < most) {
-                sums.merge(
-                        Key.decode(CombinerQueues.readKey(bytes)),
-                        decode.apply(form.readAmount(bytes)), merge);
+                sums.merge(Key.decode(CombinerQueues.readKey(bytes)), decode.apply(form.readAmount(bytes)), merge);
             }
             if (bytes.hasRemaining()) {
-                transaction.put(record.key(), form.record(Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit())));
+                transaction.put(
+                        record.key(), form.record(Arrays.copyOfRange(bytes.array(), bytes.position(), bytes.limit())));
             } else {
                 transaction.delete(record.key());
             }

@@ -80,7 +80,10 @@ public final class Combiner {
      * @throws LimitExceededException if the transaction has no room for all of them. Then none is added.
      */
     public void add(Transaction transaction, Map<Key, Long> amounts) {
-        additions.add(transaction, amounts, amount -> ByteBuffer.allocate(Long.BYTES).putLong(amount).array());
+        additions.add(
+                transaction,
+                amounts,
+                amount -> ByteBuffer.allocate(Long.BYTES).putLong(amount).array());
     }
 
     /**

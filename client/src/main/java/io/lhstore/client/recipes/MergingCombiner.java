@@ -64,8 +64,7 @@ public final class MergingCombiner<T> {
         this.codec = codec;
         // A map would take null for "remove the key", and so lose its additions.
         this.merge = Objects.requireNonNull(merge, "merge")
-                        .andThen(merged -> Objects.requireNonNull(merged, "the merge function returned null"))
-                ::apply;
+                .andThen(merged -> Objects.requireNonNull(merged, "the merge function returned null"))::apply;
         additions = new Additions<>(store, name, queues, Form.OPERANDS, codec.decode, this.merge);
     }
 

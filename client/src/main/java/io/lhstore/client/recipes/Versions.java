@@ -60,7 +60,10 @@ public final class Versions {
 
     /** The newest first, each with its commit's timestamp. They are fetched as the stream is consumed. */
     public Stream<DatedEntry> list(Snapshot snapshot, Key key) {
-        return newestFirst(snapshot, key).stream().limit(keep).map(snapshot::getEntry).flatMap(Optional::stream);
+        return newestFirst(snapshot, key).stream()
+                .limit(keep)
+                .map(snapshot::getEntry)
+                .flatMap(Optional::stream);
     }
 
     /** Deletes them all. */
@@ -70,7 +73,9 @@ public final class Versions {
     }
 
     private static List<Key> newestFirst(Snapshot snapshot, Key key) {
-        Columns columns = Columns.startingWith(prefix(key).getBytes(ISO_8859_1)).keysOnly().backwards();
+        Columns columns = Columns.startingWith(prefix(key).getBytes(ISO_8859_1))
+                .keysOnly()
+                .backwards();
         return snapshot.list(new Table("", key.tableId()), key.row(), columns)
                 .map(Entry::key)
                 .filter(version -> NUMBER.matcher(suffix(version, key)).matches())

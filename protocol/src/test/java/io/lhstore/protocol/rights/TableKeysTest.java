@@ -64,7 +64,8 @@ class TableKeysTest {
                 assertThat(ScanFilters.accepts(
                                 ScanFilter.newBuilder().setTable(PAGES).build(), key))
                         .isEqualTo(table == PAGES);
-                assertThat(CombinerQueues.readKey(ByteBuffer.wrap(CombinerQueues.Form.INTEGERS.addition(key, new byte[Long.BYTES]))))
+                assertThat(CombinerQueues.readKey(
+                                ByteBuffer.wrap(CombinerQueues.Form.INTEGERS.addition(key, new byte[Long.BYTES]))))
                         .isEqualTo(key);
             }
         }

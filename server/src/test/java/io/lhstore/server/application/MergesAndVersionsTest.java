@@ -156,14 +156,19 @@ class MergesAndVersionsTest {
         together(1, tx -> bodies.put(tx, neighbour, bytes("other")));
 
         together(12, tx -> {
-            int last = bodies.get(tx, key).map(text -> Integer.parseInt(new String(text, UTF_8))).orElse(0);
+            int last = bodies.get(tx, key)
+                    .map(text -> Integer.parseInt(new String(text, UTF_8)))
+                    .orElse(0);
             bodies.put(tx, key, bytes(last + 1));
         });
 
         try (Transaction tx = store.begin()) {
             List<DatedEntry> kept = bodies.list(tx, key).toList();
             assertThat(kept).extracting(DatedEntry::value).containsExactly(bytes(12), bytes(11), bytes(10));
-            assertThat(kept.reversed()).extracting(DatedEntry::timestamp).isSorted().doesNotContain(0L);
+            assertThat(kept.reversed())
+                    .extracting(DatedEntry::timestamp)
+                    .isSorted()
+                    .doesNotContain(0L);
             assertThat(kept.getFirst().key()).isEqualTo(key.withColumn("content@000000000012"));
             assertThat(tx.list(pages, "example.org/", "")).hasSize(4);
             bodies.delete(tx, key);

@@ -8,6 +8,7 @@ import io.lhstore.core.io.Rows.Query;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.ScanFilters;
 import io.lhstore.storage.record.Stored;
 import io.lhstore.storage.rocks.Database;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -62,7 +63,9 @@ public final class Scans {
         }
         if (query.since() == 0 && prefix.size() > Keys.POSITION_BYTES) {
             return list(start, end, query);
-        } else if (query.since() == 0) {
+        } else if (query.since() == 0
+                // To pass one row costs less than to search the changes of all rows over a long time.
+                || (prefix.size() > Keys.POSITION_BYTES && !ScanFilters.isRecent(query.since(), query.before()))) {
             return page(start, end, stagedKeys(prefix, query.before()), null, query);
         }
         Range range = new Range(Keys.position(start.concat(Keys.startOf(0))), lastPositionBefore(end));
