@@ -103,6 +103,7 @@ final class LoopServer implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // Timers run until the loop ends.
     private void start() {
         node = replay();
+        loop.pacing().addNode();
         loop.endTurnsWith(
                 () -> {
                     // Before any answer says that this node has a table which revokes a certificate.
@@ -163,7 +164,9 @@ final class LoopServer implements AutoCloseable {
                 Request.Inspect.newBuilder().setActivity(Metrics.CLIENTS).build()));
         return () -> {
             Map<String, Long> figures = new HashMap<>(folder.metrics());
-            figures.put("core_pressure_percent", Math.round(100 * loop.corePressure()));
+            figures.put(
+                    "core_pressure_percent",
+                    Math.round(100 * Math.max(0, 2 * loop.pacing().pressure() - 1)));
             return new Readings(info.join(), figures);
         };
     }

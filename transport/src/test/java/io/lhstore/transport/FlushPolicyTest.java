@@ -32,7 +32,7 @@ class FlushPolicyTest {
 
     @Test
     void aQuietThreadNeverWaits() {
-        assertThat(restAfterTurns(10_000, 4 * TURN, FlushPolicy.CROWD)).isNegative();
+        takeTurns(10_000, 4 * TURN);
 
         policy.queued(far, ANSWER);
         policy.queued(far, ANSWER);
@@ -61,24 +61,8 @@ class FlushPolicyTest {
     }
 
     @Test
-    void aCrowdsThreadRestsUntilItHasBeenQuiet() {
-        assertThat(restAfterTurns(30_000, 0, FlushPolicy.CROWD)).isEqualTo(FlushPolicy.TURN_NANOS - TURN);
-        now += 1_000_000_000;
-        assertThat(restAfterTurns(1, 0, FlushPolicy.CROWD)).isNegative();
-        assertThat(policy.crowdPressure()).isZero();
-    }
-
-    @Test
-    void aNodeThatIsHalfBusyDoesNotRest() {
-        assertThat(restAfterTurns(30_000, TURN, FlushPolicy.CROWD)).isPositive();
-        policy.setRunsOneNode(true);
-        assertThat(restAfterTurns(30_000, TURN, FlushPolicy.CROWD)).isNegative();
-        assertThat(restAfterTurns(30_000, TURN / 2, FlushPolicy.CROWD)).isPositive();
-    }
-
-    @Test
-    void aFewClientsOnOneMachineNeverWait() {
-        assertThat(restAfterTurns(30_000, 0, 2)).isNegative();
+    void writesWithinAMachineNeverWait() {
+        takeTurns(30_000, 0);
         policy.queued(near, ANSWER);
         policy.queued(near, ANSWER);
         assertThat(writes).containsExactly(now, now);
@@ -96,7 +80,7 @@ class FlushPolicyTest {
         assertThat(alarms).containsExactly(first + FlushPolicy.GAP_ROUND_TRIPS * ROUND_TRIP);
         ringAlarm();
         assertThat(writes).containsExactly(first, first + FlushPolicy.GAP_ROUND_TRIPS * ROUND_TRIP);
-        restAfterTurns(500, ROUND_TRIP, 2);
+        takeTurns(500, ROUND_TRIP);
         assertThat(policy.pressure()).isZero();
     }
 
@@ -132,7 +116,7 @@ class FlushPolicyTest {
             now += ROUND_TRIP + TURN;
             links.forEach(link -> policy.queued(link, ANSWER));
             policy.writeDue();
-            var unused = policy.restAfterTurn(2);
+            policy.endTurn();
         }
         assertThat(policy.pressure()).isOne();
     }
@@ -186,7 +170,7 @@ class FlushPolicyTest {
                 links.forEach(link -> policy.queued(link, ANSWER));
             }
             policy.writeDue();
-            var unused = policy.restAfterTurn(2);
+            policy.endTurn();
         }
         now += FlushPolicy.GAP_ROUND_TRIPS * ROUND_TRIP;
         policy.beginTurn(now);
@@ -212,14 +196,12 @@ class FlushPolicyTest {
         policy.writeDue();
     }
 
-    private long restAfterTurns(int turns, long pause, int clients) {
-        long rest = 0;
+    private void takeTurns(int turns, long pause) {
         for (int i = 0; i < turns; i++) {
             policy.beginTurn(now);
             now += TURN;
-            rest = policy.restAfterTurn(clients);
+            policy.endTurn();
             now += pause;
         }
-        return rest;
     }
 }

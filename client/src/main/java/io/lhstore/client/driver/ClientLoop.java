@@ -146,11 +146,10 @@ final class ClientLoop extends PacedLoop {
 
     /** This comes after the turn's last writes, one of which may have failed and so asked for a step. */
     @Override
-    protected long turnTook(long nanos) {
+    protected void turnTook(long nanos) {
         if (!steps.isEmpty() || starts.areWanted()) {
             execute(this::beginTurn);
         }
-        return 0;
     }
 
     /** Netty asks this before it sleeps. */

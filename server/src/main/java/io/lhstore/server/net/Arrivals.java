@@ -13,15 +13,11 @@ final class Arrivals {
     /** What a parsed frame takes beside its bytes. */
     private static final int FRAME_OVERHEAD_BYTES = 256;
 
-    /** At the loops' full pressure, a thread that serves sockets takes a turn this often. */
-    private static final long TURN_NANOS = 1_000_000;
-
     private final class Batch {
         final Inbox inbox;
         List<Parcel> parcels = new ArrayList<>();
         long bytes;
         boolean hurried;
-        boolean urgent;
 
         Batch(Inbox inbox) {
             this.inbox = inbox;
@@ -36,11 +32,7 @@ final class Arrivals {
             }
             boolean large = bytes >= SendQueue.LARGE_FRAME_BYTES;
             inbox.post(parcels, bytes, hurried || large, large ? drained : () -> {});
-            if (urgent) {
-                inbox.loop.hurry();
-            }
             hurried = false;
-            urgent = false;
             parcels = new ArrayList<>(parcels.size());
             bytes = 0;
         }
@@ -73,20 +65,10 @@ final class Arrivals {
         }
         batch.parcels.add(new Parcel(connection, frame));
         batch.hurried = batch.hurried || !FlushPolicy.isUnhurried(frame);
-        batch.urgent = batch.urgent || FlushPolicy.isUrgent(frame);
         batch.bytes += FRAME_OVERHEAD_BYTES + bytes;
         if (batch.bytes >= Inbox.BACKLOG_BYTES / 4 || batch.parcels.size() >= BATCH_FRAMES) {
             batch.post();
         }
-    }
-
-    /** Loops that space their turns gain nothing from a thread that wakes for every frame. */
-    long paceNanos() {
-        double pressure = 0;
-        for (Batch batch : batches) {
-            pressure = Math.max(pressure, batch.inbox.loop.turnPressure());
-        }
-        return (long) (TURN_NANOS * pressure);
     }
 
     void flush() {

@@ -88,7 +88,7 @@ final class Inbox {
     /** From the loop. */
     void deliver(long connection, Frame frame) {
         if (FlushPolicy.isUrgent(frame)) {
-            loop.hurry();
+            loop.pacing().hurry();
         }
         loop.guard(() -> receiver.accept(frame, connection));
     }

@@ -84,7 +84,6 @@ public final class NettyNetwork {
         nodes.forEach(node -> node.countClientsWith(this::clients));
         if (isShared()) {
             loop.countClientsWith(this::clients);
-            loop.paceWith(arrivals::paceNanos);
             loop.execute(() -> loop.endTurnsWith(arrivals::flush, nanos -> {}));
         }
     }
@@ -140,7 +139,9 @@ public final class NettyNetwork {
                 connections.size() + agents.size(),
                 socketThreads.inUse(),
                 Math.max(loop.pressure(), socketThreads.pressure()));
-        figures.put("crowd_pressure_percent", Math.round(100 * loop.policy().crowdPressure()));
+        figures.put(
+                "crowd_pressure_percent",
+                Math.round(100 * Math.min(1, 2 * loop.pacing().pressure())));
         figures.put("link_agents", (long) agents.size());
         figures.put("linked_clients", (long) workers.size());
         return figures;

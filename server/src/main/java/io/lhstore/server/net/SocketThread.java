@@ -2,8 +2,8 @@ package io.lhstore.server.net;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.storage.os.ThreadPriority;
-import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.PacedLoop;
+import io.lhstore.transport.Pacing;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -22,7 +22,7 @@ final class SocketThread extends PacedLoop {
     private volatile Turn lastTurn = new Turn(0, 0);
 
     SocketThread(List<Inbox> inboxes) {
-        super(ThreadPriority.LOOP.threads(new DefaultThreadFactory("lhstore-sockets", true)));
+        super(ThreadPriority.LOOP.threads(new DefaultThreadFactory("lhstore-sockets", true)), true);
         arrivals = Arrivals.fromSockets(inboxes);
         execute(() -> threadId = Thread.currentThread().threadId());
     }
@@ -38,9 +38,8 @@ final class SocketThread extends PacedLoop {
     }
 
     @Override
-    protected long turnTook(long nanos) {
+    protected void turnTook(long nanos) {
         lastTurn = new Turn(nanos, System.nanoTime());
-        return arrivals.paceNanos() - nanos;
     }
 
     void stop() {
@@ -55,7 +54,7 @@ final class SocketThread extends PacedLoop {
 
     @Override
     protected int clients() {
-        return FlushPolicy.CROWD;
+        return Pacing.CROWD;
     }
 
     @Override

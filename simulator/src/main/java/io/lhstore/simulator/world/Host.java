@@ -484,6 +484,7 @@ public final class Host implements Wires.Endpoint {
 
         Boot() {
             loop.runOn(processor);
+            loop.addNode();
             disk.log().setWitness(batch -> {
                 accusations.synced(batch);
                 witness.accept(batch);
@@ -550,6 +551,11 @@ public final class Host implements Wires.Endpoint {
         @Override
         public long syncSpacing() {
             return 2 * World.MILLI * Math.min(2, Loops.index(self.getAddress()));
+        }
+
+        @Override
+        public long untilSync(boolean own) {
+            return loop.untilSync(own);
         }
 
         @Override

@@ -22,6 +22,9 @@ final class Lanes implements Workers {
 
         /** The least time from one sync's start to the next, as when cores are short. */
         long syncSpacing();
+
+        /** How long its pacing has a sync wait, which otherwise is taken to begin. */
+        long untilSync(boolean own);
     }
 
     private record Task(Lane lane, Supplier<Runnable> work) {}
@@ -35,6 +38,7 @@ final class Lanes implements Workers {
     private final List<Task> stuck = new ArrayList<>();
     private List<Lane> hung = List.of();
     private boolean resting;
+    private boolean awaitsSync;
 
     Lanes(World world, Dice dice, Supplier<Hardware> hardware, Owner owner) {
         this.world = world;
@@ -45,12 +49,18 @@ final class Lanes implements Workers {
 
     @Override
     public boolean maySync(boolean own) {
-        boolean may = !resting;
-        if (may && owner.syncSpacing() > 0) {
+        if (resting) {
+            return false;
+        }
+        long wait = owner.untilSync(own);
+        if (wait > 0 && !awaitsSync) {
+            awaitsSync = true;
+            after(wait, () -> awaitsSync = false);
+        } else if (wait <= 0 && owner.syncSpacing() > 0) {
             resting = true;
             after(owner.syncSpacing(), () -> resting = false);
         }
-        return may;
+        return wait <= 0;
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.lhstore.simulator.world;
 
 import io.lhstore.protocol.wire.Frame;
 import io.lhstore.transport.FlushPolicy;
+import io.lhstore.transport.Pacing;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ public final class Loop {
     static final long NANOS = 1000;
 
     final FlushPolicy policy;
+    final Pacing pacing;
     int clients;
 
     private final World world;
@@ -27,6 +29,7 @@ public final class Loop {
     private int pauses;
     private boolean ended;
     private @Nullable Processor processor;
+    private boolean hasNode;
     private boolean inTurn;
     private long waitingWork;
     private long sendingWork;
@@ -46,6 +49,7 @@ public final class Loop {
                 () -> world.now() * NANOS,
                 () -> packetWork * NANOS,
                 nanos -> world.after(Math.ceilDiv(nanos, NANOS), () -> submit(() -> {})));
+        pacing = new Pacing(() -> world.now() * NANOS, () -> hasNode ? (busyMicros - runningMicros) * NANOS : 0);
     }
 
     /** Ticks that fall in a pause are merged into one. */
@@ -108,6 +112,16 @@ public final class Loop {
         sendingWork += Processor.toSend(frame) - Processor.FRAME_OUT;
     }
 
+    void addNode() {
+        hasNode = true;
+        pacing.addNode();
+    }
+
+    /** In microseconds. While work takes no time, nothing is gained by waiting. */
+    long untilSync(boolean own) {
+        return processor == null ? 0 : Math.ceilDiv(pacing.untilSync(own), NANOS);
+    }
+
     void wantTurn() {
         submit(() -> {}, 0);
     }
@@ -160,6 +174,7 @@ public final class Loop {
     private void takeTurn(Processor on) {
         int count = inputs.size();
         policy.beginTurn(world.now() * NANOS);
+        pacing.beginTurn(world.now() * NANOS);
         inTurn = true;
         afterWork(on, waitingWork, () -> {
             for (int i = 0; i < count && !ended; i++) {
@@ -170,7 +185,10 @@ public final class Loop {
                 flush.run();
                 policy.writeDue();
             }
-            afterWork(on, sendingWork, () -> rest(policy.restAfterTurn(clients) / NANOS));
+            afterWork(on, sendingWork, () -> {
+                policy.endTurn();
+                rest(pacing.restAfterTurn(clients) / NANOS);
+            });
         });
         waitingWork = 0;
     }
