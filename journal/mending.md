@@ -139,7 +139,7 @@ Writes were 3 to 8% dearer in each pair. These runs are too short and too noisy 
   Three ways out were weighed, and none was built. The union of both is right only if no entry was in both blocks, which neither can know. Holes with a first timestamp would show that for blocks of different ages,
   but a table's stamps don't bound its commits from below. Trying each bit against the block's 32-bit checksum repairs one flip in place, but would pass about one in 100,000 otherwise damaged blocks of 4 KiB as sound, unless tables get a second checksum.
 - A stretch with no sound copy stays until the cluster is restored elsewhere. Sweeps and the shelf of its bucket do not get past it, and a rewind does not get past a single lost key either, since it can't know the old value. [Other sweeps do](bugs/sweep-stops-at-lost-value.md).
-- A replica that is so far behind that it needs a snapshot is no donor for a table's hole, or for over 2,048 values of one file: nothing shows that it has all that was lost. If the bucket needs it for a majority, the bucket waits. Nor is one that a recovery passes over.
+- A replica that is so far behind that it needs a snapshot is no donor for a table's hole, or for over 2,048 values of one file: nothing shows that it has all that was lost. If the bucket needs it for a majority, the bucket waits. Before a recovery deletes one, [its rows are taken, and put in doubt](bugs/recovered-standby-drops-sound-copy.md).
 - A key's history [travels in parts](mends-of-any-size.md), and is written in one step. It needs room on the disk twice, and the node's other writes wait for that step.
 - A node of the last release does not answer, so during an upgrade a mend waits for a second new replica. Below level 5, a replica that has missed a split does not ask before it gives up its rows.
 - Sectors of a table that can be neither read nor rebuilt [stop the node](bad-sectors.md), with its data kept.

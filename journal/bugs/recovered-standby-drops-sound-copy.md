@@ -1,18 +1,23 @@
-# A standby's recovery deletes the last sound copy of a key
+# A standby's recovery deleted the last sound copy of a key
 
-**Open. Found by** a model tester's random runs (seed 1000000500299 at afdbb2ea). Three of a standby's nodes were cut off and given up, and rows rotted on a fourth. After the promotion, a scan and a get were refused with "no replica has a sound copy".
+**Found by** a model tester's random runs (seed 1000000500299 at afdbb2ea). Three of a standby's nodes were cut off and given up, and rows rotted on a fourth. After the promotion, a scan and a get were refused with "no replica has a sound copy", though a fifth node had had one.
 
-The refusal was true, but the loss was needless. Node 5 was left with a replica of `row23`'s bucket that was as far as the survivor's, and the source still ran. No wrong value was served.
+**Cause.** A recovery rebuilds a bucket from one survivor, and deletes the other replicas that are left. It read the survivor's rows first only if the range was in doubt. A standby's never is, and neither is a bucket that has lost nothing or is only stalled.
+Even that reading skipped the values, and did not wait until its mends were on the disk.
 
-**Cause.** A recovery rebuilds a bucket from one survivor, and deletes the other replicas that are left. It reads the survivor's rows first, and so finds and mends damage, only if the range is in doubt. A standby's is not. Nor does a standby copy a damaged key from its source again.
-The same script on an ordinary cluster loses nothing. An ordinary bucket with nothing in doubt takes the standby's path in the code, and was not tried.
+**Fix.** If any other replica is left, the survivor reads all its rows past the caches, has the damage mended, and flushes. With two of three disks lost, nothing is read.
 
-**Fix.** [The patch](recovered-standby-drops-sound-copy.patch) reads every survivor. With it the test below meets its assertion, and the others of its class pass. Nothing else was run.
-It came too late for the release, and it needs more: a standby would then share the wait that follows.
+**A recovery could also stand still.** The reading waits until each hole is mended or lost. A replica that is behind can't mend a stretch of keys, and with no leader it could not catch up.
 
-**A recovery can also stand still.** The reading waits for every hole to be mended or known to be lost. A replica that is behind can mend one key, but for a damaged stretch it answers `UNABLE`, which settles nothing. It can't catch up before the recovery has ended.
-The seed had such a stretch too, whose other copies were one entry behind. There is no patch: such a replica would have to give its older rows, and those keys be put in doubt.
+| the other replica | what happens now |
+|---|---|
+| is within the survivor's log | The survivor sends it the committed entries, with the message that a lagging candidate already got. The mend is then exact. |
+| is further behind, or has missed a split | The table first puts the stretch in doubt as `stale`, and the stage is repeated. The survivor then takes the older rows, and keeps its own later versions. |
+| is that far behind, and lacks the one value that is damaged | Nobody has that value, so the key is refused until it is written. |
+| was named as lost, and runs with its old data set aside | It is not waited for. |
 
-**Tests.** `RecoveredStandbyTest.itKeepsTheValuesThatEitherSurvivorHas` and `LostRowsTest.aRecoveryEndsThoughOnlyAReplicaThatIsBehindHasADamagedStretch` are expected to fail.
+Not chosen: to call the stretch lost, which drops keys that never changed, and to use only the doubt, which refuses hundreds of sound keys for one late entry.
 
-Random runs may go on showing this refusal, since `Rotting` counts copies on nodes that a disaster is about to give up.
+**Tests.** `DamagedSurvivorTest`, `StalledBucketTest.itsSurvivorIsMendedBeforeTheOtherReplicasGo` and `RecoveredStandbyTest.itKeepsTheValuesThatEitherSurvivorHas`, with two planted bugs.
+
+**Limits.** A standby does not fetch from its source a key of which none of its own replicas has a sound copy. Random runs can show that refusal, since `Rotting` counts copies on nodes that a disaster is about to give up.

@@ -11,9 +11,6 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.ClusterJob.State;
-import io.lhstore.protocol.wire.Member;
-import io.lhstore.protocol.wire.RaftMessage;
-import io.lhstore.protocol.wire.RecoveryPlan.Stage;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.SweepTask.Action;
@@ -71,72 +68,6 @@ class LostRowsTest extends SweepScript {
                 .forEach(host -> host.disk().rows().rot(Span.of(Span.of(key).positions()), 1));
         behind.start();
         assertBecomesReadable(key, 0);
-    }
-
-    @Test
-    void aRecoveryKeepsTheValueOfAReplicaThatIsBehindItsDamagedSurvivor() {
-        assertBecomesReadable(beginRecoveryBesideRot(Span::of), 0);
-    }
-
-    @KnownIssue("the recovery ends")
-    void aRecoveryEndsThoughOnlyAReplicaThatIsBehindHasADamagedStretch() {
-        var _ = beginRecoveryBesideRot(key -> Span.of(Span.of(key).positions()));
-        seconds(20);
-        Stage stage = cluster.layout.recovery().getStage();
-        giveUp(Range.ALL);
-
-        assertThat(stage).as("the recovery ends").isEqualTo(Stage.DONE);
-    }
-
-    /** Each has another key with damage that nobody has read yet. */
-    @Test
-    void aRecoveryKeepsTheValuesThatEitherOfTwoSurvivorsHas() {
-        replicas = 5;
-        start(5, 1);
-        store("kept", keys("site", 2));
-        seconds(2);
-        List<ByteString> keys = keys("site", 2).stream().map(Recorded::encode).toList();
-        List<Host> lost = List.copyOf(cluster.hosts().subList(2, 5));
-        lost.forEach(Host::destroy);
-        seconds(10);
-        cluster.hosts().get(0).disk().rows().rot(Span.of(keys.get(0)), 2);
-        cluster.hosts().get(1).disk().rows().rot(Span.of(keys.get(1)), 2);
-        lost.forEach(_ -> cluster.add(Member.Role.ANY));
-
-        new Rescuer(cluster).recover(List.of(3, 4, 5));
-
-        cluster.running().forEach(host -> host.disk().rows().scrub());
-        seconds(10);
-        List<ByteString> readable = keys.stream()
-                .filter(key -> leader(0).disk().rows().holes().isWholeFrom(key, 0))
-                .toList();
-        giveUp(Range.ALL);
-        assertThat(readable).as(READABLE).isEqualTo(keys);
-    }
-
-    /** Two of five replicas are left, and one is behind. Returns the key that has rotted on the other. */
-    private ByteString beginRecoveryBesideRot(Function<ByteString, Span> lostAround) {
-        replicas = 5;
-        start(5, 1);
-        store("kept", keys("site", 1));
-        seconds(1);
-        Host damaged = leader(0);
-        List<Host> lost = followers(0).subList(1, 4);
-        ByteString key = damaged.disk().rows().keys().getFirst();
-        Hold<RaftMessage> entries = hold(RaftMessage.class, message -> message.getEntriesCount() > 0)
-                .to(followers(0).getFirst().port());
-        store("other", keys("later", 1));
-        seconds(1);
-        lost.forEach(Host::destroy);
-        damaged.disk().rows().rot(lostAround.apply(key), 2);
-        damaged.disk().rows().scrub();
-        assertThat(damaged.disk().rows().holes().isWholeFrom(key, 0)).isFalse();
-        seconds(10);
-        entries.stopCatching();
-        lost.forEach(_ -> cluster.add(Member.Role.ANY));
-        Rescuer rescuer = new Rescuer(cluster);
-        rescuer.begin(rescuer.recovery.plan(rescuer.recovery.suspects()).orElseThrow());
-        return key;
     }
 
     @Test

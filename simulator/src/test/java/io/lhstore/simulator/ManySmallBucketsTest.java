@@ -32,7 +32,7 @@ class ManySmallBucketsTest extends Script {
     }
 
     /** While pages take longer than a move may, moves are given up before their nodes have heard of them. */
-    @KnownIssue("the milliseconds that the table takes")
+    @Test
     void aNodeAsksForOnePageOfTheTableAfterAnother() {
         settings = settings.with(Setting.BATCH_BYTES, 100).with(Setting.REPAIR_MILLIS, 1000);
         start(4, BUCKETS);

@@ -8,7 +8,6 @@ import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -85,7 +84,7 @@ class RecoveredStandbyTest extends Script {
     }
 
     /** Two of five replicas are left, and each has another key with damage that nobody has read yet. */
-    @KnownIssue("the refusals")
+    @Test
     void itKeepsTheValuesThatEitherSurvivorHas() {
         start(3, 1);
         standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);

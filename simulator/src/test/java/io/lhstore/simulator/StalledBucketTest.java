@@ -3,10 +3,12 @@ package io.lhstore.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.admin.Recovery;
+import io.lhstore.core.io.Span;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.RaftMessage.Kind;
 import io.lhstore.protocol.wire.RecoveryPlan.Stage;
+import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +93,16 @@ class StalledBucketTest extends Script {
 
         assertThat(getsPastSealing(plan)).as("the recovery goes on").isTrue();
         rescuer.await(plan);
+        assertThat(get(KEY)).isEqualTo("kept");
+    }
+
+    @Test
+    void itsSurvivorIsMendedBeforeTheOtherReplicasGo() {
+        Recovery.Plan plan = loseAndPlan();
+        survivorOf(plan).disk().rows().rot(Span.of(Recorded.encode(KEY)), 2);
+        rescuer.begin(plan);
+        rescuer.await(plan);
+
         assertThat(get(KEY)).isEqualTo("kept");
     }
 

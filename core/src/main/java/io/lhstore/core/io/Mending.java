@@ -3,6 +3,7 @@ package io.lhstore.core.io;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Range;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What the parts of a node that read its rows need to know of the mending of {@link Holes}. */
 public interface Mending {
@@ -44,6 +45,16 @@ public interface Mending {
     /** Whether a bucket's rows here were read through a short while ago, and need no other replica's. Ask again if not. */
     default boolean vouchesFor(Range range) {
         return true;
+    }
+
+    /**
+     * Reads a survivor's rows through, and has their damage mended. Gives the holes of which only older rows are left, which
+     * are taken once their keys are in doubt. Null while the other replicas are still needed for any more: ask again.
+     *
+     * @param then runs if that is worthwhile at once
+     */
+    default @Nullable List<RowChange.Hole> mendSurvivor(Range range, Runnable then) {
+        return List.of();
     }
 
     /**

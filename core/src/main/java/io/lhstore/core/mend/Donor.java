@@ -9,6 +9,7 @@ import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.MendAnswer;
 import io.lhstore.protocol.wire.MendAnswer.Verdict;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers other nodes' {@link Fetch}es from this node's replicas, whether they lead or not. */
 final class Donor {
@@ -106,9 +108,9 @@ final class Donor {
         if (!hasNone) {
             oldRows.noteKept();
         }
-        if (!hasNone && wanted.isOneKey() && readingFor.add(node)) {
-            MendAnswer header =
-                    MendAnswer.newBuilder().setVerdict(Verdict.EARLIER).build();
+        MendAnswer.Builder unable = unable(request, kept);
+        if (!hasNone && (wanted.isOneKey() || request.getTakesOlderRows()) && readingFor.add(node)) {
+            MendAnswer header = unable.setVerdict(Verdict.EARLIER).build();
             if (kept == null) {
                 context.rows.export(wanted, begin(node, request, wanted, header));
             } else {
@@ -122,8 +124,24 @@ final class Donor {
                 request,
                 hasNone && !context.disk.hasDamagedData()
                         ? Donation.damaged(new Hole(wanted, Long.MAX_VALUE))
-                        : MendAnswer.newBuilder().setVerdict(Verdict.UNABLE));
+                        : unable);
         return true;
+    }
+
+    private MendAnswer.Builder unable(MendRequest request, KeptRows.@Nullable Copy kept) {
+        MendAnswer.Builder answer = MendAnswer.newBuilder().setVerdict(Verdict.UNABLE);
+        Replica holder = replicas.holding(Keys.position(request.getFrom()));
+        if (kept != null) {
+            answer.getBehindBuilder().setApplied(kept.applied());
+        } else if (holder != null && holder.raft().applied() < request.getApplied()) {
+            answer.getBehindBuilder()
+                    .setApplied(holder.raft().applied())
+                    .setTerm(
+                            holder.group() == request.getBucket()
+                                    ? holder.raft().term()
+                                    : 0);
+        }
+        return answer;
     }
 
     private static boolean hasRowsIn(Replica replica, Span span) {

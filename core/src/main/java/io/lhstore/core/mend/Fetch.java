@@ -9,8 +9,13 @@ import io.lhstore.core.replica.Replica;
 import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.runtime.SharedRows;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.MendAnswer;
 import io.lhstore.protocol.wire.MendAnswer.Verdict;
@@ -44,10 +49,15 @@ final class Fetch implements SharedRows.Watcher {
      */
     record Failed(Span span, long through, List<Integer> unheard, boolean mayReturn) implements Outcome {}
 
+    /** Only a replica that can't catch up has rows there, and the table has yet to put those keys in doubt. */
+    record Outdated(Span span, long through) implements Outcome {}
+
     /** The bucket has been split, cleared or replaced, or has given the keys up. */
     record Overtaken() implements Outcome {}
 
     private record Damaged(int node, long through) {}
+
+    private record Behind(int node, long applied) {}
 
     /** If so much is written to the keys while an answer's parts arrive, it spares the heap and is tried again. */
     private static final long MOST_NOTED_BYTES = Limits.FRAME_BYTES;
@@ -65,7 +75,11 @@ final class Fetch implements SharedRows.Watcher {
     /** If nobody is whole, these are asked again for what they have, first the one whose hole ends first. */
     private final List<Damaged> damaged = new ArrayList<>();
 
+    /** Before a rebuilding, those that can't catch up any more, with the furthest first. */
+    private final List<Behind> behind = new ArrayList<>();
+
     private boolean isLastResort;
+    private boolean takesOlderRows;
     private boolean mayReturn;
 
     private final List<Integer> unheard = new ArrayList<>();
@@ -96,6 +110,7 @@ final class Fetch implements SharedRows.Watcher {
                 .toList());
         unasked.addAll(members.getLearnersList());
         unasked.remove(context.self());
+        unasked.removeAll(RecoveryPlans.givenUp(context.layout.recovery()));
         context.rows.watch(this);
     }
 
@@ -156,7 +171,7 @@ final class Fetch implements SharedRows.Watcher {
                 || !answer.getRows().isEmpty()) {
             return take(question, answer);
         } else if (answer.getThrough() == 0) {
-            unheard.add(question.node);
+            noteUnable(question.node, answer);
         } else if (!isLastResort && answer.getThrough() < (span.isOneKey() ? Long.MAX_VALUE : through)) {
             damaged.add(new Damaged(question.node, answer.getThrough()));
             damaged.sort(Comparator.comparingLong(Damaged::through));
@@ -164,15 +179,38 @@ final class Fetch implements SharedRows.Watcher {
         return askNext();
     }
 
+    /** No leader will bring a replica of a lost bucket up to date, so this one has to. */
+    private void noteUnable(int node, MendAnswer answer) {
+        long applied = answer.getBehind().getApplied();
+        long term = answer.getBehind().getTerm();
+        if (!answer.hasBehind()
+                || takesOlderRows
+                || !isBeforeRebuilding()
+                || (term != 0 && replica.shareCommitted(node, applied, term))) {
+            unheard.add(node);
+        } else if (!span.isOneKey() && !Generations.isReplaced(applied, appliedAtFirst)) {
+            behind.add(new Behind(node, applied));
+            behind.sort(Comparator.comparingLong(Behind::applied).reversed());
+        }
+    }
+
+    private boolean isBeforeRebuilding() {
+        return RecoveryPlans.readsSurvivor(context.layout, context.self(), Keys.position(span.from()));
+    }
+
     private @Nullable Outcome askNext() {
         closeQuestion();
         isLastResort = unasked.isEmpty();
-        if (isLastResort && !unheard.stream().allMatch(isRemoved::test)) {
+        boolean areAllHeard = unheard.stream().allMatch(isRemoved::test);
+        if (isLastResort && !areAllHeard) {
             // A single value would leave a hole that a replica which returns, and is behind, can't mend.
             damaged.removeIf(other -> other.through >= through);
         }
-        if (isLastResort && damaged.isEmpty()) {
+        takesOlderRows = isLastResort && damaged.isEmpty();
+        if (takesOlderRows && (behind.isEmpty() || !areAllHeard)) {
             return new Failed(span, through, unheard, mayReturn);
+        } else if (takesOlderRows && !isInDoubt() && !Plants.isOn("older-rows-without-doubt")) {
+            return new Outdated(span, through);
         }
         MendRequest.Builder request = MendRequest.newBuilder()
                 .setBucket(replica.group())
@@ -180,10 +218,17 @@ final class Fetch implements SharedRows.Watcher {
                 .setTo(span.to())
                 .setApplied(appliedAtFirst)
                 .setThrough(through)
-                .setTakesEarlierHole(isLastResort);
-        int node = isLastResort ? damaged.removeFirst().node : unasked.remove();
+                .setTakesEarlierHole(isLastResort && !takesOlderRows)
+                .setTakesOlderRows(takesOlderRows);
+        int node = takesOlderRows
+                ? behind.removeFirst().node
+                : isLastResort ? damaged.removeFirst().node : unasked.remove();
         question = new Question(context, patience, node, request);
         return null;
+    }
+
+    private boolean isInDoubt() {
+        return Doubts.areOutdated(context.layout.recovery(), span.positions(), through);
     }
 
     private void closeQuestion() {
@@ -198,11 +243,14 @@ final class Fetch implements SharedRows.Watcher {
 
     private @Nullable Outcome take(Question donor, MendAnswer answer) {
         if (splice == null) {
-            splice = new Splice(context, donor, answer.getVerdict(), through);
+            splice = new Splice(context, donor, answer.getVerdict(), through, takesOlderRows);
             deadline = context.now() + patience.leastMillis();
         }
         if (splice.state() == Splice.State.READING) {
             return null;
+        } else if (splice.state() == Splice.State.LACKING) {
+            noteUnable(donor.node, answer);
+            return askNext();
         } else if (splice.state() == Splice.State.NO_USE) {
             unheard.add(donor.node);
             return askNext();

@@ -16,12 +16,14 @@ import io.lhstore.core.settings.Counter;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.wire.Condition;
 import io.lhstore.protocol.wire.CopyAnswer;
 import io.lhstore.protocol.wire.CopyQuestion;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.MendAnswer;
 import io.lhstore.protocol.wire.MendRequest;
+import io.lhstore.protocol.wire.RecoveryPlan;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -64,6 +66,9 @@ public final class Mender implements Mending {
 
     /** What another replica's disk may read again. A move would delete it there. */
     private Holes awaited = Holes.NONE;
+
+    /** What only a replica has that can't catch up before a recovery deletes it. */
+    private Holes outdated = Holes.NONE;
 
     private @Nullable Fetch fetch;
     private boolean isWriting;
@@ -151,7 +156,23 @@ public final class Mender implements Mending {
 
     @Override
     public boolean vouchesFor(Range range) {
-        return !awaitsMend(Span.of(range)) && check.isRecent(range) && areMendsDurable();
+        return !awaitsMend(Span.of(range)) && check.isRecent(range, () -> {}) && areMendsDurable();
+    }
+
+    @Override
+    public @Nullable List<Hole> mendSurvivor(Range range, Runnable then) {
+        if (!check.isRecent(range, then)) {
+            return null;
+        }
+        Holes left = new Holes(context.rows.holes().within(Span.of(range)));
+        List<Hole> older = outdated.within(Span.of(range)).stream()
+                .filter(hole -> !Doubts.areOutdated(
+                        context.layout.recovery(), hole.span().positions(), hole.through()))
+                .toList();
+        for (Hole hole : older) {
+            left = left.without(hole.span());
+        }
+        return left.list().stream().allMatch(hole -> isLost(hole.span())) && areMendsDurable() ? older : null;
     }
 
     /** A mend is in no log, so a crash takes it back until the rows have been flushed. If need be, this begins that. */
@@ -222,6 +243,7 @@ public final class Mender implements Mending {
             holes = current;
             resting = stillDamaged(resting);
             awaited = stillDamaged(awaited);
+            outdated = stillDamaged(outdated);
             lost = new Holes(stillLost(Span.of(Range.ALL)));
         }
     }
@@ -267,7 +289,7 @@ public final class Mender implements Mending {
         Range range = holder == null ? null : holder.range();
         if (holder != null && range != null) {
             fetch = new Fetch(
-                    context, patience, holder, new Hole(span.within(Span.of(range)), through), this::isRemoved);
+                    context, patience, holder, new Hole(span.within(Span.of(range)), through), this::isGivenUp);
             proceed();
         } else {
             clearUnclaimed(span);
@@ -314,15 +336,29 @@ public final class Mender implements Mending {
             }
             case Fetch.Failed(Span span, long through, List<Integer> unheard, boolean mayReturn) -> {
                 awaited = mayReturn ? awaited.with(new Hole(span, through)) : awaited.without(span);
-                boolean isLost = unheard.stream().allMatch(this::isRemoved);
+                outdated = outdated.without(span);
+                boolean isLost = unheard.stream().allMatch(this::isGivenUp);
                 if (isLost && lost.at(span.from()) == null) {
                     LOG.error("no replica has a sound copy of {}", KeyText.of(span));
                 }
                 lost = isLost ? lost.with(new Hole(span, through)) : lost.without(span);
                 rest(span, isLost && unheard.isEmpty() ? PERIODS_IF_LOST * periodMillis : periodMillis);
             }
+            case Fetch.Outdated(Span span, long through) -> {
+                outdated = outdated.with(new Hole(span, through));
+                lost = lost.without(span);
+                rest(span, periodMillis);
+            }
             case Fetch.Overtaken _ -> {}
         }
+    }
+
+    /** A node that a recovery names may be up, with its old data set aside. That is not waited for. */
+    private boolean isGivenUp(int node) {
+        RecoveryPlan plan = context.layout.recovery();
+        return isRemoved(node)
+                || (plan.getStage() == RecoveryPlan.Stage.SEALING
+                        && plan.getLostList().contains(node));
     }
 
     /**

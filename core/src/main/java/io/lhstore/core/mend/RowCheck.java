@@ -21,19 +21,25 @@ final class RowCheck {
     private final Context context;
     private final Map<Range, Long> validUntil = new HashMap<>();
     private boolean isReading;
+    private Runnable afterReading = () -> {};
 
     RowCheck(Context context) {
         this.context = context;
     }
 
-    /** Whether these rows were read a short while ago. If not, that begins, unless others are being read. */
-    boolean isRecent(Range range) {
+    /**
+     * Whether these rows were read a short while ago. If not, that begins, unless others are being read.
+     *
+     * @param then runs at the end of a reading that this call has begun
+     */
+    boolean isRecent(Range range, Runnable then) {
         validUntil.values().removeIf(until -> until <= context.now());
         if (validUntil.containsKey(range)) {
             return true;
         }
         if (!isReading) {
             isReading = true;
+            afterReading = then;
             context.rows.inBulk(
                     rows -> rows.bypassCaches(range), (List<Runnable> steps) -> prepare(range, steps.iterator()));
         }
@@ -63,5 +69,6 @@ final class RowCheck {
     private void finish(Range range) {
         isReading = false;
         validUntil.put(range, context.now() + PERIODS_VALID * context.settings.get(Setting.ELECTION_MILLIS));
+        afterReading.run();
     }
 }

@@ -283,9 +283,12 @@ final class Reporter {
             directory.learn(Groups.CONTROL, receipt.getLeader());
             heardBy(receipt.getTerm(), receipt.getOracleSilent());
         });
+        int wanted = membership.tables.wantedPage();
         Table table = directive.hasTable() ? membership.tables.receive(directive.getTable()) : null;
         if (table != null) {
             membership.follow(table);
+        } else if (membership.tables.wantedPage() > wanted) {
+            period.makeDue();
         }
     }
 

@@ -15,6 +15,7 @@ import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.Table;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,15 @@ final class DoubtRules {
             }
         }
         return plan;
+    }
+
+    /** Joins the survivors' rules, since each version of the table adds only one. */
+    static RecoveryPlan.Builder outdate(RecoveryPlan.Builder plan, Collection<Doubt> needed, Layout table) {
+        Doubt.Builder rule = needed.iterator().next().toBuilder().clearRanges();
+        for (Doubt each : needed) {
+            rule.addAllRanges(each.getRangesList()).setUntil(Math.max(rule.getUntil(), each.getUntil()));
+        }
+        return Doubts.add(plan, rule, table);
     }
 
     /** The rule for a refill that opens with this change, if there is one. It also does if there is no backup. */

@@ -9,12 +9,14 @@ import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.txn.BucketService;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Generations;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.StrandedList;
+import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.Doubt;
 import io.lhstore.protocol.wire.DoubtRange;
 import io.lhstore.protocol.wire.Lineage;
@@ -30,6 +32,7 @@ import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** This node's part in the table's recovery. It keeps nothing that it can't work out again after a restart. */
@@ -147,10 +150,14 @@ public final class RecoveryDuties {
             case GAUGING -> report.setHighest(highWater.gauge(replicas));
             case TIMING -> rebuilder.rebuildOracle();
             case SEALING -> {
-                // Any later, and its ancestor's rebuilding could give it back a majority that has not been sealed.
-                rebuilder.rebuildBuckets(LostGroup::getStalled);
-                plan.getGroupsList().stream().filter(LostGroup::getStalled).forEach(rebuilder::makeWayForHost);
                 readSurvivors();
+                // Any later, and its ancestor's rebuilding could give it back a majority that has not been sealed.
+                if (rebuilder.lostBuckets().stream()
+                        .filter(LostGroup::getStalled)
+                        .allMatch(lost -> findings.mended.covers(rangeOf(lost)))) {
+                    rebuilder.rebuildBuckets(LostGroup::getStalled);
+                }
+                plan.getGroupsList().stream().filter(LostGroup::getStalled).forEach(rebuilder::makeWayForHost);
                 forEachLed(locks::seal);
             }
             case REBUILDING -> {
@@ -213,7 +220,14 @@ public final class RecoveryDuties {
                 .map(Doubt::getRangesList)
                 .orElse(List.of());
         for (LostGroup lost : new Rebuilder(context, replicas, plan).lostBuckets()) {
-            Range range = Range.of(lost.getGroup(), lost.getLevel());
+            Range range = rangeOf(lost);
+            if (!isMended(range) || lost.getStalled()) {
+                // A stalled bucket is done once it is rebuilt and sealed, or else if this step has to be repeated.
+                if (!findings.outdated.isEmpty()) {
+                    findings.done.add(range);
+                }
+                continue;
+            }
             DoubtRange doubt = doubted.stream()
                     .filter(each -> Doubts.range(each).equals(range))
                     .findFirst()
@@ -232,6 +246,39 @@ public final class RecoveryDuties {
                 read(survivor, range, whole::readRow, report, this::readSurvivors);
             }
         }
+    }
+
+    private static Range rangeOf(LostGroup lost) {
+        return Range.of(lost.getGroup(), lost.getLevel());
+    }
+
+    /** The rebuilding deletes the other replicas that are left, so the survivor's damage must be found and mended first. */
+    private boolean isMended(Range range) {
+        if (findings.mended.covers(range)) {
+            return true;
+        }
+        Replica survivor = replicas.holding(range.first());
+        List<RowChange.Hole> older = survivor != null
+                        && RecoveryPlans.readsSurvivor(context.layout, context.self(), range.first())
+                        && isAnyOtherLeft(survivor.raft().configuration())
+                        && !Plants.isOn("recovery-reads-no-survivor")
+                ? context.rows.mending().mendSurvivor(range, this::readSurvivors)
+                : List.of();
+        if (older == null) {
+            return false;
+        } else if (older.isEmpty()) {
+            findings.mended.add(range);
+        }
+        for (RowChange.Hole hole : older) {
+            findings.outdated.add(
+                    Doubts.ofOlderRows(hole.span().positions(), hole.through()).build());
+        }
+        return older.isEmpty();
+    }
+
+    private boolean isAnyOtherLeft(Configuration members) {
+        return Stream.concat(members.getVotersList().stream(), members.getLearnersList().stream())
+                .anyMatch(node -> node != context.self() && !plan.getLostList().contains(node));
     }
 
     private void review() {

@@ -126,6 +126,7 @@ public final class RecoveryJob {
             reporters.add(report.getNode());
             highest = Math.max(highest, report.getHighest());
             report.getSurvivedList().forEach(range -> findings.survived.put(range.getFirst(), range));
+            findings.outdated.addAll(report.getOutdatedList());
             findings.found |= report.getFound();
             findings.done.addEncoded(report.getRangesList());
             report.getTransactionsList().forEach(findings::add);
@@ -210,6 +211,9 @@ public final class RecoveryJob {
                     : DoubtRules.open(plan.toBuilder().setStage(Stage.SEALING).setTimestamp(timestamp), layout);
         } else if (!findings.done.covers(Range.ALL)) {
             return null;
+        } else if (!findings.outdated.isEmpty()) {
+            // The stage is repeated, and those survivors then take the older rows.
+            return DoubtRules.outdate(plan.toBuilder(), findings.outdated, layout);
         } else if (plan.getStage() == Stage.SEALING) {
             return DoubtRules.narrow(plan.toBuilder().setStage(Stage.REBUILDING), findings.survived);
         } else if (plan.getStage() == Stage.DONE) {

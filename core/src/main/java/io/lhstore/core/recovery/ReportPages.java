@@ -38,6 +38,7 @@ final class ReportPages {
         if (isLast) {
             report.addAllRanges(findings.done.encode())
                     .addAllSurvived(findings.survived.values())
+                    .addAllOutdated(findings.outdated)
                     .setFound(findings.found);
         } else if (series == 0) {
             series = context.random.nextLong() | 1;

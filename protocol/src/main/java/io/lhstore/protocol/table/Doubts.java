@@ -111,6 +111,29 @@ public final class Doubts {
                 .setOrigin("its bucket no longer knows which keys an earlier recovery left in doubt");
     }
 
+    /** For a survivor's keys that may lack versions up to that commit, and take an older replica's in their place. */
+    public static Doubt.Builder ofOlderRows(Range keys, long through) {
+        return Doubt.newBuilder()
+                .setCause(Doubt.Cause.STALE)
+                .addRanges(over(keys))
+                .setUntil(through + 1)
+                .setOrigin("the survivor's copy was damaged, and only an older one was left");
+    }
+
+    /** Whether the plan has such a rule for all those keys. */
+    public static boolean areOutdated(RecoveryPlan plan, Range keys, long through) {
+        return plan.getDoubtsList().stream()
+                .filter(rule -> rule.getCause() == Doubt.Cause.STALE && rule.getUntil() > through)
+                .flatMap(rule -> rule.getRangesList().stream().map(Doubts::range))
+                .anyMatch(range -> range.contains(keys.first()) && range.contains(keys.last()));
+    }
+
+    /** Whether it has one for any of them. */
+    public static boolean isAnyOutdated(RecoveryPlan plan, Range keys) {
+        return plan.getDoubtsList().stream()
+                .anyMatch(rule -> rule.getCause() == Doubt.Cause.STALE && overlaps(rule, keys));
+    }
+
     /** For people. */
     public static String describe(Doubt.Cause cause) {
         return switch (cause) {

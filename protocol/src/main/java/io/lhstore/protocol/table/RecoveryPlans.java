@@ -1,6 +1,7 @@
 package io.lhstore.protocol.table;
 
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Lineage;
@@ -40,6 +41,17 @@ public final class RecoveryPlans {
     /** Whether the survivors of all its buckets have every commit. */
     public static boolean losesNoWrite(RecoveryPlan plan) {
         return plan.getGroupsList().stream().allMatch(lost -> lost.getWhole() || !Groups.isBucket(lost.getGroup()));
+    }
+
+    /** Whether the node is about to rebuild the bucket at that position, and first takes what the other replicas have. */
+    public static boolean readsSurvivor(Layout table, int node, long position) {
+        return table.recovery().getStage() == RecoveryPlan.Stage.SEALING
+                && table.featureLevel() >= FeatureLevel.DOUBTS
+                && table.recovery().getGroupsList().stream()
+                        .anyMatch(lost -> lost.getSurvivor() == node
+                                && lost.getHost() == node
+                                && Groups.isBucket(lost.getGroup())
+                                && Range.of(lost.getGroup(), lost.getLevel()).contains(position));
     }
 
     public static boolean isSameStep(RecoveryPlan one, RecoveryPlan other) {
@@ -122,7 +134,8 @@ public final class RecoveryPlans {
                 + switch (plan.getStage()) {
                     case GAUGING -> "asking every node for its highest timestamp";
                     case TIMING -> "waiting for the oracle";
-                    case SEALING -> "ending the transactions that began before it, in every bucket that is not lost";
+                    case SEALING ->
+                        "ending the transactions that began before it, and mending any damaged rows of the survivors";
                     case REBUILDING -> "rebuilding the lost buckets";
                     case SEARCHING -> "searching every bucket for commits whose records are lost";
                     case SETTLING -> "settling the transactions whose records are lost";

@@ -22,6 +22,8 @@ import io.lhstore.simulator.world.Wires;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.World;
 import io.lhstore.transport.link.Trunk;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -47,7 +49,7 @@ public final class Client implements Wires.Endpoint, Transport {
     private long alarm = Long.MAX_VALUE;
 
     /** How many hosts there were when it began, or last heard from one. It can't know of any later one. */
-    private int knowableHosts;
+    private final Set<Host> knowable = new HashSet<>();
 
     public Client(Cluster cluster, History history, String name, Options options) {
         this.cluster = cluster;
@@ -64,7 +66,7 @@ public final class Client implements Wires.Endpoint, Transport {
         this.port = cluster.wires.attach(name, this);
         this.sockets = new Sockets(loop, cluster.wires, port);
         this.seesRefusals = dice.nextBoolean();
-        this.knowableHosts = cluster.size();
+        knowable.addAll(cluster.hosts());
         cluster.agents.get().ifPresent(agent -> way = new Linked(way, new Behind(agent)));
     }
 
@@ -77,7 +79,7 @@ public final class Client implements Wires.Endpoint, Transport {
 
     /** Whether every node that it could know of is gone for good. */
     public boolean isStranded() {
-        return cluster.hosts().stream().limit(knowableHosts).allMatch(Host::isDestroyed);
+        return knowable.stream().allMatch(Host::isDestroyed);
     }
 
     /** Every use of the engine starts from here. */
@@ -210,7 +212,13 @@ public final class Client implements Wires.Endpoint, Transport {
     }
 
     private void receive(String address, Frame frame) {
-        knowableHosts = cluster.size();
+        if (knowable.size() < cluster.size()) {
+            // A node that has started may yet have joined the other side of a cut.
+            Host informant = cluster.host(address);
+            cluster.hosts().stream()
+                    .filter(host -> !knowable.contains(host) && informant.knows(host))
+                    .forEach(knowable::add);
+        }
         promise.received(frame);
         for (Response response : frame.getResponsesList()) {
             history.forwarded(name, response.getForwards());

@@ -304,6 +304,11 @@ public final class Host implements Wires.Endpoint {
         return boot != null;
     }
 
+    /** Whether it runs, and its table names that one. */
+    public boolean knows(Host other) {
+        return boot != null && boot.node.knows(other.self().getAddress());
+    }
+
     /** All that the running node knows about itself. */
     public NodeInfo inspect() {
         return Objects.requireNonNull(boot, "the node is down").node.inspect(EVERYTHING);

@@ -1,0 +1,137 @@
+package io.lhstore.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.lhstore.client.admin.KeyInDoubt;
+import io.lhstore.core.io.RowChange;
+import io.lhstore.core.io.Span;
+import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
+import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.load.Recorded;
+import io.lhstore.simulator.world.Host;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Two of five replicas are left for a recovery, which deletes the one that is not its survivor. */
+class DamagedSurvivorTest extends SweepScript {
+    private static final String KEPT = "site/kept";
+    private static final String CHANGED = "site/changed";
+    private static final String ADDED = "site/added";
+    private static final String ELSEWHERE = "other/";
+    private static final Span ROW = Span.of(Span.of(Recorded.encode(KEPT)).positions());
+
+    private Host survivor;
+    private Rescuer rescuer;
+    private long lastTimestamp;
+
+    /** Each has another key with damage that nobody has read yet. */
+    @Test
+    void theValuesThatEitherHasAreKept() {
+        replicas = 5;
+        start(5, 1);
+        store("kept", List.of(KEPT, ELSEWHERE));
+        seconds(2);
+        List.copyOf(cluster.hosts().subList(2, 5)).forEach(Host::destroy);
+        seconds(10);
+        cluster.hosts().get(0).disk().rows().rot(Span.of(Recorded.encode(KEPT)), 2);
+        cluster.hosts().get(1).disk().rows().rot(Span.of(Recorded.encode(ELSEWHERE)), 2);
+        recover();
+
+        assertThat(values(List.of(KEPT, ELSEWHERE))).containsOnly("kept");
+    }
+
+    /** That one has never applied the last two values. */
+    @ParameterizedTest
+    @ValueSource(strings = {KEPT, CHANGED, "the row"})
+    void oneThatIsBehindCatchesUpAndMendsTheSurvivor(String damaged) {
+        leaveOneBehind();
+        survivor.disk().rows().rot(damaged.contains("/") ? Span.of(Recorded.encode(damaged)) : ROW, 2);
+        recover();
+
+        assertThat(rescuer.doubts(timestamp())).isEmpty();
+        assertThat(values(List.of(KEPT, CHANGED, ADDED, ELSEWHERE))).containsExactly("old", "new", "new", "old");
+    }
+
+    @Test
+    void olderRowsAreTakenAndPutInDoubt() {
+        leaveOneBeyondTheLog();
+        loseTheRowButFor(ADDED);
+        recover();
+
+        for (String key : List.of(KEPT, CHANGED, "site/absent")) {
+            assertThat(answer(key).getReason()).as(key).isEqualTo(Doubts.REASON);
+        }
+        assertThat(values(List.of(ELSEWHERE))).containsExactly("old");
+        assertThat(rescuer.doubts(timestamp())).map(KeyInDoubt::cause).containsOnly(KeyInDoubt.Cause.STALE);
+        rescuer.keepAll();
+        seconds(1);
+        assertThat(cluster.running()).noneMatch(host -> host.disk().rows().isDamagedIn(ROW));
+        assertThat(List.of(answer(KEPT), answer(CHANGED), answer(ADDED)))
+                .map(answer -> answer.getValue().toStringUtf8())
+                .containsExactly("old", "old", "new");
+    }
+
+    @Test
+    void aValueThatOnlyTheSurvivorHadIsRefused() {
+        leaveOneBeyondTheLog();
+        survivor.disk().rows().rot(Span.of(Recorded.encode(ADDED)), 2);
+        recover();
+
+        assertThat(answer(ADDED).getDetail()).contains("sound copy");
+        assertThat(values(List.of(KEPT, CHANGED))).containsExactly("old", "new");
+        cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(Range.ALL))));
+    }
+
+    private void loseTheRowButFor(String key) {
+        List<RowChange> left = List.of(
+                survivor.disk().rows().read(Recorded.encode(key), Long.MAX_VALUE),
+                new RowChange.Hole(ROW, lastTimestamp));
+        survivor.disk().rows().write(0, List.of(new RowChange.Mend(ROW, left)));
+    }
+
+    private void leaveOneBeyondTheLog() {
+        settings = settings.with(Setting.TAIL_BYTES, 1024).with(Setting.TAIL_DISK_BYTES, 1);
+        leaveOneBehind();
+    }
+
+    private void leaveOneBehind() {
+        replicas = 5;
+        start(5, 1);
+        store("old", List.of(KEPT, CHANGED, ELSEWHERE));
+        eventually(
+                "all have the values",
+                () -> cluster.hosts().stream()
+                        .allMatch(host -> host.disk().rows().keys().contains(Recorded.encode(KEPT))));
+        survivor = leader(0);
+        Host behind = followers(0).getFirst();
+        List<Host> lost = followers(0).subList(1, 4);
+        Runnable reconnect = isolate(behind.port());
+        store("new", List.of(CHANGED, ADDED));
+        store("x".repeat(200), keys("later", 40));
+        lastTimestamp = timestamp();
+        seconds(5);
+        lost.forEach(Host::destroy);
+        seconds(10);
+        reconnect.run();
+        seconds(5);
+    }
+
+    private void recover() {
+        List<Integer> lost =
+                cluster.hosts().stream().filter(Host::isDestroyed).map(this::id).toList();
+        lost.forEach(_ -> cluster.add(Member.Role.ANY));
+        rescuer = new Rescuer(cluster);
+        rescuer.recover(lost);
+        cluster.running().forEach(host -> host.disk().rows().scrub());
+        seconds(10);
+    }
+
+    private Response answer(String key) {
+        return await(ask(leader(0), getAt(key, timestamp())));
+    }
+}
