@@ -1,4 +1,4 @@
-# On very slow disks, a new cluster's sweep takes over a minute
+# On very slow disks, a new cluster's sweep took over a minute
 
 **Found by** CI.
 
@@ -12,6 +12,17 @@ It then no longer ends before the new cluster hands all its buckets to the leade
 **Where the time goes.** In one trace, a step's primary commit was proposed at 74.8 s, and the hand-over began at 77.3. The old leader committed it by 80, but its paused service gave no answer. The step ended at 99, once the successor served, which then went over the bucket again.
 
 **Fix.** A paused leader keeps its last service until the next tenure or term. Once all that this has proposed is applied, it answers any copy of a commit whose outcome it still has in memory.
-Of 16 seeds, the sweep took over a minute in 3 before, and in 1 after. That one was not traced, and a hand-over on such disks still takes 15 s.
+Of 16 seeds, the sweep took over a minute in 3 before, and in 1 after.
 
-**Tests.** `ShortWayFaultsTest.aDecisionInFlightIsToldBeforeItsBucketIsHandedOver`, with a planted bug. `SlowClusterFaultsTest.aSweepEnds` has its old form again.
+**The hand-overs were needless.** The node that the table names campaigns first. But no vote counts until the control group has vetted the nodes, which took 20 s here, and by then all three replicas were due. If the vetting came at once, the rivals had timed no sync yet, and took the slow vote for none.
+So a rival mostly won, and handed the bucket over a minute later. In a new group, the others now wait eight election periods from their vetting, unless they hear of a vote. If the named node dies just then, the first election comes 6 s later.
+
+| 16 seeds | hand-overs | the sweep, in seconds |
+|---|---|---|
+| before | 2 to 4 in each | 32 to 43, and once over 60 |
+| with the wait counted from the start | 0 to 4 | 33 to 37, and once over 60 |
+| counted from the vetting | none | 34 to 37 |
+
+A hand-over on such disks still takes 15 s.
+
+**Tests.** `ShortWayFaultsTest.aDecisionInFlightIsToldBeforeItsBucketIsHandedOver`, with a planted bug. `SlowClusterFaultsTest.aSweepEnds` has its old form again, and now demands that nothing is handed over.

@@ -165,7 +165,6 @@ class SlowClusterFaultsTest extends SweepScript {
         speedUp.run();
     }
 
-    /** Meanwhile the new cluster hands its buckets to the leaders that the table names. */
     @Test
     void aSweepEnds() {
         found(new Slowness(700, 0, NODES));
@@ -173,6 +172,9 @@ class SlowClusterFaultsTest extends SweepScript {
         store("old", keys);
         end(submit(task(SweepTask.Action.DELETE)));
         assertThat(values(keys)).containsOnly(ABSENT);
+        assertThat(counter("leader_transfers"))
+                .as("hand-overs to the leaders that the table names")
+                .isZero();
         speedUp.run();
     }
 

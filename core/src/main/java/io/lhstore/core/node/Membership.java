@@ -37,6 +37,9 @@ import org.slf4j.LoggerFactory;
 final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
+    /** The head start of the node that a new cluster's table names as a group's leader. */
+    private static final int FIRST_ELECTION_PERIODS = 8;
+
     final Ownership ownership;
     final TableExchange tables;
     private final Member started;
@@ -398,6 +401,10 @@ final class Membership {
                                 .build());
                 if (placement.getReplicas(0) == context.self()) {
                     replicas.obtain(group).raft().campaignSoon();
+                } else if (firstDisk) {
+                    // No disk has been timed yet, so a slow vote would look like none. A rival that won would hand
+                    // over.
+                    replicas.obtain(group).raft().campaignLater(FIRST_ELECTION_PERIODS);
                 }
             }
         }
