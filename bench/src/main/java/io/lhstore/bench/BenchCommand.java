@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             WorkloadCommand.CrawlCommand.class,
             WorkloadCommand.HotCommand.class,
+            WorkloadCommand.MixedCommand.class,
             WorkloadCommand.IndexCommand.class,
             WorkloadCommand.ReadCommand.class,
             WorkloadCommand.BankCommand.class,

@@ -13,6 +13,7 @@ import io.lhstore.bench.workload.Dataset;
 import io.lhstore.bench.workload.Frontier;
 import io.lhstore.bench.workload.Increments;
 import io.lhstore.bench.workload.Index;
+import io.lhstore.bench.workload.Mixed;
 import io.lhstore.bench.workload.Read;
 import io.lhstore.bench.workload.Robots;
 import io.lhstore.bench.workload.Shard;
@@ -64,6 +65,9 @@ abstract class WorkloadCommand extends ReportingCommand {
     @Option(names = "--clients", paramLabel = "N", description = "Separate clients. Default: ${DEFAULT-VALUE}.")
     private int clientCount = 2;
 
+    @Option(names = "--cold", description = "The clients know nothing of the cluster until their first transactions.")
+    private boolean cold;
+
     @Option(names = "--load-only", description = "Write the starting data, and stop.")
     private boolean loadOnly;
 
@@ -108,7 +112,9 @@ abstract class WorkloadCommand extends ReportingCommand {
             if (loadOnly) {
                 return 0;
             }
-            clients.introduce();
+            if (!cold) {
+                clients.introduce();
+            }
             awaitStart();
             progress(clients.traffic());
             Measurement measurement;
@@ -223,6 +229,20 @@ abstract class WorkloadCommand extends ReportingCommand {
         @Override
         Workload workload(Clients clients) {
             return new Crawl(clients, Dataset.hot(pages).withScores(scores));
+        }
+    }
+
+    @Command(name = "mixed", description = "begin() and commit() on 5 to 50 rows of all sizes, with some conflicts.")
+    static final class MixedCommand extends WorkloadCommand {
+        @Option(names = "--rows", paramLabel = "N", description = "Fewer make more conflicts. Default: ${DEFAULT-VALUE}.")
+        private int rows = 1_000_000;
+
+        @Mixin
+        private final IsolationOption isolation = new IsolationOption();
+
+        @Override
+        Workload workload(Clients clients) {
+            return new Mixed(new Clients(clients.stores(), true, isolation.get()), rows);
         }
     }
 

@@ -45,6 +45,7 @@ class BenchCommandTest {
                 "bank --accounts 20",
                 "counter",
                 "robots --serializable",
+                "mixed --rows 5000 --cold",
                 "queue --items 200"
             })
     void everyAnswerIsRight(String workload) throws IOException {

@@ -104,17 +104,13 @@ public final class CrawlAudit {
             Map<Key, byte[]> stored =
                     target.readAll(AUDITOR, keys.stream().flatMap(List::stream).toList());
             for (int i = 0; i < rows.size(); i++) {
-                checkRow(keys.get(i), rows.get(i).version(), exact, stored);
+                checkRow(keys.get(i), rows.get(i), exact, stored);
             }
         });
     }
 
-    private void checkRow(List<Key> keys, long acknowledged, boolean exact, Map<Key, byte[]> stored) {
-        Key first = keys.getFirst();
-        long version = Values.version(stored.get(first));
-        checks.expect(
-                exact ? version == acknowledged : version >= acknowledged,
-                () -> "%s is at %d, but the last acknowledged commit wrote %d".formatted(first, version, acknowledged));
+    private void checkRow(List<Key> keys, Ledger.Head head, boolean exact, Map<Key, byte[]> stored) {
+        long version = head.checkAgainst(keys.getFirst(), stored, exact, checks);
         if (keys.size() > 1) {
             for (Key key : keys) {
                 byte[] value = stored.get(key);

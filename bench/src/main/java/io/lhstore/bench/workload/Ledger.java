@@ -1,8 +1,10 @@
 package io.lhstore.bench.workload;
 
+import io.lhstore.client.Key;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
@@ -19,7 +21,16 @@ public final class Ledger {
     private static final int ALWAYS_SHARED = 1024;
 
     /** A row and the version that its last acknowledged commit wrote. */
-    record Head(long id, long version) {}
+    record Head(long id, long version) {
+        /** Gives the stored version, which may be a later one unless the ledger is {@code complete}. */
+        long checkAgainst(Key key, Map<Key, byte[]> stored, boolean complete, Checks checks) {
+            long found = Values.version(stored.get(key));
+            checks.expect(
+                    complete ? found == version : found >= version,
+                    () -> "%s is at %d, but the last acknowledged commit wrote %d".formatted(key, found, version));
+            return found;
+        }
+    }
 
     private final List<LongArrayList> stripes =
             Stream.generate(LongArrayList::new).limit(STRIPES).toList();
