@@ -152,7 +152,7 @@ Gauges are [metrics](../../docs/monitoring.md) unless they name something else.
 | `Restraint` | A store's waits for turns | That its new transactions wait up to 50 ms beside a hot row | `Statistics.queuedMillis` | [hot rows](../hot-rows.md) |
 | `ReadRates` | How often a key is read | [How many nodes share its reads](../../docs/internals/commit.md#a-key-that-everybody-reads) | `relayed_reads_total` | [shared reads](../shared-reads.md) |
 | `Lag` | How late all of a store's answers come | How soon it pings a node, goes round it, or renews a lock | `Statistics.allowanceMillis` | [falling behind](../falling-behind.md) |
-| `Lanes` | How busy a store's threads are | How many it uses | `Statistics.threads` | [crowd](../crowd.md) |
+| `ThreadNeed` | How busy the threads of a store or a link agent are | How many it uses | `Statistics.threads`, `link_threads` | [crowd](../crowd.md) |
 | `Vigil` | Whether a quiet loop's core is wanted | [Whether the loop stays awake during a commit](../../docs/internals/architecture.md#threads-and-sending) | `loop_polled_seconds_total` | [lone commit](../lone-commit.md) |
 | `Thrift` | How long a loop waits for a core | [How far apart its turns and syncs are](../../docs/internals/architecture.md#loops) | `core_pressure_percent` | [thrift](../thrift.md), [cadence](../cadence.md) |
 | `FlushPolicy` | What packets and turns cost a network thread | [When it sends](../../docs/internals/architecture.md#threads-and-sending) | `flush_pressure_percent`, `crowd_pressure_percent` | [gap](../gap.md), [flush policy](../flush-policy.md) |

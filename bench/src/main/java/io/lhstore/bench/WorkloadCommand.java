@@ -234,7 +234,10 @@ abstract class WorkloadCommand extends ReportingCommand {
 
     @Command(name = "mixed", description = "begin() and commit() on 5 to 50 rows of all sizes, with some conflicts.")
     static final class MixedCommand extends WorkloadCommand {
-        @Option(names = "--rows", paramLabel = "N", description = "Fewer make more conflicts. Default: ${DEFAULT-VALUE}.")
+        @Option(
+                names = "--rows",
+                paramLabel = "N",
+                description = "Fewer make more conflicts. Default: ${DEFAULT-VALUE}.")
         private int rows = 1_000_000;
 
         @Mixin

@@ -14,6 +14,7 @@ import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Wires.Port;
 import io.lhstore.simulator.world.Wires.Weather;
+import io.lhstore.transport.link.Switchboard;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -198,6 +199,30 @@ class AgentFaultsTest extends Script {
         System.out.printf("%d commits in %d packets; the hot row %d, and %d alone%n", commits, packets, beside, alone);
         assertThat(packets).isLessThan(commits / 2);
         assertThat(beside).isGreaterThan(alone * 9 / 10);
+    }
+
+    /** A commit has four rounds: its start, its reads, its prewrites and its decision. */
+    @Test
+    void aWorkerIsWokenOnceForEachRoundAndNoLater() {
+        startLinked(10, 32);
+        cluster.wires.setWeather(new Weather(0, 0, Latency.steady(MILLI)));
+        Worker worker = new Worker(client(), false);
+        LongSummaryStatistics times = new LongSummaryStatistics();
+        workers.add(on(worker.client, () -> keepAdding(worker, this::newRows, times)));
+        seconds(2);
+        long writes = -localWrites();
+        long commits = -times.getCount();
+        seconds(2);
+        writes += localWrites();
+        commits += times.getCount();
+        finish();
+        System.out.printf("%d commits in %d writes%n", commits, writes);
+        assertThat(writes).isLessThan(9 * commits);
+        assertThat(2000 / commits).as("milliseconds for a commit").isLessThan(2 * Switchboard.HOLD_MILLIS);
+    }
+
+    private long localWrites() {
+        return world.counts().getOrDefault("writes between workers and link agents", 0L);
     }
 
     private long packets() {

@@ -3,12 +3,7 @@ package io.lhstore.transport;
 import io.lhstore.protocol.wire.Frame;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelPipeline;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.unix.Socket;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +24,7 @@ public final class FrameSender {
     private final Channel channel;
     private final Listener listener;
     private final FrameEncoder encoder;
-    private final @Nullable Liveness liveness;
-    private final @Nullable Socket socket;
+    private final @Nullable PlainSocket socket;
     private final Queue<Frame> gathered = new ArrayDeque<>(2);
     private long gatheredBytes;
 
@@ -41,12 +35,8 @@ public final class FrameSender {
     public FrameSender(Channel channel, Listener listener) {
         this.channel = channel;
         this.listener = listener;
-        ChannelPipeline pipeline = channel.pipeline();
-        encoder = pipeline.get(FrameEncoder.class);
-        liveness = pipeline.get(Liveness.class);
-        socket = channel instanceof EpollSocketChannel plain && pipeline.get(SslHandler.class) == null
-                ? (Socket) plain.fd()
-                : null;
+        encoder = channel.pipeline().get(FrameEncoder.class);
+        socket = PlainSocket.of(channel);
     }
 
     /** It leaves at the next {@link #flush}. */
@@ -60,8 +50,7 @@ public final class FrameSender {
             return;
         }
         boolean isShort = gatheredBytes + (long) gathered.size() * Wire.HEADER_BYTES <= SHORT_BYTES;
-        if (socket != null && liveness != null && queued == 0 && isShort && channel.isActive()) {
-            liveness.aboutToSend();
+        if (socket != null && queued == 0 && isShort && channel.isActive()) {
             sendTo(socket);
         } else {
             while (!gathered.isEmpty()) {
@@ -72,7 +61,7 @@ public final class FrameSender {
         }
     }
 
-    private void sendTo(Socket open) {
+    private void sendTo(PlainSocket open) {
         int frames = gathered.size();
         int bytes = (int) gatheredBytes;
         ByteBuf out = BUFFER.cleared();
@@ -80,8 +69,7 @@ public final class FrameSender {
             while (!gathered.isEmpty()) {
                 encoder.append(take(), out);
             }
-            ByteBuffer all = out.internalNioBuffer(0, out.readableBytes());
-            out.skipBytes(open.send(all, all.position(), all.limit()));
+            open.send(out);
         } catch (IOException failure) {
             listener.left(frames, bytes, failure);
             return;

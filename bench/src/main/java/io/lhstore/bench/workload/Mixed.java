@@ -78,7 +78,8 @@ public final class Mixed implements Workload {
     /** Most are small, one in ten is a page, and one in 200 is large. */
     private static int drawSize(SplittableRandom random) {
         int kind = random.nextInt(200);
-        return kind == 0 ? between(8 << 10, 64 << 10, random)
+        return kind == 0
+                ? between(8 << 10, 64 << 10, random)
                 : kind <= 20 ? between(1 << 10, 8 << 10, random) : between(32, 512, random);
     }
 
@@ -101,14 +102,15 @@ public final class Mixed implements Workload {
         checks.settle();
         long[] heads = ledger.checkChains(alone, this::key, checks);
         Parallel.forEach(Math.ceilDiv(heads.length, AUDIT_BATCH), AUDIT_CONCURRENCY, batch -> {
-            List<Ledger.Head> some = Arrays.stream(heads, batch * AUDIT_BATCH, Math.min(heads.length, (batch + 1) * AUDIT_BATCH))
+            List<Ledger.Head> some = Arrays.stream(
+                            heads, batch * AUDIT_BATCH, Math.min(heads.length, (batch + 1) * AUDIT_BATCH))
                     .mapToObj(Ledger::head)
                     .toList();
             Map<Key, byte[]> stored =
                     clients.readAll(0, some.stream().map(head -> key(head.id())).toList());
             for (Ledger.Head head : some) {
- var _ = head.checkAgainst(key(head.id()), stored, alone, checks);
-}
+                var _ = head.checkAgainst(key(head.id()), stored, alone, checks);
+            }
         });
         return checks.verdict();
     }

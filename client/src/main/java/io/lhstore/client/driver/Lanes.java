@@ -5,6 +5,7 @@ import io.lhstore.client.engine.calls.KnownCluster;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.process.Threads;
 import io.lhstore.transport.Address;
+import io.lhstore.transport.ThreadNeed;
 import io.lhstore.transport.Tls;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -19,10 +20,6 @@ import org.jspecify.annotations.Nullable;
 public final class Lanes {
     private static final int MOST = Math.min(4, ClientLoop.COUNT);
     private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    /** The share of its time that a lane's thread is at work, above which another lane opens. */
-    private static final double BUSY = 0.65;
-    /** A lane is given up if the others would be less busy than this. */
-    private static final double EASY = 0.55;
 
     private final KnownCluster cluster;
     private final @Nullable Tls tls;
@@ -72,18 +69,10 @@ public final class Lanes {
         long busyBefore = busyNanos;
         busyNanos = all.stream().mapToLong(lane -> lane.busyNanos.get()).sum();
         double threads = (double) (busyNanos - busyBefore) / elapsed;
-        int lanes = wanted(inUse, threads, Math.min(MOST, options.maxTransactions()));
+        int lanes = ThreadNeed.wanted(inUse, threads, Math.min(MOST, options.maxTransactions()));
         if (lanes != inUse) {
             use(lanes);
         }
-    }
-
-    /** From 1 to {@code most}, whatever was measured. {@code threads} is how many the lanes have kept at work. */
-    static int wanted(int inUse, double threads, int most) {
-        if (threads > BUSY * inUse) {
-            return Math.min(inUse + 1, most);
-        }
-        return threads < EASY * (inUse - 1) ? Math.max(inUse - 1, 1) : inUse;
     }
 
     private void use(int lanes) {

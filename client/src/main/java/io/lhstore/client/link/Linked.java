@@ -10,6 +10,7 @@ import io.lhstore.protocol.wire.Frame;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.Address;
+import io.lhstore.transport.link.AnswerSets;
 import io.lhstore.transport.link.Kind;
 import io.lhstore.transport.link.Switchboard;
 import io.lhstore.transport.link.Trunk;
@@ -215,6 +216,8 @@ public final class Linked implements Transport {
     private final class Agent extends Trunk {
         private final IntObjectMap<Way> routes = new IntObjectHashMap<>();
         private final @Nullable X509Certificate shown = around.certificate();
+        private final AwaitedSets sets = new AwaitedSets();
+        private boolean holdsAnswers;
         private int lastRoute;
         private boolean expecting;
         private boolean ticking;
@@ -247,6 +250,7 @@ public final class Linked implements Transport {
                 way.closeDirectAt = Long.MAX_VALUE;
                 way.loops.forEach(direct::close);
             }
+            sets.sent(frame);
             int at = 0;
             while (at < frame.getRequestsCount() && !isForCombining(frame.getRequests(at), now)) {
                 at++;
@@ -296,6 +300,11 @@ public final class Linked implements Transport {
         }
 
         @Override
+        protected void beforeWrite() {
+            sets.name(this, holdsAnswers);
+        }
+
+        @Override
         protected void greeted() {
             doubted = false;
             byProcess.values().stream()
@@ -316,6 +325,7 @@ public final class Linked implements Transport {
                 case FRAME -> deliver(way, frame());
                 case PIECE, LAST_PIECE -> addPiece(way, kind == Kind.LAST_PIECE);
                 case OPENED -> {
+                    holdsAnswers = text().contains(AnswerSets.OFFER);
                     way.open = true;
                     way.connectAt = Long.MIN_VALUE;
                     way.doubted = false;
@@ -364,6 +374,7 @@ public final class Linked implements Transport {
                 avoid(way);
             } else {
                 way.answered = true;
+                sets.received(frame);
                 around.deliver(way.address(frame.getFromLoop()), frame);
             }
         }

@@ -17,22 +17,19 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
@@ -41,48 +38,32 @@ import org.jspecify.annotations.Nullable;
  * by side. They take turns only to copy bytes from one connection to another.
  */
 public final class LinkAgent implements AutoCloseable {
-    /** A frame that changes threads may cost a wake-up, so a thread is added only for this many more connections. */
-    private static final int CONNECTIONS_PER_THREAD = 64;
-
-    private static final int MOST_THREADS = 8;
     private static final long MEMORY_BYTES = 128 << 20;
     private static final int GREETING_SECONDS = 60;
 
-    private final class Loop extends PacedLoop {
-        final AtomicInteger connections = new AtomicInteger();
-
-        Loop() {
-            super(new DefaultThreadFactory("lhstore-link", true));
-        }
-
-        @Override
-        protected int clients() {
-            return connections.get();
-        }
-
-        @Override
-        protected void endTurn() {
-            policy().oneOf(threadsInUse);
-        }
-    }
-
     private final @Nullable Tls tls;
-    private final List<Loop> loops = Stream.generate(Loop::new)
-            .limit(Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MOST_THREADS))
-            .toList();
-    private final Switchboard board = new Switchboard(this::dial, MEMORY_BYTES);
+    private final AgentThreads threads;
+    private final Switchboard board = new Switchboard(this::dial, this::afterHold, MEMORY_BYTES);
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
-    private volatile int threadsInUse;
 
-    private LinkAgent(@Nullable Tls tls) {
+    // Counted apart, so that the few busy connections to nodes are spread evenly.
+    private final AtomicInteger workers = new AtomicInteger();
+    private final AtomicInteger nodes = new AtomicInteger();
+
+    private LinkAgent(@Nullable Tls tls, AgentThreads threads) {
+        this.threads = threads;
         this.tls = tls;
     }
 
     /** Returns once it listens. */
     public static LinkAgent start(Address listen, @Nullable Tls tls) {
         InetSocketAddress socket = LocalCallers.resolve(listen, tls != null);
-        LinkAgent agent = new LinkAgent(tls);
-        Loop first = agent.loops.getFirst();
+        return start(listen, socket, tls, AgentThreads.forThisMachine());
+    }
+
+    static LinkAgent start(Address listen, InetSocketAddress socket, @Nullable Tls tls, AgentThreads threads) {
+        LinkAgent agent = new LinkAgent(tls, threads);
+        PacedLoop first = agent.threads.first();
         agent.listen(listen, Transport.serverChannel(), socket);
         Transport.shortCutTo(listen)
                 .ifPresent(local -> agent.listen(listen, EpollServerDomainSocketChannel.class, local));
@@ -93,7 +74,7 @@ public final class LinkAgent implements AutoCloseable {
 
     private void listen(Address name, Class<? extends ServerChannel> type, SocketAddress socket) {
         ChannelFuture bound = new ServerBootstrap()
-                .group(loops.getFirst())
+                .group(threads.first())
                 .channel(type)
                 .handler(new ChannelInboundHandlerAdapter() {
                     @Override
@@ -121,10 +102,8 @@ public final class LinkAgent implements AutoCloseable {
         synchronized (board) {
             figures.putAll(board.metrics());
         }
-        figures.put("threads", threadsInUse);
-        figures.put(
-                "flush_pressure_percent",
-                100 * loops.stream().mapToDouble(Loop::pressure).max().orElseThrow());
+        figures.put("threads", threads.inUse());
+        figures.put("flush_pressure_percent", 100 * threads.pressure());
         return figures;
     }
 
@@ -132,52 +111,59 @@ public final class LinkAgent implements AutoCloseable {
         if (tls != null) {
             tls.review();
         }
-        threadsInUse = (int) loops.stream().filter(loop -> loop.clients() > 0).count();
+        threads.review();
         synchronized (board) {
             board.tick();
         }
     }
 
-    private Loop leastBusy() {
-        int connections = loops.stream().mapToInt(Loop::clients).sum();
-        return loops.stream()
-                .limit(1 + connections / CONNECTIONS_PER_THREAD)
-                .min(Comparator.comparingInt(Loop::clients))
-                .orElseThrow();
+    private void afterHold(Runnable task) {
+        Runnable locked = () -> {
+            synchronized (board) {
+                task.run();
+            }
+        };
+        if (!threads.first().isShuttingDown()) {
+            var _ = threads.first().schedule(locked, Switchboard.HOLD_MILLIS, TimeUnit.MILLISECONDS);
+        }
     }
 
     private void accept(Channel channel) {
-        Loop loop = leastBusy();
-        count(channel, loop);
+        int number = workers.getAndIncrement();
         Transport.tune(channel);
         if (tls != null) {
             channel.pipeline().addLast(new Handshake(tls));
         }
-        channel.pipeline().addLast(new ReadTimeoutHandler(GREETING_SECONDS), new Greeting(loop));
-        var _ = loop.register(channel);
-    }
-
-    private static void count(Channel channel, Loop loop) {
-        loop.connections.incrementAndGet();
-        channel.closeFuture().addListener(closed -> loop.connections.decrementAndGet());
+        channel.pipeline().addLast(new ReadTimeoutHandler(GREETING_SECONDS), new Greeting(number));
+        var _ = threads.homeOf(number).register(channel);
     }
 
     private <T extends Trunk> T dial(String process, Function<Trunk.Socket, T> trunk) {
-        Loop loop = leastBusy();
-        TrunkChannel channel = new Socket(loop) {
-            @Override
-            protected void connected(Channel own) {
-                count(own, loop);
-            }
-        };
+        TrunkChannel channel = new Socket(nodes.getAndIncrement());
         T made = channel.carry(trunk);
         channel.dial(Address.parse(process), tls == null ? null : tls::connecting);
         return made;
     }
 
-    private class Socket extends TrunkChannel {
-        Socket(Loop loop) {
-            super(loop, board);
+    private final class Socket extends TrunkChannel {
+        private final int number;
+        private boolean moving;
+
+        Socket(int number) {
+            super(threads.homeOf(number), board);
+            this.number = number;
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            Channel channel = context.channel();
+            PacedLoop home = threads.homeOf(number);
+            if (!home.inEventLoop() && !moving && channel.isActive() && drain()) {
+                moving = true;
+                channel.deregister()
+                        .addListener(left -> home.register(
+                                new DefaultChannelPromise(channel, home).addListener(registered -> moving = false)));
+            }
         }
 
         @Override
@@ -209,10 +195,10 @@ public final class LinkAgent implements AutoCloseable {
 
     /** The first byte, after any TLS handshake, tells a worker from HTTP. */
     private final class Greeting extends ChannelInboundHandlerAdapter {
-        private final Loop loop;
+        private final int number;
 
-        Greeting(Loop loop) {
-            this.loop = loop;
+        Greeting(int number) {
+            this.number = number;
         }
 
         @Override
@@ -223,7 +209,7 @@ public final class LinkAgent implements AutoCloseable {
             } else {
                 SslHandler secured = context.pipeline().get(SslHandler.class);
                 String subject = secured == null ? "" : Tls.describe(Tls.otherSide(secured));
-                Socket socket = new Socket(loop);
+                Socket socket = new Socket(number);
                 var _ = socket.carry(own -> board.accept(own, Transport.remoteAddress(context.channel()), subject));
                 context.pipeline().addLast(socket).remove(ReadTimeoutHandler.class);
             }
@@ -239,12 +225,7 @@ public final class LinkAgent implements AutoCloseable {
 
     @Override
     public void close() {
-        loops.stream()
-                .map(loop -> loop.shutdownGracefully(0, 0, TimeUnit.SECONDS))
-                .toList()
-                .forEach(ended -> {
-                    var _ = ended.awaitUninterruptibly();
-                });
+        threads.close();
         stopped.complete(null);
     }
 }

@@ -54,11 +54,8 @@ final class AgentConnection extends TrunkChannel {
         if (channel.isActive() && !hold(workers.unfinishedBytes())) {
             traffic.refused(channel.remoteAddress(), "unfinished frames fill this node's buffers");
             var _ = channel.close();
-        } else if (channel.isActive() && berth.shouldMove()) {
-            flush();
-            if (unsentBytes == 0) {
-                berth.move(channel);
-            }
+        } else if (channel.isActive() && berth.shouldMove() && drain() && unsentBytes == 0) {
+            berth.move(channel);
         }
     }
 

@@ -40,7 +40,11 @@ public final class Agent implements Wires.Endpoint {
 
     public void start() {
         loop = new Loop(world, dice, Latency.steady(dice.oneOf(20, 500)), () -> {});
-        board = new Switchboard(this::dial, memoryBytes);
+        Loop own = loop;
+        board = new Switchboard(
+                this::dial,
+                task -> world.after(Switchboard.HOLD_MILLIS * World.MILLI, () -> own.submit(task)),
+                memoryBytes);
         loop.tickEvery(Switchboard.TICK_MILLIS * World.MILLI, board::tick);
     }
 

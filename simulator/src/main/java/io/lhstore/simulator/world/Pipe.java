@@ -74,6 +74,8 @@ final class Pipe implements Trunk.Socket {
             if (remote) {
                 loop.spend(Processor.FRAME_OUT);
                 world.count("packets of link agents", 1);
+            } else {
+                world.count("writes between workers and link agents", 1);
             }
             send(bytes);
         }

@@ -90,7 +90,7 @@ public abstract class Gateway extends Trunk {
             int length = Math.min(PIECE_BYTES, frame.remaining());
             byte[] piece = Wire.scratch(length);
             frame.get(piece, 0, length);
-            Gateway.this.send(frame.hasRemaining() ? Kind.PIECE : Kind.LAST_PIECE, route, piece, length, false);
+            Gateway.this.send(frame.hasRemaining() ? Kind.PIECE : Kind.LAST_PIECE, route, piece, length);
             if (!frame.hasRemaining()) {
                 client.left(longFrames.remove().capacity());
             }

@@ -11,7 +11,7 @@ public enum Kind {
     TIMESTAMPS,
     /** Begins a route. A worker names a process. The agent names the worker, and on a second line its certificate. */
     OPEN,
-    /** From the agent: the node serves links, and frames may follow. */
+    /** From the agent: the node serves links, and frames may follow. Its body says what the agent offers. */
     OPENED,
     /** Ends the route. A worker that is told so sends its requests again, directly. */
     CLOSE,
@@ -21,5 +21,7 @@ public enum Kind {
     PING,
     /** From the agent: the worker is behind, and gets no more pieces until {@link #RESUME}. */
     HOLD,
-    RESUME
+    RESUME,
+    /** From a worker: the ids of requests whose answers are of no use to it one by one. See {@link AnswerSets}. */
+    TOGETHER
 }

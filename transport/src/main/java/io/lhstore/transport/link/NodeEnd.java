@@ -49,7 +49,7 @@ final class NodeEnd extends Trunk {
         routes.put(route.atNode(), route);
         send(Kind.OPEN, route.atNode(), identity);
         if (isGreeted()) {
-            worker.send(Kind.OPENED, atWorker, "");
+            worker.opened(atWorker);
         }
         return route;
     }
@@ -88,7 +88,7 @@ final class NodeEnd extends Trunk {
         if (!Address.parse(process).isNumeric()) {
             send(Kind.FRAME, Gateway.AGENT, Identity.QUESTION);
         }
-        routes.values().forEach(route -> route.worker().send(Kind.OPENED, route.atWorker(), ""));
+        routes.values().forEach(route -> route.worker().opened(route.atWorker()));
         if (routes.isEmpty()) {
             close("no worker needs it");
         }
@@ -102,11 +102,7 @@ final class NodeEnd extends Trunk {
                 if (route != null) {
                     accepted.put(number, route);
                     board.framesPassed += kind == Kind.PIECE ? 0 : 1;
-                    passTo(route.worker(), route.atWorker());
-                    route.worker().checkShare();
-                    if (kind != Kind.FRAME) {
-                        route.worker().holdIfBehind(route);
-                    }
+                    route.worker().take(kind, route);
                 } else if (number == Gateway.AGENT && kind == Kind.FRAME) {
                     hear(frame());
                 }

@@ -2,11 +2,13 @@ package io.lhstore.transport.link;
 
 import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.wire.Request;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Switchboard {
     public static final int TICK_MILLIS = 500;
+
+    /** The longest that an answer waits for others: far below the silence at which a worker doubts a node. */
+    public static final int HOLD_MILLIS = 20;
 
     /** Its way to the nodes. */
     public interface Dialer {
@@ -32,12 +37,20 @@ public final class Switchboard {
     long timestampsAsked;
     long timestampsSent;
     long detours;
+    long answersHeld;
 
+    private final List<WorkerEnd> holding = new ArrayList<>();
     private final Dialer dialer;
+    private final Executor afterHold;
     private final long memoryBytes;
 
-    /** The memory is for all that waits to be written. */
-    public Switchboard(Dialer dialer, long memoryBytes) {
+    /**
+     * The memory is for all that waits to be written.
+     *
+     * @param afterHold runs a task after {@link #HOLD_MILLIS}, as the one thread that uses this
+     */
+    public Switchboard(Dialer dialer, Executor afterHold, long memoryBytes) {
+        this.afterHold = afterHold;
         this.dialer = dialer;
         this.memoryBytes = memoryBytes;
     }
@@ -81,6 +94,7 @@ public final class Switchboard {
                 "frames_total", framesPassed,
                 "timestamp_requests_total", timestampsAsked,
                 "timestamp_batches_total", timestampsSent,
+                "frames_held_total", answersHeld,
                 "detours_total", detours);
     }
 
@@ -93,6 +107,16 @@ public final class Switchboard {
             nodes.put(process, node);
         }
         return node.isClosed() ? null : node;
+    }
+
+    void releaseSoon(WorkerEnd worker) {
+        if (holding.isEmpty()) {
+            afterHold.execute(() -> {
+                holding.forEach(WorkerEnd::release);
+                holding.clear();
+            });
+        }
+        holding.add(worker);
     }
 
     /** Half of the memory is for anybody, and the other half is shared equally. */

@@ -103,12 +103,9 @@ final class TimestampBatches {
             for (Asker asker : batch.askers) {
                 if (asker.preview || !preview) {
                     part.setId(asker.id).setTimestamp(answer.getTimestamp() == 0 ? 0 : next);
-                    WorkerEnd worker = asker.route.worker();
-                    worker.send(
-                            Kind.FRAME,
-                            asker.route.atWorker(),
-                            copy.clearResponses().addResponses(part).build());
-                    worker.checkShare();
+                    asker.route
+                            .worker()
+                            .take(copy.clearResponses().addResponses(part).build(), asker.route);
                 }
                 next += asker.count;
             }

@@ -50,6 +50,7 @@ public abstract class Trunk {
     private @Nullable ByteBuf unfinished;
     private long backlog;
     private int gathered;
+    private boolean asked;
     private boolean hurried;
     private boolean greeted;
     private boolean mismatched;
@@ -88,7 +89,7 @@ public abstract class Trunk {
 
     /** Before all else. */
     public final void greet() {
-        room(Long.BYTES, true).writeLong(PREAMBLE);
+        room(Long.BYTES, true, false).writeLong(PREAMBLE);
     }
 
     /** Reads them all, and keeps no reference. */
@@ -151,6 +152,7 @@ public abstract class Trunk {
         beforeWrite();
         ByteBuf taken = out;
         out = null;
+        asked = false;
         hurried = false;
         return taken;
     }
@@ -208,11 +210,17 @@ public abstract class Trunk {
 
     /** Its first {@link #length} bytes count, until this thread next reads or sends anything. */
     protected final byte[] body() throws IOException {
-        byte[] bytes = Wire.scratch(length());
-        in.getBytes(bodyAt, bytes, 0, length());
+        byte[] bytes = uncheckedBody();
         if (Wire.checksum(bytes, length()) != checksum) {
             throw new IOException("a record fails its checksum");
         }
+        return bytes;
+    }
+
+    /** The same, for a decision that a damaged byte can only make slower. */
+    final byte[] uncheckedBody() {
+        byte[] bytes = Wire.scratch(length());
+        in.getBytes(bodyAt, bytes, 0, length());
         return bytes;
     }
 
@@ -229,9 +237,10 @@ public abstract class Trunk {
         return new String(body(), 0, length(), UTF_8);
     }
 
-    protected final void passTo(Trunk other, int route) {
+    /** @param held it leaves with the next record that is not, or when a write is {@linkplain #askForWrite asked for} */
+    final void passTo(Trunk other, int route, boolean held) {
         if (!other.closed) {
-            other.begin(head, route, checksum).writeBytes(in, bodyAt, length());
+            other.begin(head, route, checksum, held).writeBytes(in, bodyAt, length());
         }
     }
 
@@ -243,11 +252,15 @@ public abstract class Trunk {
 
     public final void send(Kind kind, int route, String text) {
         byte[] bytes = text.getBytes(UTF_8);
-        send(kind, route, bytes, bytes.length, false);
+        send(kind, route, bytes, bytes.length);
     }
 
     /** For a frame of up to {@link #RECORD_BYTES}. */
     public final void send(Kind kind, int route, Frame frame) {
+        send(kind, route, frame, false);
+    }
+
+    final void send(Kind kind, int route, Frame frame, boolean held) {
         int length = frame.getSerializedSize();
         byte[] bytes = Wire.scratch(length);
         try {
@@ -255,32 +268,41 @@ public abstract class Trunk {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
-        send(kind, route, bytes, length, FlushPolicy.isUrgent(frame));
+        send(kind, route, bytes, length, FlushPolicy.isUrgent(frame), held);
+    }
+
+    public final void send(Kind kind, int route, byte[] body, int length) {
+        send(kind, route, body, length, false, false);
     }
 
     @SuppressWarnings("EnumOrdinal")
-    protected final void send(Kind kind, int route, byte[] body, int length, boolean urgent) {
+    private void send(Kind kind, int route, byte[] body, int length, boolean urgent, boolean held) {
         if (!closed) {
-            begin((urgent ? URGENT : 0) | kind.ordinal() << KIND_SHIFT | length, route, Wire.checksum(body, length))
-                    .writeBytes(body, 0, length);
+            int first = (urgent ? URGENT : 0) | kind.ordinal() << KIND_SHIFT | length;
+            begin(first, route, Wire.checksum(body, length), held).writeBytes(body, 0, length);
         }
     }
 
     /** Asks for a write, for what {@link #beforeWrite} will add or what has been sent. */
     final void askForWrite(boolean urgent) {
         if (!closed) {
-            var unused = room(0, urgent);
+            var unused = room(0, urgent, false);
         }
     }
 
-    private ByteBuf begin(int head, int route, int checksum) {
-        return room(HEADER_BYTES + (head & LENGTH_MASK), (head & URGENT) != 0)
+    /** Whether it has records that wait for no write yet. */
+    final boolean holdsRecords() {
+        return out != null && !asked;
+    }
+
+    private ByteBuf begin(int head, int route, int checksum, boolean held) {
+        return room(HEADER_BYTES + (head & LENGTH_MASK), (head & URGENT) != 0, held)
                 .writeInt(head)
                 .writeInt(route)
                 .writeInt(checksum ^ head ^ route);
     }
 
-    private ByteBuf room(int bytes, boolean urgent) {
+    private ByteBuf room(int bytes, boolean urgent, boolean held) {
         count(bytes);
         gathered++;
         ByteBuf earlier = out;
@@ -288,7 +310,8 @@ public abstract class Trunk {
         out = buffer;
         int before = buffer.readableBytes();
         boolean fills = before < Limits.WORTH_SENDING_BYTES && before + bytes >= Limits.WORTH_SENDING_BYTES;
-        if (earlier == null || fills || (urgent && !hurried)) {
+        if (!(asked || held) || fills || (urgent && !hurried)) {
+            asked = true;
             hurried |= urgent;
             socket.wantsWrite(before + bytes, urgent);
         }

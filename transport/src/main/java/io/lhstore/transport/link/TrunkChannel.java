@@ -3,6 +3,7 @@ package io.lhstore.transport.link;
 import io.lhstore.transport.Address;
 import io.lhstore.transport.FlushPolicy;
 import io.lhstore.transport.PacedLoop;
+import io.lhstore.transport.PlainSocket;
 import io.lhstore.transport.Transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -11,6 +12,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * which an agent's threads share. No system call on a socket is made under it.
  */
 public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.Socket {
-    private static final int FIRST_BUFFER_BYTES = 2048;
+    private static final int FIRST_BUFFER_BYTES = 4096;
 
     private final Object lock;
     private final PacedLoop firstLoop;
@@ -33,6 +35,11 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
     private volatile @Nullable Channel channel;
     /** Once it is connected. */
     private FlushPolicy.@Nullable Link link;
+
+    private @Nullable PlainSocket plain;
+
+    /** The writes that Netty has yet to end, under the lock. Nothing may overtake them. */
+    private int queued;
 
     public TrunkChannel(PacedLoop loop, Object lock) {
         this.firstLoop = loop;
@@ -108,13 +115,6 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
         }
     }
 
-    /** Writes at once what waits, as before the connection moves to another thread. */
-    public final void flush() {
-        if (link != null) {
-            loop().policy().writeNow(link);
-        }
-    }
-
     private void write(Channel to) {
         if (!to.eventLoop().inEventLoop()) {
             // It has moved to another thread, whose writes this one's must not follow.
@@ -122,22 +122,53 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
             return;
         }
         ByteBuf bytes;
+        PlainSocket straight;
         synchronized (lock) {
             bytes = trunk.take(Objects.requireNonNull(link));
-        }
-        if (bytes == null) {
-            return;
+            if (bytes == null) {
+                return;
+            }
+            straight = queued++ == 0 && to.isActive() ? plain : null;
         }
         int size = bytes.readableBytes();
+        try {
+            if (straight != null) {
+                straight.send(bytes);
+            }
+        } catch (IOException failure) {
+            bytes.release();
+            failed(failure);
+            return;
+        }
+        if (!bytes.isReadable()) {
+            bytes.release();
+            written(size);
+            return;
+        }
         to.writeAndFlush(bytes).addListener(written -> {
             if (written.isSuccess()) {
-                synchronized (lock) {
-                    trunk.written(size);
-                }
+                written(size);
             } else {
                 failed(written.cause());
             }
         });
+    }
+
+    private void written(int bytes) {
+        synchronized (lock) {
+            queued--;
+            trunk.written(bytes);
+        }
+    }
+
+    /** Writes at once what waits, and says whether the kernel has it all. The connection may then move to another thread. */
+    protected final boolean drain() {
+        if (link != null) {
+            loop().policy().writeNow(link);
+        }
+        synchronized (lock) {
+            return queued == 0;
+        }
     }
 
     @Override
@@ -160,14 +191,12 @@ public class TrunkChannel extends ChannelInboundHandlerAdapter implements Trunk.
         return Transport.link(own, write);
     }
 
-    protected void connected(Channel own) {}
-
     @Override
     public final void handlerAdded(ChannelHandlerContext context) {
         Channel own = context.channel();
         channel = own;
         link = newLink(own, () -> write(own));
-        connected(own);
+        plain = PlainSocket.of(own);
         if (context.pipeline().get(SslHandler.class) == null) {
             Transport.readIntoThreadsBuffer(own);
         }

@@ -1,5 +1,7 @@
 package io.lhstore.transport.link;
 
+import io.lhstore.protocol.wire.Frame;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.transport.Address;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
@@ -23,7 +25,11 @@ final class WorkerEnd extends Trunk {
     private final String identity;
     private final IntObjectMap<Route> routes = new IntObjectHashMap<>();
     private final Set<Route> held = new LinkedHashSet<>();
+    private final AnswerSets answers = new AnswerSets();
     private int stuckTicks;
+
+    /** The board will call {@link #release}. */
+    private boolean awaitsRelease;
 
     WorkerEnd(Switchboard board, Socket socket, String identity) {
         super(socket);
@@ -48,6 +54,7 @@ final class WorkerEnd extends Trunk {
                     route.node().leave(route);
                 }
             }
+            case TOGETHER -> answers.expect(body(), length());
             case PING -> send(Kind.PING, 0, "");
             default -> throw unexpected(kind);
         }
@@ -62,7 +69,7 @@ final class WorkerEnd extends Trunk {
             turnAway(route, "the agent's connection to that node is full");
         } else if (kind == Kind.FRAME) {
             board.framesPassed++;
-            passTo(route.node(), route.atNode());
+            passTo(route.node(), route.atNode(), false);
         } else {
             route.node().combine(route, frame());
         }
@@ -91,8 +98,53 @@ final class WorkerEnd extends Trunk {
         }
     }
 
+    void opened(int route) {
+        send(Kind.OPENED, route, AnswerSets.OFFER);
+    }
+
+    /** Takes the frame or piece that the route's node end is reading. */
+    void take(Kind kind, Route route) {
+        NodeEnd node = route.node();
+        boolean waits =
+                kind == Kind.FRAME && !answers.isEmpty() && answers.canWait(node.uncheckedBody(), node.length());
+        node.passTo(this, route.atWorker(), waits);
+        took(waits);
+        if (kind != Kind.FRAME) {
+            // The ids in a long frame are not seen.
+            answers.forget();
+            holdIfBehind(route);
+        }
+    }
+
+    /** Takes a frame with one answer, that the agent has made. */
+    void take(Frame frame, Route route) {
+        Response answer = frame.getResponses(0);
+        boolean waits = answers.canWait(answer.getId(), answer.getCode() == Response.Code.OK);
+        send(Kind.FRAME, route.atWorker(), frame, waits);
+        took(waits);
+    }
+
+    private void took(boolean waits) {
+        if (waits) {
+            board.answersHeld++;
+            if (!awaitsRelease) {
+                awaitsRelease = true;
+                board.releaseSoon(this);
+            }
+        }
+        checkShare();
+    }
+
+    /** The rest of a set may be lost, or wait for a lock. */
+    void release() {
+        awaitsRelease = false;
+        if (holdsRecords()) {
+            askForWrite(false);
+        }
+    }
+
     /** After each record for the worker. One that reads nothing loses its trunk before it takes others' memory. */
-    void checkShare() {
+    private void checkShare() {
         if (!isClosed() && board.isOverShare(backlog())) {
             board.detours += routes.size();
             close("it does not read its answers");
@@ -100,7 +152,7 @@ final class WorkerEnd extends Trunk {
     }
 
     /** After each piece for the worker. */
-    void holdIfBehind(Route route) {
+    private void holdIfBehind(Route route) {
         if (backlog() > HOLD_BYTES && held.add(route)) {
             route.node().send(Kind.HOLD, route.atNode(), "");
             route.node().askForWrite(true);
@@ -117,6 +169,7 @@ final class WorkerEnd extends Trunk {
     }
 
     void tick() {
+        answers.forget();
         if (backlog() > 0 && ++stuckTicks >= STUCK_TICKS) {
             close("it does not read its answers");
         }
@@ -132,6 +185,7 @@ final class WorkerEnd extends Trunk {
     private void forget(Route route) {
         routes.remove(route.atWorker());
         held.remove(route);
+        answers.forget();
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.lhstore.transport.Identity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -41,7 +42,8 @@ class SwitchboardTest {
     private final List<Stream> streams = new ArrayList<>();
     private final List<Trunk> stuck = new ArrayList<>();
     private final Map<String, Node> nodes = new HashMap<>();
-    private final Switchboard board = new Switchboard(this::dial, MEMORY);
+    private final List<Runnable> afterHold = new ArrayList<>();
+    private final Switchboard board = new Switchboard(this::dial, afterHold::add, MEMORY);
     private final Worker one = new Worker("one");
     private final Worker two = new Worker("two");
     private final Node a = Objects.requireNonNull(nodes.get("a:1"));
@@ -193,6 +195,40 @@ class SwitchboardTest {
         assertThat(a.frames).isEmpty();
         assertThat(one.kinds).containsExactly(Kind.CLOSE);
         assertThat(two.kinds).containsExactly(Kind.CLOSE);
+    }
+
+    @Test
+    void anAnswerWaitsForTheRestOfItsSetOnlyForAWhile() {
+        Trunk toOne = holdAnAnswer();
+        afterHold.forEach(Runnable::run);
+        assertThat(toOne.holdsRecords()).isFalse();
+    }
+
+    @Test
+    void noAnswerWaitsForOneThatCameInPieces() {
+        Trunk toOne = holdAnAnswer();
+        b.way("one").send(sized(1 << 20));
+        settle();
+        stuck.clear();
+        settle();
+        stuck.add(one);
+        a.way("one").send(issuing(3, 1));
+        settle();
+        assertThat(toOne.holdsRecords()).isFalse();
+    }
+
+    /** The first of a set of four. Gives the agent's end of that worker's trunk. */
+    private Trunk holdAnAnswer() {
+        ByteBuffer ids = ByteBuffer.allocate(5 * Long.BYTES);
+        ids.asLongBuffer().put(new long[] {0, 1, 2, 3, 4});
+        one.send(Kind.TOGETHER, 0, ids.array(), ids.capacity());
+        stuck.add(one);
+        settle();
+        a.way("one").send(issuing(1, 1));
+        settle();
+        Trunk toOne = streams.get(0).to;
+        assertThat(toOne.holdsRecords()).isTrue();
+        return toOne;
     }
 
     private void answerOnce(Worker worker, String name) {

@@ -46,6 +46,9 @@ public final class Peers {
     /** Below the age at which nodes ask about a lock that is in nobody's way. */
     static final int LINGER_MILLIS = 900;
 
+    /** Those that are due this soon leave with one that is due now, so that each does not wake this thread and its agent. */
+    private static final int LINGER_SLACK_MILLIS = 100;
+
     private static final int IDLE_MILLIS = 60_000;
 
     /** Long enough for the table to call a node down that is cut off. */
@@ -136,7 +139,7 @@ public final class Peers {
 
     private boolean hurryLingering() {
         for (Map.Entry<Peer, Long> since : lingering.entrySet()) {
-            if (since.getValue() + LINGER_MILLIS > timers.now()) {
+            if (since.getValue() + LINGER_MILLIS > timers.now() + LINGER_SLACK_MILLIS) {
                 lingerEnd.wakeBy(since.getValue() + LINGER_MILLIS);
                 break;
             }
