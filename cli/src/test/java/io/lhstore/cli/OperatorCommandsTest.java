@@ -1,5 +1,6 @@
 package io.lhstore.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -98,7 +99,11 @@ class OperatorCommandsTest {
         cli.run("cluster", "add", "--dir", "d").ok();
         await(now -> now.get("healthy").asBoolean() && now.get("nodes").size() == 4);
         cli.run("node", "drain", "9").fails(2, "9");
-        cli.run("node", "drain", "1").ok();
+        cli.run("node", "drain", "127.0.0.1:1", "--wait").fails(2, "no node is at 127.0.0.1:1");
+        assertThat(cli.run("node", "drain", status.at("/nodes/0/address").asText(), "--wait").ok()).isEqualTo("drained\n");
+        try (Store store = Store.connect(cli.addresses())) {
+            assertThat(store.admin().locate("kept".getBytes(UTF_8)).replicas()).noneMatch(replica -> replica.id() == 1);
+        }
         await(now ->
                 now.at("/nodes/0/replicas").asInt() == 0 && now.get("moving").asInt() == 0);
         assertThat(cli.run("verify").ok()).contains("1 keys", "0 problems");

@@ -7,6 +7,8 @@ import io.lhstore.protocol.table.Loops;
 import io.lhstore.storage.DataFolder;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
 
 /** Divides all the memory that a node's process may use. The page cache comes on top. */
 public record MemoryBudget(long bytes) {
@@ -18,6 +20,19 @@ public record MemoryBudget(long bytes) {
 
     /** Measured: see journal/bugs/too-many-buckets-end-nodes.md. */
     private static final long REPLICA_BYTES = 5 << 10;
+
+    /** Reads a size, or a share of this machine's or container's memory. */
+    static final class Amounts implements ITypeConverter<Long> {
+        @Override
+        public Long convert(String text) {
+            if (!text.endsWith("%")) {
+                return new Sizes().convert(text);
+            } else if (!text.matches("([1-9][0-9]?|100)%")) {
+                throw new TypeConversionException("'" + text + "' is not a share from 1% to 100%");
+            }
+            return Math.max(MINIMUM, machineBytes() * Integer.parseInt(text.replace("%", "")) / 100);
+        }
+    }
 
     public MemoryBudget {
         if (bytes < MINIMUM) {

@@ -56,6 +56,12 @@ public final class NodeCommand implements Callable<Integer> {
             description = "How others reach this node, for as long as it keeps its folder. Default: --listen.")
     private @Nullable String advertise;
 
+    @Option(
+            names = "--probe-listen",
+            paramLabel = "HOST:PORT",
+            description = "Serve /live and /ready there, to callers with no certificate.")
+    private @Nullable String probeListen;
+
     @Option(names = "--join", paramLabel = "ADDRESSES", description = "Some nodes of the cluster, with commas.")
     private @Nullable String join;
 
@@ -83,8 +89,9 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(
             names = "--memory",
             paramLabel = "SIZE",
-            converter = Sizes.class,
-            description = "For the whole process, from 512MiB. Default: a quarter of the machine's, up to 8GiB.")
+            converter = MemoryBudget.Amounts.class,
+            description = "For the whole process, from 512MiB, or a share of the machine's or container's, such as 50%%."
+                    + " Default: a quarter, up to 8GiB.")
     private @Nullable Long memory;
 
     @Option(
@@ -184,7 +191,8 @@ public final class NodeCommand implements Callable<Integer> {
                 ? List.of()
                 : Address.parseList(join).stream().map(Address::toString).toList();
         return new NodeConfig(
-                data, self, seeds, settings(budget, DiskBudget.of(data, count), count), budget, network, tlsFolder);
+                data, self, seeds, settings(budget, DiskBudget.of(data, count), count), budget, network, tlsFolder,
+ probeListen == null ? null : ListenAddress.lookUp(Address.parse(probeListen), folders.count() == 0));
     }
 
     private int loops(LoopFolders folders, MemoryBudget budget) {

@@ -6,6 +6,7 @@ import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.server.net.NetworkConfig;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,8 @@ record NodeConfig(
         Settings settings,
         MemoryBudget memory,
         NetworkConfig network,
-        @Nullable Path tlsFolder) {
+        @Nullable Path tlsFolder,
+        @Nullable InetSocketAddress probes) {
     int loops() {
         return Loops.count(self);
     }

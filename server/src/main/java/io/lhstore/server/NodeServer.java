@@ -1,6 +1,8 @@
 package io.lhstore.server;
 
 import io.lhstore.client.Priority;
+import io.lhstore.client.Store;
+import io.lhstore.client.UnavailableException;
 import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.node.MisconfiguredException;
 import io.lhstore.core.pace.CopyRegulator;
@@ -8,6 +10,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.server.loop.NodeLoop;
 import io.lhstore.server.monitor.Metrics;
 import io.lhstore.server.monitor.Monitor;
+import io.lhstore.server.monitor.Probes;
 import io.lhstore.server.monitor.ProcessReadings;
 import io.lhstore.server.net.NettyNetwork;
 import io.lhstore.server.os.HeapPages;
@@ -19,11 +22,13 @@ import io.lhstore.storage.DataFolder;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.ReopenException;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -71,19 +76,20 @@ final class NodeServer {
         CopyRegulator copies = new CopyRegulator();
         folders.forEach((i, folder) ->
                 loops.add(new LoopServer(config, i, folder, threads.get(i), network.of(i), metrics, copies)));
-        monitor = new Monitor(
-                metrics,
-                this::read,
-                () -> config.client()
-                        .name("lhstore-monitor")
-                        .priority(Priority.NORMAL)
-                        .timeout(Monitor.PATIENCE)
-                        .connect(),
-                config.network().socket());
+        monitor = new Monitor(metrics, this::read, this::monitorsClient, config.network().socket());
+    }
+
+    private Store monitorsClient() {
+        return config.client()
+                .name("lhstore-monitor")
+                .priority(Priority.NORMAL)
+                .timeout(Monitor.PATIENCE)
+                .connect();
     }
 
     /** Serves until something fails, and throws that. Damaged data is repaired or set aside, and the node boots again. */
     static void run(NodeConfig config) throws IOException {
+        Optional<Probes> probes = Optional.ofNullable(config.probes()).map(NodeServer::listenForProbes);
         boolean fits = Rehearsal.provesRoom(config);
         if (!config.memory().isSmall()) {
             HeapPages.touchOnceInUse();
@@ -93,7 +99,7 @@ final class NodeServer {
             try {
                 NodeServer server = open(config);
                 hasServed = true;
-                server.serve(fits);
+                server.serve(fits, probes);
             } catch (DamagedException damage) {
                 mend(config.folders().with(damage), damage);
             } catch (RuntimeException e) {
@@ -103,6 +109,14 @@ final class NodeServer {
                 LOG.warn("starting again: {}", e.getMessage());
                 LockSupport.parkNanos(REOPENING_PAUSE.toNanos());
             }
+        }
+    }
+
+    private static Probes listenForProbes(InetSocketAddress socket) {
+        try {
+            return Probes.listen(socket);
+        } catch (UnavailableException e) {
+            throw new CannotStartYetException(String.valueOf(e.getMessage()), e);
         }
     }
 
@@ -156,7 +170,7 @@ final class NodeServer {
     }
 
     /** Throws what has stopped it. Unless the node can boot again, that does not wait for a disk that may hang. */
-    private void serve(boolean fitsMemory) throws IOException {
+    private void serve(boolean fitsMemory, Optional<Probes> probes) throws IOException {
         loops.forEach(LoopServer::guardTables);
         SpareCores.leaveToCompactions();
         threads().forEach(this::watch);
@@ -171,8 +185,10 @@ final class NodeServer {
             }
             // The port opens only after the replay, so that clients turn to other nodes meanwhile.
             network.loop().later(() -> network.loop().guard(this::listen));
+            probes.ifPresent(port -> port.watch(this::read, this::monitorsClient));
         }
         Failure stop = failure.join();
+        probes.ifPresent(Probes::unwatch);
         threads().forEach(thread -> thread.stopped().complete(null));
         if (stop.cause instanceof DamagedException || stop.cause instanceof ReopenException) {
             close();

@@ -2,6 +2,7 @@ package io.lhstore.cli.admin;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.lhstore.bench.ClusterOptions;
 import io.lhstore.cli.shared.AdminCommand;
 import io.lhstore.cli.shared.Exit;
 import io.lhstore.cli.shared.FileOptions;
@@ -15,6 +16,7 @@ import io.lhstore.client.admin.Location;
 import io.lhstore.client.admin.Lock;
 import io.lhstore.client.admin.Verification;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,9 +39,17 @@ public final class AdminCommands {
         @Mixin
         final FileOptions file = new FileOptions();
 
+        @Option(names = "--if-needed", description = "If the nodes have a cluster already, change nothing and exit 0.")
+        boolean ifNeeded;
+
         @Override
         public int run(Admin admin) {
-            admin.init(file.replicas, file.buckets, file.bucketBytes, file.retention);
+            if (!ifNeeded) {
+                admin.init(file.replicas, file.buckets, file.bucketBytes, file.retention);
+            } else if (!admin.initIfNeeded(file.replicas, file.buckets, file.bucketBytes, file.retention)) {
+                System.out.println("the cluster exists already, and is left as it is");
+                return Exit.DONE;
+            }
             System.out.println("the cluster is created, and serving");
             return Exit.DONE;
         }
@@ -147,15 +157,36 @@ public final class AdminCommands {
     }
 
     abstract static class OnNode extends AdminCommand {
-        @Parameters(paramLabel = "ID", description = "The node's id, as status shows it.")
-        int id;
-    }
+        @Parameters(paramLabel = "NODE", description = "The node's id or address, as status shows it.")
+        String node = "";
 
-    @Command(name = "drain", description = "Move everything off a live node.", footer = "  lhstore node drain 4")
-    public static final class Drain extends OnNode {
+        abstract int run(Admin admin, int id);
+
         @Override
         public int run(Admin admin) {
+            return run(admin, node.matches("-?[0-9]{1,9}") ? Integer.parseInt(node) : admin.nodeAt(node));
+        }
+    }
+
+    @Command(name = "drain", description = "Move everything off a live node.", footer = {"  lhstore node drain 4", "  lhstore node drain db4:7400 --wait"})
+    public static final class Drain extends OnNode {
+        @Option(
+                names = "--wait",
+                arity = "0..1",
+                fallbackValue = "365d",
+                paramLabel = "TIME",
+                converter = ClusterOptions.Durations.class,
+                description = "Return once the node is empty, or exit 1 after this long.")
+        @Nullable
+        Duration wait;
+
+        @Override
+        int run(Admin admin, int id) {
             admin.drain(id);
+            if (wait != null) {
+                System.err.println("node " + id + " is draining, which status shows ...");
+                return UpkeepCommands.AboutNodes.answer("drained", admin.awaitDrained(id, wait));
+            }
             System.out.println("node " + id + " is draining: once status shows it empty, stop it and remove it");
             return Exit.DONE;
         }
@@ -164,7 +195,7 @@ public final class AdminCommands {
     @Command(name = "undrain", description = "Cancel a drain.", footer = "  lhstore node undrain 4")
     public static final class Undrain extends OnNode {
         @Override
-        public int run(Admin admin) {
+        int run(Admin admin, int id) {
             admin.undrain(id);
             System.out.println("node " + id + " takes replicas again");
             return Exit.DONE;
@@ -177,7 +208,7 @@ public final class AdminCommands {
             footer = "  lhstore node remove 4")
     public static final class Remove extends OnNode {
         @Override
-        public int run(Admin admin) {
+        int run(Admin admin, int id) {
             String state = admin.remove(id)
                     ? "is removed"
                     : "will be removed once its replicas are rebuilt: keep its disk until status no longer lists it";

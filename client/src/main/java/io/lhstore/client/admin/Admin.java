@@ -32,6 +32,7 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Start;
 import io.lhstore.protocol.wire.Table;
 import java.math.BigInteger;
+import io.lhstore.transport.Address;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -46,6 +47,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Administration, from {@link io.lhstore.client.Store#admin}. Under TLS, changes need an admin certificate. */
@@ -99,6 +101,30 @@ public final class Admin {
         }
         order(nodes.get(0).getKey(), AdminRequest.newBuilder().setInit(init));
         awaitHealthy();
+    }
+
+    /**
+     * As {@link #init}, unless one of the nodes belongs to a cluster. It then changes nothing, and waits until that one starts
+     * transactions. It creates none while a node does not answer.
+     *
+     * @return whether this call created it
+     */
+    public boolean initIfNeeded(int replicas, int buckets, long bucketBytes, Duration retention) {
+        try {
+            init(replicas, buckets, bucketBytes, retention);
+            return true;
+        } catch (RefusedException e) {
+            long clusters = cluster.inspect(cluster.seeds(), Cluster.BRIEF).infos().values().stream()
+                    .mapToLong(NodeInfo::getCluster)
+                    .filter(id -> id != 0)
+                    .distinct()
+                    .count();
+            if (clusters != 1) {
+                throw clusters == 0 ? e : new RefusedException("those nodes belong to different clusters");
+            }
+            cluster.timestamp();
+            return false;
+        }
     }
 
     private Map<String, NodeInfo> blankNodes() {
@@ -358,6 +384,12 @@ public final class Admin {
         return nodes(member -> member.getMachine().equals(machine), "on machine " + machine);
     }
 
+    /** The id of the node that advertises that address. Throws an {@link IllegalArgumentException} if none does. */
+    public int nodeAt(String address) {
+        String wanted = Address.parse(address).toString();
+        return nodes(member -> Loops.process(member).equalsIgnoreCase(wanted), "at " + wanted).get(0);
+    }
+
     private List<Integer> nodes(Predicate<Member> wanted, String where) {
         List<Integer> ids = Survey.members(cluster.survey(Cluster.BRIEF).layout()).stream()
                 .filter(wanted.and(member -> Loops.index(member.getAddress()) == 0))
@@ -469,6 +501,27 @@ public final class Admin {
     /** Starts to move everything off a live node. {@link #status} shows the progress. */
     public void drain(int id) {
         change(id, AdminRequest.newBuilder().setDrain(id));
+    }
+
+    /**
+     * Waits that long at most until a draining node has no part in any group.
+     *
+     * @return why it still has, or nothing
+     * @throws RefusedException if it is not being drained, as after {@link #undrain}
+     */
+    public List<String> awaitDrained(int id, Duration wait) {
+        List<String> left = awaitNone(wait, () -> {
+            Layout layout = cluster.confirmedLayout();
+            List<Member> loops = loops(layout, List.of(id));
+            if (!loops.stream().allMatch(loop -> loop.getLeaving() || loop.getState() == Member.State.DRAINING || loop.getState() == Member.State.REMOVED)) {
+                throw new RefusedException("node " + id + " is not being drained");
+            }
+            long groups = Survey.placements(layout).stream()
+                    .filter(group -> loops.stream().anyMatch(loop -> Layout.names(group, loop.getId())))
+                    .count();
+            return groups == 0 ? List.of() : List.of("node " + id + " still has " + groups + " replicas.");
+        });
+        return left.isEmpty() ? left : Stream.concat(left.stream(), status().holdups().stream()).toList();
     }
 
     /**

@@ -43,6 +43,16 @@ public record Readings(NodeInfo node, Map<String, Long> figures) {
         return problems;
     }
 
+    /** Whether, for all that it knows itself, its groups can count on it. */
+    boolean doesItsShare() {
+        return node.getMember().getId() != 0
+                && !node.getDiskFull()
+                && !node.getRefilling()
+                && !node.getCondition().getDiskStuck()
+                && !node.getCondition().getControlSilent()
+                && unproven() + leaderless() == 0;
+    }
+
     long unproven() {
         return node.getCondition().getCopyingCount()
                 + node.getReplicasList().stream()
