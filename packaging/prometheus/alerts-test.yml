@@ -51,3 +51,27 @@ tests:
         exp_alerts:
           - exp_labels: {job: lhstore, feed: old, severity: warning}
             exp_annotations: {summary: "feed old will soon be too old, or is: see lhstore feed list"}
+  - name: one alert for a client's certificate, however many nodes it calls, and none a year ahead
+    interval: 1m
+    input_series:
+      - {series: 'lhstore_caller_certificate_expiry_seconds{job="lhstore", instance="a"}', values: 864000x2}
+      - {series: 'lhstore_caller_certificate_expiry_seconds{job="lhstore", instance="b"}', values: 864000x2}
+      - {series: 'lhstore_caller_certificate_expiry_seconds{job="fresh", instance="c"}', values: 31536000x2}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LhstoreClientCertificateExpiring
+        exp_alerts:
+          - exp_labels: {job: lhstore, severity: warning}
+            exp_annotations: {summary: "a certificate that calls the cluster ends within 30 days: see lhstore status"}
+  - name: a bench that lasts, also while its leader changes, and not that of a restart
+    interval: 1m
+    input_series:
+      - {series: 'lhstore_groups_benched{job="lhstore", instance="a"}', values: 3x5 0x10}
+      - {series: 'lhstore_groups_benched{job="lhstore", instance="b"}', values: 0x5 3x10}
+      - {series: 'lhstore_groups_benched{job="restarted", instance="c"}', values: 0x9 3 3 0x5}
+    alert_rule_test:
+      - eval_time: 11m
+        alertname: LhstoreGroupsBenched
+        exp_alerts:
+          - exp_labels: {job: lhstore, severity: warning}
+            exp_annotations: {summary: "buckets are a replica short, and need all their others: see lhstore status"}

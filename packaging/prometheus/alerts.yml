@@ -96,3 +96,12 @@ groups:
         expr: lhstore_certificate_expiry_seconds - time() < 30 * 86400
         labels: {severity: warning}
         annotations: {summary: "the certificate of {{ $labels.instance }} ends within 30 days"}
+      - alert: LhstoreClientCertificateExpiring
+        expr: min by (job) (lhstore_caller_certificate_expiry_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "a certificate that calls the cluster ends within 30 days: see lhstore status"}
+      - alert: LhstoreGroupsBenched
+        expr: sum by (job) (lhstore_groups_benched) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "buckets are a replica short, and need all their others: see lhstore status"}
