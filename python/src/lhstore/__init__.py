@@ -14,6 +14,7 @@ from lhstore._errors import (
     UnavailableError,
     UnknownOutcomeError,
 )
+from lhstore._slow import SlowTransaction
 from lhstore._tables import Table
 
 __all__ = [
@@ -28,6 +29,7 @@ __all__ = [
     "ObserverStatus",
     "Observers",
     "RefusedError",
+    "SlowTransaction",
     "Snapshot",
     "Store",
     "Table",

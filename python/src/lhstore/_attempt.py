@@ -30,6 +30,7 @@ from lhstore._notices import OBSERVERS_ROW, encoded, key_name
 from lhstore._parts import Fetch, Part, Stretch
 from lhstore._reads import Reads
 from lhstore._schema import OK, Message, Request
+from lhstore._slow import Timeline
 from lhstore._tables import In
 from lhstore._turns import Turns
 from lhstore._writes import LARGE_BYTES, LOCK_BYTES, MOST_KEYS, Writes, refuse_reserved
@@ -68,6 +69,7 @@ class Attempt:
         serializable: bool = False,
     ) -> None:
         self.commit_timestamp: int | None = None
+        self.timeline: Timeline | None = None
         #: It met a conflict or outlived its snapshot, so it did not and will not commit.
         self.beaten = False
         #: The next attempt will hold a turn that this one lacked.
@@ -314,6 +316,8 @@ class Attempt:
         self._cluster.open_snapshots.remove(self)
         if self._turns:
             self._turns.release(self._turns.held)
+        if self.timeline and not (self._turns and self.beaten):
+            self.timeline.end(self.commit_timestamp is not None)
 
     async def _send_writes(self, deadline: float) -> int:
         values, turns = self._writes.values, self._turns
@@ -366,9 +370,9 @@ class Attempt:
             room = {"key": last_put, "bytes": min(size, _MOST_ROOM_BYTES)}
         if room:
             asking = Request(timestamp=self._start, coordinate={"ask_room": room})
-            await self._cluster.call(asking, self._generation, deadline)
+            await self._cluster.call(asking, self._generation, deadline, timeline=self.timeline)
         handle = Handle.of(self._generation, self._start, await self._bound_of_commit(deadline), keys[0])
-        response = await self._cluster.commit(request, handle, deadline)
+        response = await self._cluster.commit(request, handle, deadline, self.timeline)
         if response.code == OK:
             if turns:
                 # A commit ends its turns by itself.
@@ -487,7 +491,7 @@ class Attempt:
         if self._turns and self._turns.held:
             request.urgent = True
         try:
-            response = await self._cluster.call(request, self._generation, deadline)
+            response = await self._cluster.call(request, self._generation, deadline, timeline=self.timeline)
             if response.code != OK:
                 raise failure(response)
         except TooOldError:
@@ -519,9 +523,11 @@ class Attempts:
         self._admission = admission
         self._turns = Turns(cluster, is_run)
         self._failures = 0
+        self._timeline = cluster.new_timeline()
 
     def next(self) -> Attempt:
         self._latest = Attempt(self._cluster, self._admission, self._turns, None, self._serializable)
+        self._latest.timeline = self._timeline
         if self._abandoned:
             self._latest.end()
         return self._latest
@@ -547,7 +553,11 @@ class Attempts:
         """Ends an attempt that has failed. Only one that surely did not commit is ever run again."""
         attempt.close()
         if not (attempt.beaten and isinstance(error, ConflictError | TooOldError)) or self._turns.seconds_left() <= 0:
+            if self._timeline:
+                self._timeline.end(False)
             return False
+        if self._timeline:
+            self._timeline.attempts += 1
         if not attempt.new_turn:
             self._failures += 1
             if self._failures > _FREE_FAILURES:

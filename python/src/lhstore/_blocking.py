@@ -14,6 +14,7 @@ from lhstore._listing import BlockingListing
 from lhstore._loop_thread import LoopThread, blocking
 from lhstore._parts import Part
 from lhstore._runs import DEADLINE_SECONDS
+from lhstore._slow import OnSlow
 from lhstore._tables import In, Table
 from lhstore._threads import MOST_THREADS, Threads, finished, require_plain
 
@@ -28,6 +29,7 @@ def connect(
     link: str | None = None,
     name: str | None = None,
     priority: str = "normal",
+    on_slow: OnSlow | None = None,
 ) -> "Store":
     """Finds the cluster through any of the addresses: `HOST:PORT`, with commas between them.
 
@@ -35,8 +37,13 @@ def connect(
     which `transact` keeps rerunning. `link` is the address of this machine's `lhstore link`: by default the variable
     `LHSTORE_LINK`, and none if it is empty. `name` shows in `top` and `locks`, and is by default the script's. With the
     `priority` "batch", the store gets what others leave over.
+
+    With `on_slow=(seconds, listener)`, the listener gets a `SlowTransaction` for each that took so long. It runs on the
+    store's own thread, and so must be quick and not call the store.
     """
-    return Store(aio.connect(addresses, tls=tls, timeout=timeout, link=link, name=name, priority=priority))
+    return Store(
+        aio.connect(addresses, tls=tls, timeout=timeout, link=link, name=name, priority=priority, on_slow=on_slow)
+    )
 
 
 class Snapshot:

@@ -17,6 +17,7 @@ from lhstore._net._names import Names
 from lhstore._net._snapshots import REPORT_SECONDS, OpenSnapshots
 from lhstore._net._subjects import client_name, own_subject
 from lhstore._schema import CONFLICT, HANDLED, OK, REFUSALS, REFUSED, ROLLED_BACK, TOO_OLD, UNDECIDED, Message, Request
+from lhstore._slow import OnSlow, Timeline
 from lhstore._tables import Tables
 
 _PATIENCE_SECONDS = 1.5
@@ -86,6 +87,7 @@ class Cluster:
         for address in addresses + ([link] if link else []):
             split_address(address)
         self.timeout = timeout
+        self.on_slow: OnSlow | None = None
         #: The cluster's id, which each recovery changes. 0 until a node has answered.
         self.generation = 0
         #: How many the file had at least, by the last frame that said so.
@@ -148,7 +150,12 @@ class Cluster:
         return self.now() + self.timeout
 
     async def call(
-        self, request: Message, generation: int | None, deadline: float | None = None, doubt: Doubt | None = None
+        self,
+        request: Message,
+        generation: int | None,
+        deadline: float | None = None,
+        doubt: Doubt | None = None,
+        timeline: Timeline | None = None,
     ) -> Message:
         """Gives a final answer, which may be a refusal. With a `generation`, only that one is asked."""
         now = self.now()
@@ -170,6 +177,8 @@ class Cluster:
                 request.coordinate.timeout_millis = min(int(allowed * 1000) + 1, _LONGEST_MILLIS)
             connection = self._way_for(request)
             response = await connection.ask(request, self.generation, deadline, patience, impatient=doubt is not None)
+            if timeline:
+                timeline.asked(request, connection.address, self.now() - now, response)
             if doubt and not doubt.raised and response is not None and response.coordinated.copy_too_old:
                 # No other copy can have arrived.
                 response.code = TOO_OLD
@@ -217,12 +226,15 @@ class Cluster:
     def addresses(self) -> Sequence[str]:
         return self._addresses
 
-    async def commit(self, request: Message, handle: Handle, deadline: float) -> Message:
+    async def commit(
+        self, request: Message, handle: Handle, deadline: float, timeline: Timeline | None = None
+    ) -> Message:
         """Gives an answer that is true of every copy that was sent. Any error but UnknownOutcomeError means no commit."""
         doubt = Doubt()
         now = self.now()
         try:
-            response = await self.call(request, handle.generation, now + (deadline - now) * _COMMIT_SHARE, doubt)
+            share = now + (deadline - now) * _COMMIT_SHARE
+            response = await self.call(request, handle.generation, share, doubt, timeline)
             if not doubt.raised or response.code in (OK, CONFLICT, ROLLED_BACK):
                 return response
             cause = failure(response)
@@ -374,6 +386,9 @@ class Cluster:
 
     def _all_connections(self) -> list[Connection]:
         return [*self._connections.values(), *self._aside.values(), *self._linked.values()]
+
+    def new_timeline(self) -> Timeline | None:
+        return self.on_slow and Timeline(self.on_slow, self.soon)
 
     def soon(self, action: Callable[[], object]) -> None:
         """From any thread: runs it on the event loop, unless the store has closed by then."""

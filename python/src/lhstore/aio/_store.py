@@ -14,6 +14,7 @@ from lhstore._feed import Position, Round
 from lhstore._handle import Handle
 from lhstore._net._cluster import Cluster, failure
 from lhstore._schema import OK, ROLLED_BACK
+from lhstore._slow import OnSlow, checked
 from lhstore._tables import In, Table
 from lhstore._tag import client_tag
 from lhstore.aio._observers import Observers
@@ -33,6 +34,7 @@ def connect(
     link: str | None = None,
     name: str | None = None,
     priority: str = "normal",
+    on_slow: OnSlow | None = None,
 ) -> "Store":
     """Like `lhstore.connect`. Await the store, or enter it with `async with`."""
     seeds = [address.strip() for address in (addresses.split(",") if isinstance(addresses, str) else addresses)]
@@ -42,7 +44,9 @@ def connect(
         raise ValueError(f"the timeout is a positive number of seconds, not {timeout}")
     tag = client_tag(name, priority)
     agent = os.environ.get("LHSTORE_LINK", "") if link is None else link
-    return Store(Cluster(seeds, None if tls is None else Path(tls), timeout, agent.strip(), tag))
+    cluster = Cluster(seeds, None if tls is None else Path(tls), timeout, agent.strip(), tag)
+    cluster.on_slow = checked(on_slow)
+    return Store(cluster)
 
 
 class FeedBatch(Resource):
@@ -118,7 +122,9 @@ class Store(Resource):
         return Attempts(self._cluster, self._admission, serializable, is_run)
 
     def begin(self, *, serializable: bool = False) -> Transaction:
-        return Transaction(Attempt(self._cluster, self._admission, serializable=serializable))
+        attempt = Attempt(self._cluster, self._admission, serializable=serializable)
+        attempt.timeline = self._cluster.new_timeline()
+        return Transaction(attempt)
 
     def snapshot(self, at: int | None = None) -> Snapshot:
         return Snapshot(Attempt(self._cluster, self._admission, at=at))

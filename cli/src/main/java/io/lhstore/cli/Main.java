@@ -13,6 +13,7 @@ import io.lhstore.cli.admin.FeedCommands;
 import io.lhstore.cli.admin.HoldCommands;
 import io.lhstore.cli.admin.LinkCommand;
 import io.lhstore.cli.admin.ObserversCommand;
+import io.lhstore.cli.admin.SlowCommand;
 import io.lhstore.cli.admin.StandbyCommands;
 import io.lhstore.cli.admin.StatusCommand;
 import io.lhstore.cli.admin.SweepCommands;
@@ -168,6 +169,7 @@ public final class Main {
                 StatusCommand.class,
                 ObserversCommand.class,
                 TopCommand.class,
+                SlowCommand.class,
                 AdminCommands.Locate.class,
                 AdminCommands.Locks.class,
                 AdminCommands.Verify.class,

@@ -49,9 +49,9 @@ record Cli(Path folder, String addresses) {
                 .map(example -> example.group(1))
                 .collect(Collectors.joining());
         ProcessBuilder shell = process(List.of());
-        String function = "program=(\"$@\"); lhstore() { \"${program[@]}\" \"$@\" %s; }\n".formatted(String.join(" ", options));
-        shell.command()
-                .addAll(0, List.of("bash", "-ec", function + script, "bash"));
+        String function =
+                "program=(\"$@\"); lhstore() { \"${program[@]}\" \"$@\" %s; }\n".formatted(String.join(" ", options));
+        shell.command().addAll(0, List.of("bash", "-ec", function + script, "bash"));
         Result result = finished(shell, "");
         result.ok();
         return result;

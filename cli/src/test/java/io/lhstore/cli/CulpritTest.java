@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -120,6 +121,36 @@ class CulpritTest {
             });
 
             assertThat(told.join().steps()).map(SlowTransaction.Step::name).contains("coordinate");
+        }
+    }
+
+    @Test
+    void aWaitIsShownWithItsKeyAndWhoWasInTheWay() {
+        Key key = Key.of("held", "score");
+        CompletableFuture<SlowTransaction> told = new CompletableFuture<>();
+        try (Store holder = cluster.builder().name("holder").connect();
+                Store reader = cluster.builder()
+                        .name("patient")
+                        .timeout(Duration.ofMinutes(3))
+                        .coordinated(false)
+                        .onSlow(Duration.ZERO, told::complete)
+                        .connect()) {
+            Transaction held = holder.begin();
+            held.put(key, new byte[1]);
+            Crashes.stallAtLocks(held, () -> {
+                Thread.startVirtualThread(() -> reader.transact(tx -> tx.get(key)));
+                String shown = "patient .* get +[0-9]+ ms +held +score +row \"held\".* by holder on ";
+                String slow;
+                do {
+                    slow = cli.run("slow").ok();
+                } while (!Pattern.compile(shown).matcher(slow).find() && !told.isDone());
+                assertThat(slow).containsPattern(shown);
+                return true;
+            });
+
+            SlowTransaction.Holdup longest = told.join().holdups().getFirst();
+            assertThat(longest.key()).isEqualTo(key);
+            assertThat(longest.cause()).contains("by holder on ");
         }
     }
 

@@ -100,7 +100,9 @@ class OperatorCommandsTest {
         await(now -> now.get("healthy").asBoolean() && now.get("nodes").size() == 4);
         cli.run("node", "drain", "9").fails(2, "9");
         cli.run("node", "drain", "127.0.0.1:1", "--wait").fails(2, "no node is at 127.0.0.1:1");
-        assertThat(cli.run("node", "drain", status.at("/nodes/0/address").asText(), "--wait").ok()).isEqualTo("drained\n");
+        assertThat(cli.run("node", "drain", status.at("/nodes/0/address").asText(), "--wait")
+                        .ok())
+                .isEqualTo("drained\n");
         try (Store store = Store.connect(cli.addresses())) {
             assertThat(store.admin().locate("kept".getBytes(UTF_8)).replicas()).noneMatch(replica -> replica.id() == 1);
         }

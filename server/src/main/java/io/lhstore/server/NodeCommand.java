@@ -90,8 +90,9 @@ public final class NodeCommand implements Callable<Integer> {
             names = "--memory",
             paramLabel = "SIZE",
             converter = MemoryBudget.Amounts.class,
-            description = "For the whole process, from 512MiB, or a share of the machine's or container's, such as 50%%."
-                    + " Default: a quarter, up to 8GiB.")
+            description =
+                    "For the whole process, from 512MiB, or a share of the machine's or container's, such as 50%%."
+                            + " Default: a quarter, up to 8GiB.")
     private @Nullable Long memory;
 
     @Option(
@@ -191,8 +192,14 @@ public final class NodeCommand implements Callable<Integer> {
                 ? List.of()
                 : Address.parseList(join).stream().map(Address::toString).toList();
         return new NodeConfig(
-                data, self, seeds, settings(budget, DiskBudget.of(data, count), count), budget, network, tlsFolder,
- probeListen == null ? null : ListenAddress.lookUp(Address.parse(probeListen), folders.count() == 0));
+                data,
+                self,
+                seeds,
+                settings(budget, DiskBudget.of(data, count), count),
+                budget,
+                network,
+                tlsFolder,
+                probeListen == null ? null : ListenAddress.lookUp(Address.parse(probeListen), folders.count() == 0));
     }
 
     private int loops(LoopFolders folders, MemoryBudget budget) {

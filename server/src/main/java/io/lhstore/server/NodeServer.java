@@ -76,7 +76,8 @@ final class NodeServer {
         CopyRegulator copies = new CopyRegulator();
         folders.forEach((i, folder) ->
                 loops.add(new LoopServer(config, i, folder, threads.get(i), network.of(i), metrics, copies)));
-        monitor = new Monitor(metrics, this::read, this::monitorsClient, config.network().socket());
+        monitor = new Monitor(
+                metrics, this::read, this::monitorsClient, config.network().socket());
     }
 
     private Store monitorsClient() {

@@ -168,7 +168,10 @@ public final class AdminCommands {
         }
     }
 
-    @Command(name = "drain", description = "Move everything off a live node.", footer = {"  lhstore node drain 4", "  lhstore node drain db4:7400 --wait"})
+    @Command(
+            name = "drain",
+            description = "Move everything off a live node.",
+            footer = {"  lhstore node drain 4", "  lhstore node drain db4:7400 --wait"})
     public static final class Drain extends OnNode {
         @Option(
                 names = "--wait",

@@ -31,8 +31,8 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Start;
 import io.lhstore.protocol.wire.Table;
-import java.math.BigInteger;
 import io.lhstore.transport.Address;
+import java.math.BigInteger;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -282,6 +282,14 @@ public final class Admin {
         return new Locks(cluster, driver).abort(start);
     }
 
+    /** The latest of the last ten minutes, from the nodes that answer. */
+    public List<Slow> slow(int limit) {
+        return Slow.of(
+                cluster.survey(Request.Inspect.newBuilder().setSlowCalls(true).build())
+                        .infos(),
+                limit);
+    }
+
     /** The last three minutes, oldest first, from the nodes that answer. */
     public List<Top.Period> history() {
         return Top.history(
@@ -387,7 +395,8 @@ public final class Admin {
     /** The id of the node that advertises that address. Throws an {@link IllegalArgumentException} if none does. */
     public int nodeAt(String address) {
         String wanted = Address.parse(address).toString();
-        return nodes(member -> Loops.process(member).equalsIgnoreCase(wanted), "at " + wanted).get(0);
+        return nodes(member -> Loops.process(member).equalsIgnoreCase(wanted), "at " + wanted)
+                .get(0);
     }
 
     private List<Integer> nodes(Predicate<Member> wanted, String where) {
@@ -513,7 +522,10 @@ public final class Admin {
         List<String> left = awaitNone(wait, () -> {
             Layout layout = cluster.confirmedLayout();
             List<Member> loops = loops(layout, List.of(id));
-            if (!loops.stream().allMatch(loop -> loop.getLeaving() || loop.getState() == Member.State.DRAINING || loop.getState() == Member.State.REMOVED)) {
+            if (!loops.stream()
+                    .allMatch(loop -> loop.getLeaving()
+                            || loop.getState() == Member.State.DRAINING
+                            || loop.getState() == Member.State.REMOVED)) {
                 throw new RefusedException("node " + id + " is not being drained");
             }
             long groups = Survey.placements(layout).stream()
@@ -521,7 +533,9 @@ public final class Admin {
                     .count();
             return groups == 0 ? List.of() : List.of("node " + id + " still has " + groups + " replicas.");
         });
-        return left.isEmpty() ? left : Stream.concat(left.stream(), status().holdups().stream()).toList();
+        return left.isEmpty()
+                ? left
+                : Stream.concat(left.stream(), status().holdups().stream()).toList();
     }
 
     /**

@@ -131,6 +131,9 @@ final class Inspection {
         if (what.getHistory()) {
             info.getActivityBuilder().addAllHistory(recent.periods());
         }
+        if (what.getSlowCalls()) {
+            info.getActivityBuilder().addAllSlowCalls(context.slowCalls.latest());
+        }
         return info.build();
     }
 

@@ -97,7 +97,12 @@ public final class Coordination {
         long id = request.getId();
         // The coordinator has its own form of a commit, and the parsed one would take as much again.
         Request again = request.getCoordinate().hasCommit() ? null : request;
+        long start = request.getTimestamp();
+        long arrivedAt = context.now();
         Consumer<Response.Builder> reply = response -> {
+            if (context.slowCalls.isSlow(arrivedAt)) {
+                context.slowCalls.explain(start, again, arrivedAt, response);
+            }
             if (id != 0) {
                 reply(connection, response.setId(id).build(), again);
             }

@@ -42,6 +42,10 @@ final class RoutedCall extends Claim implements Runnable {
     @Nullable
     Supplier<@Nullable String> holdup;
 
+    /** What that said when the call had waited for a while. */
+    @Nullable
+    String heldBy;
+
     int group;
 
     /** The local replica whose state decided the route, and its epoch then. */
@@ -116,7 +120,10 @@ final class RoutedCall extends Claim implements Runnable {
 
     /** Replies with the answer to its forward. A coordinator needs no route, and so no copy of it. */
     void passBack(Response response) {
-        if (coordinator == null || answered || response.getCode() != Response.Code.OK) {
+        if (coordinator == null
+                || answered
+                || response.getCode() != Response.Code.OK
+                || router.slowCalls().isSlow(arrivedAt)) {
             reply(response.toBuilder());
         } else {
             answered = true;
@@ -131,6 +138,9 @@ final class RoutedCall extends Claim implements Runnable {
             return;
         }
         response.setId(request.getId());
+        if (router.slowCalls().isSlow(arrivedAt) && source != Source.SELF) {
+            router.slowCalls().ended(request, arrivedAt, heldBy, source.actsForClient(), response);
+        }
         if (listener != null) {
             listener.accept(response);
         } else if (coordinator != null) {

@@ -131,9 +131,9 @@ final class StepRouter implements Step.Door, StepReader.Listener {
         context.count(Counter.SHORT_STEPS);
         if (step.id == 0) {
             return;
-        } else if (step.sender != null) {
+        } else if (step.sender != null && !context.slowCalls.isSlow(step.since)) {
             step.sender.answered(step);
-        } else if (step.request != null || !context.outbox.answer((int) step.peer, step)) {
+        } else if (step.sender != null || step.request != null || !context.outbox.answer((int) step.peer, step)) {
             callOf(step).send(step.toAnswer());
         }
     }

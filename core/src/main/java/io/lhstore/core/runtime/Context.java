@@ -21,6 +21,8 @@ public final class Context extends PeerContext {
     public final LoopShare searches;
     public final SlowReads slowReads;
 
+    public final SlowCalls slowCalls = new SlowCalls(this);
+
     public final SourceRoute source = new SourceRoute(this);
 
     public Surroundings surroundings = Surroundings.NONE;

@@ -38,6 +38,8 @@ public enum Counter {
     /** Reads that took so long that their requests were sent back, and that went on for the next copies. */
     READS_TAKEN_OVER,
     LOCK_WAITS,
+    /** Requests of transactions that took 100 ms or more, where they came from their clients. */
+    SLOW_CALLS,
     LOCKS_EXPIRED,
     LOCKS_ROLLED_FORWARD,
     LOCKS_ROLLED_BACK,

@@ -13,6 +13,7 @@ import io.lhstore.protocol.wire.Coordinated;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.SlowCall;
 import io.lhstore.protocol.wire.SweepTask;
 import io.lhstore.protocol.wire.WorkItem;
 import java.nio.ByteBuffer;
@@ -67,6 +68,7 @@ public final class AnswerGuard {
                 || response.getWorkCount()
                                 + response.getJobsCount()
                                 + response.getGapsCount()
+                                + response.getSlowCallsCount()
                                 + response.getDoubtfulCount()
                         > 0;
         return mayNameOthers && !rights.readsAll() ? (Response) cleaned(response) : response;
@@ -130,6 +132,8 @@ public final class AnswerGuard {
             return rights.mayRead(lock.getKey());
         } else if (item instanceof Activity.Row hot) {
             return rights.mayReadRow(hot.getTable(), hot.getRow());
+        } else if (item instanceof SlowCall slow) {
+            return rights.mayRead(slow.getKey());
         } else if (item instanceof WorkItem work) {
             return rights.mayWrite(work.getNotice());
         }
@@ -153,6 +157,7 @@ public final class AnswerGuard {
                         "WorkItem.notice",
                         "BucketBacklog.Failing.notice",
                         "KeyGap.key",
+                        "SlowCall.key",
                         "StrandedTransaction.primary",
                         "StrandedTransaction.locked" -> rights.mayRead(bytes) ? bytes : HIDDEN_KEY;
                 case "SweepTask.row_prefix" ->

@@ -20,6 +20,7 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.KeyName;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.SlowCall;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -290,6 +291,24 @@ class RightsTest {
                 TextFormat.parse(text.replace("OWN", quoted(Notices.notice("o", key("score:1")))), Response.class);
 
         assertThat(answers.shown(answer).toString()).doesNotContain("secret").contains("(hidden)");
+    }
+
+    @Test
+    void onlyTheSlowRequestsOfReadableRowsAreShown() {
+        List<SlowCall> calls = Stream.of("page:1", "secret")
+                .map(row -> SlowCall.newBuilder()
+                        .setKey(key(row))
+                        .setCause("locked by ranker")
+                        .build())
+                .toList();
+        Response.Builder listed = Response.newBuilder();
+        listed.getInfoBuilder().getActivityBuilder().addAllSlowCalls(calls);
+
+        assertThat(answers.shown(listed.build()).getInfo().getActivity().getSlowCallsList())
+                .containsExactly(calls.get(0));
+        assertThat(answers.shown(Response.newBuilder().addAllSlowCalls(calls).build())
+                        .getSlowCallsList())
+                .containsExactly(calls.get(0));
     }
 
     private static void fill(Message.Builder message, FieldDescriptor field, ByteString bytes, int depth) {

@@ -53,7 +53,8 @@ public final class Probes {
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        var end = channel.eventLoop().schedule(() -> channel.close(), CONNECTION_SECONDS, TimeUnit.SECONDS);
+                        var end = channel.eventLoop()
+                                .schedule(() -> channel.close(), CONNECTION_SECONDS, TimeUnit.SECONDS);
                         channel.closeFuture().addListener(_ -> end.cancel(false));
                         channel.pipeline()
                                 .addLast(
@@ -119,7 +120,9 @@ public final class Probes {
             try {
                 ProcessReadings now = readings.get();
                 answered = now.silent() == 0;
-                isBack = answered && now.loops().stream().allMatch(Readings::doesItsShare) && (isBack || othersAgree(now));
+                isBack = answered
+                        && now.loops().stream().allMatch(Readings::doesItsShare)
+                        && (isBack || othersAgree(now));
             } catch (RuntimeException e) {
                 LoggerFactory.getLogger(Probes.class).debug("cannot tell whether the node is ready", e);
                 isBack = false;

@@ -5,10 +5,13 @@ import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.engine.waiting.Timers;
 import io.lhstore.protocol.request.Operation;
+import io.lhstore.protocol.wire.SlowCall;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +30,9 @@ public final class Timelines implements Calls.Watcher {
     private final Options.SlowListener listener;
     private final Map<Long, Timeline> byStart = new HashMap<>();
 
+    /** The latest. A first read's comes before its start is known, so a slow transaction looks for its own as it ends. */
+    private final Deque<SlowCall> slowCalls = new ArrayDeque<>();
+
     /** The last request that may have brought a start. */
     private @Nullable Span opening;
 
@@ -43,6 +49,14 @@ public final class Timelines implements Calls.Watcher {
             timeline.add(name, node, sentAt);
         }
         opening = timestamp == 0 ? new Span(new Kind(name, 0, node), sentAt, timers.now()) : null;
+    }
+
+    @Override
+    public void heldUp(List<SlowCall> calls) {
+        slowCalls.addAll(calls);
+        while (slowCalls.size() > MOST_STEPS) {
+            slowCalls.removeFirst();
+        }
     }
 
     /** Of all attempts at one transaction. Any thread may make it. */
@@ -119,7 +133,11 @@ public final class Timelines implements Calls.Watcher {
                             start.plusMillis(span.from - beganAt),
                             Duration.ofMillis(span.to - span.from)))
                     .toList();
-            listener.told().accept(new SlowTransaction(start, Duration.ofMillis(millis), attempts, committed, steps));
+            List<SlowTransaction.Holdup> holdups = SlowTransaction.Holdup.of(slowCalls.stream()
+                    .filter(call -> starts.contains(call.getStart()))
+                    .toList());
+            listener.told()
+                    .accept(new SlowTransaction(start, Duration.ofMillis(millis), attempts, committed, steps, holdups));
         }
     }
 }
