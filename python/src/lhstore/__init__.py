@@ -14,11 +14,13 @@ from lhstore._errors import (
     UnavailableError,
     UnknownOutcomeError,
 )
+from lhstore._scans import Count
 from lhstore._slow import SlowTransaction
 from lhstore._tables import Table
 
 __all__ = [
     "ConflictError",
+    "Count",
     "Entry",
     "Error",
     "Feed",

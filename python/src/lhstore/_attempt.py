@@ -26,9 +26,10 @@ from lhstore._errors import ConflictError, RefusedError, TooOldError, Unavailabl
 from lhstore._handle import Handle
 from lhstore._listing import Listing, OwnWrites
 from lhstore._net._cluster import Cluster, RecoveredError, back_off, failure
-from lhstore._notices import OBSERVERS_ROW, encoded, key_name
+from lhstore._notices import OBSERVERS_ROW, key_name
 from lhstore._parts import Fetch, Part, Stretch
 from lhstore._reads import Reads
+from lhstore._scans import Count, Prefixes, Rows, Scan, Scanning
 from lhstore._schema import OK, Message, Request
 from lhstore._slow import Timeline
 from lhstore._tables import In
@@ -41,6 +42,7 @@ T = TypeVar("T")
 #: An overloaded node holds back only the transactions that need it, so a start names some of the rows to be written.
 _ROWS_FOR_PERMIT = 16
 
+_COUNTS_LEVEL = 7
 _READ_KEYS = 1024
 _PARALLEL_READS = 8
 #: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
@@ -186,32 +188,46 @@ class Attempt:
         )
 
     def scan(
-        self, row_prefix: Name, column_prefix: Name, part: Part, table: In = None
+        self, row_prefix: Name, column_prefix: Prefixes, options: Scanning, table: In = None
     ) -> Listing[tuple[Any, Any, bytes]]:
         self._refuse_if_serializable()
-        name = naming(row_prefix, column_prefix)
-        rows, columns = encode(row_prefix), encode(column_prefix)
-        table_id = self.table_id(table)
-        scope = scoped(table_id, rows)
-        stretch = Stretch.of(table_id, **part)
-        own = {
-            key: value
-            for key, value in self._open_writes().values.items()
-            if key[0].startswith(scope)
-            and unscoped(key[0])[0] == table_id
-            and key[1].startswith(columns)
-            and (not part or stretch.includes(key))
-        }
-        merge = OwnWrites(own, encoded)
+        known = self.tables.known(table)
+        scan = Scan(known, row_prefix, column_prefix, **options)
+        merge = OwnWrites(self._own_writes_in(scan), scan.place)
+
+        def stored(items: Iterable[Message]) -> list[tuple[Key, bytes]]:
+            return [
+                ((scoped(known.id, item.row), item.column), b"" if scan.keys_only else unpack(item.value))
+                for item in items
+                if scan.takes_column(item.column)
+            ]
 
         def named(entries: Iterable[tuple[Key, bytes]]) -> list[tuple[Any, Any, bytes]]:
-            return [(name(unscoped(row)[1]), name(column), value) for (row, column), value in entries]
+            return [
+                (scan.name(unscoped(row)[1]), scan.name(column), b"" if scan.keys_only else value)
+                for (row, column), value in entries
+            ]
 
         return Listing(
-            partial(stretch.page, self._page, {"table": table_id, "row_prefix": rows, "column_prefix": columns}),
-            lambda items: named(merge.into([((scoped(table_id, i.row), i.column), unpack(i.value)) for i in items])),
-            lambda: named(merge.rest()),
+            partial(scan.page, self._page), lambda items: named(merge.into(stored(items))), lambda: named(merge.rest())
         )
+
+    def _own_writes_in(self, scan: Scan) -> dict[Key, bytes | None]:
+        return {key: value for key, value in self._open_writes().values.items() if scan.takes(key)}
+
+    async def count(self, row_prefix: Name, column_prefix: Prefixes, options: Rows, table: In) -> Count:
+        """The nodes don't know its own writes, so with any of those it counts the keys itself."""
+        self._refuse_if_serializable()
+        scan = Scan(self.tables.known(table), row_prefix, column_prefix, **options)
+        if not self._own_writes_in(scan):
+            await self.start()
+            if self._cluster.level < _COUNTS_LEVEL:
+                raise RefusedError("this needs feature level 7: finish upgrading the nodes")
+            return await scan.count(self._page)
+        keys, rows, last = 0, 0, None
+        async for row, _, _ in self.scan(row_prefix, column_prefix, {**options, "keys_only": True}, table):
+            keys, rows, last = keys + 1, rows + (row != last), row
+        return Count(keys, rows)
 
     def changes(
         self, since: int | str, row_prefix: Name, column_prefix: Name, part: Part, table: In = None

@@ -1,7 +1,7 @@
 """The calls that block. Each runs on the store's own event loop, and a transaction's function on the caller's thread."""
 
 import os
-from collections.abc import Awaitable, Callable, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from functools import partial
 from typing import AnyStr, Self, TypeVar, Unpack, overload
 
@@ -14,6 +14,7 @@ from lhstore._listing import BlockingListing
 from lhstore._loop_thread import LoopThread, blocking
 from lhstore._parts import Part
 from lhstore._runs import DEADLINE_SECONDS
+from lhstore._scans import Count, Prefixes, Rows, Scanning
 from lhstore._slow import OnSlow
 from lhstore._tables import In, Table
 from lhstore._threads import MOST_THREADS, Threads, finished, require_plain
@@ -94,20 +95,29 @@ class Snapshot:
 
     @overload
     def scan(
-        self, *, row_prefix: str = "", column_prefix: str = "", table: In = None, **part: Unpack[Part]
+        self, *, row_prefix: str = "", column_prefix: str | Sequence[str] = "", table: In = None, **options: Unpack[Scanning]
     ) -> Iterator[tuple[str, str, bytes]]: ...
     @overload
     def scan(
-        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", table: In = None, **part: Unpack[Part]
+        self, *, row_prefix: bytes = b"", column_prefix: bytes | Sequence[bytes] = b"", table: In = None, **options: Unpack[Scanning]
     ) -> Iterator[tuple[bytes, bytes, bytes]]: ...
     def scan(
-        self, *, row_prefix: Name = "", column_prefix: Name = "", table: In = None, **part: Unpack[Part]
+        self, *, row_prefix: Name = "", column_prefix: Prefixes = "", table: In = None, **options: Unpack[Scanning]
     ) -> Iterator[tuple[Name, Name, bytes]]:
-        """Each `(row, column, value)` once, in no useful order. Rows and columns are bytes if a prefix is.
+        """Each `(row, column, value)` once: by row in an ordered table, and otherwise in no useful order.
 
+        Rows and columns are bytes if a prefix or a bound is. `column_prefix` may be a list, of which any will do.
+        In an ordered table, `start` is the lowest row, and `stop` the first that is left out.
         `part=(3, 8)` reads the third of eight. `after` is the `(row, column)` that an interrupted scan gave last.
         """
-        return BlockingListing(self._attempt.scan(row_prefix, column_prefix, part, self._in(table)), self._loop.run)
+        return BlockingListing(self._attempt.scan(row_prefix, column_prefix, options, self._in(table)), self._loop.run)
+
+    def count(
+        self, *, row_prefix: Name = "", column_prefix: Prefixes = "", table: In = None, **options: Unpack[Rows]
+    ) -> Count:
+        """How many keys and rows that scan would give. The nodes count them, and send only numbers."""
+        known = self._in(table)
+        return self._loop.run(lambda: self._attempt.count(row_prefix, column_prefix, options, known))
 
     @overload
     def changes(

@@ -5,7 +5,7 @@ import operator
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Awaitable, Callable, Iterable, Mapping
-from typing import Generic, Self, TypeVar
+from typing import Any, Generic, Self, TypeVar
 
 from lhstore._schema import Message
 
@@ -89,7 +89,7 @@ class Listing(Paged[T]):
 class OwnWrites(Generic[T]):
     """Merges a transaction's writes into the stored pages, each at its place, so that a listing can go on after any key."""
 
-    def __init__(self, writes: Mapping[T, bytes | None], place: Callable[[T], bytes], reverse: bool = False) -> None:
+    def __init__(self, writes: Mapping[T, bytes | None], place: Callable[[T], Any], reverse: bool = False) -> None:
         self._writes = writes
         self._place = place
         self._reverse = reverse

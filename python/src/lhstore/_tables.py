@@ -7,6 +7,8 @@ from typing import TypeAlias
 from lhstore._errors import RefusedError
 from lhstore._schema import Message, Request
 
+_ORDERED_KIND = 2
+
 
 @dataclass(frozen=True)
 class Table:
@@ -14,6 +16,11 @@ class Table:
 
     name: str
     id: int
+
+    @property
+    def ordered(self) -> bool:
+        """Whether its scans give rows in byte order, and read only the rows that they give."""
+        return self.id >> 56 == _ORDERED_KIND
 
 
 #: As `table=` takes it. None is the default table.

@@ -1,12 +1,13 @@
 """Snapshots and transactions, as asyncio programs see them."""
 
-from collections.abc import AsyncIterator, Generator, Iterable
+from collections.abc import AsyncIterator, Generator, Iterable, Sequence
 from typing import Any, AnyStr, Self, Unpack, overload
 
 from lhstore._attempt import Attempt, Entry, K
 from lhstore._columns import Bounds, Columns
 from lhstore._encoding import Name
 from lhstore._parts import Part
+from lhstore._scans import Count, Prefixes, Rows, Scanning
 from lhstore._tables import In
 
 
@@ -65,16 +66,21 @@ class Snapshot(Resource):
 
     @overload
     def scan(
-        self, *, row_prefix: str = "", column_prefix: str = "", table: In = None, **part: Unpack[Part]
+        self, *, row_prefix: str = "", column_prefix: str | Sequence[str] = "", table: In = None, **options: Unpack[Scanning]
     ) -> AsyncIterator[tuple[str, str, bytes]]: ...
     @overload
     def scan(
-        self, *, row_prefix: bytes = b"", column_prefix: bytes = b"", table: In = None, **part: Unpack[Part]
+        self, *, row_prefix: bytes = b"", column_prefix: bytes | Sequence[bytes] = b"", table: In = None, **options: Unpack[Scanning]
     ) -> AsyncIterator[tuple[bytes, bytes, bytes]]: ...
     def scan(
-        self, *, row_prefix: Name = "", column_prefix: Name = "", table: In = None, **part: Unpack[Part]
+        self, *, row_prefix: Name = "", column_prefix: Prefixes = "", table: In = None, **options: Unpack[Scanning]
     ) -> AsyncIterator[tuple[Name, Name, bytes]]:
-        return self._attempt.scan(row_prefix, column_prefix, part, table)
+        return self._attempt.scan(row_prefix, column_prefix, options, table)
+
+    async def count(
+        self, *, row_prefix: Name = "", column_prefix: Prefixes = "", table: In = None, **options: Unpack[Rows]
+    ) -> Count:
+        return await self._attempt.count(row_prefix, column_prefix, options, table)
 
     @overload
     def changes(

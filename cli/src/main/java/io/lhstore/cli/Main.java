@@ -27,6 +27,7 @@ import io.lhstore.cli.backup.RescueCommand;
 import io.lhstore.cli.backup.RestoreCommand;
 import io.lhstore.cli.data.BulkCommands;
 import io.lhstore.cli.data.ChangesCommand;
+import io.lhstore.cli.data.CountCommand;
 import io.lhstore.cli.data.KeyCommands;
 import io.lhstore.cli.data.ListingCommand;
 import io.lhstore.cli.data.PackCommand;
@@ -163,6 +164,7 @@ public final class Main {
                 KeyCommands.Delete.class,
                 ListingCommand.Row.class,
                 ListingCommand.Scan.class,
+                CountCommand.class,
                 ChangesCommand.class,
                 TxnCommand.class,
                 KeyCommands.Outcome.class,

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.lhstore.client.Key;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.client.Transaction;
 import io.lhstore.client.testing.Crashes;
 import io.lhstore.protocol.Limits;
@@ -24,6 +25,7 @@ import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,27 @@ class GatewayTest {
         gateway.close();
         store.close();
         cluster.close();
+    }
+
+    @Test
+    void anOrderedRangeWithFewMatchesComesInPages() throws IOException, InterruptedException {
+        Table table = store.admin().tables().createOrdered("sorted");
+        store.transact(tx -> {
+            IntStream.range(0, 11_000).forEach(i -> tx.put(table.key("m" + i % 2, "link" + i), new byte[0]));
+            Stream.of("a", "b", "m1", "y", "z").forEach(row -> tx.put(table.key(row, "title"), new byte[0]));
+            return true;
+        });
+
+        List<String> rows = new ArrayList<>();
+        String path = "scan?table=sorted&fromRow=b&toRow=z&columnPrefix=title";
+        for (String next = ""; next != null; ) {
+            JsonNode page =
+                    gateway.get(next.isEmpty() ? path : path + "&page=" + next).ok();
+            page.required("entries").forEach(entry -> rows.add(entry.get("row").asText()));
+            next = page.path("next").textValue();
+        }
+        assertThat(rows).containsExactly("b", "m1", "y");
+        gateway.get("scan?fromRow=b").fails(400, "only an ordered table");
     }
 
     @Test

@@ -3,8 +3,16 @@ package io.lhstore.client;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowOrder;
+import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.ScanFilters;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.wire.ScanFilter;
 import java.math.BigInteger;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,20 +20,50 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>{@code
  * snapshot.scan(Scan.all().part(3, 200).columnPrefix("link:").after(lastKeyDone))
+ * snapshot.scan(pages.scan().fromRow("org.example/a").toRow("org.example/n").keysOnly())
  * }</pre>
  */
 public final class Scan {
-    private static final Scan ALL =
-            new Scan(Keys.startOf(0), ScanFilter.newBuilder().setLast(-1).build(), null);
+    /**
+     * Where it begins.
+     *
+     * @param byHash a key or a position
+     * @param inOrder a key, or empty
+     */
+    private record Start(long position, ByteString byHash, ByteString inOrder) {}
 
-    private final ByteString from;
+    private static final Scan ALL = new Scan(
+            new Start(0, Keys.startOf(0), ByteString.EMPTY),
+            ScanFilter.newBuilder().setLast(-1).build(),
+            null,
+            false,
+            false);
+
+    private final Start start;
     private final ScanFilter filter;
     private final @Nullable Gaps gaps;
+    private final boolean keysOnly;
+    private final boolean byHash;
 
-    private Scan(ByteString from, ScanFilter filter, @Nullable Gaps gaps) {
-        this.from = from;
+    private Scan(Start start, ScanFilter filter, @Nullable Gaps gaps, boolean keysOnly, boolean byHash) {
+        this.start = start;
         this.filter = filter;
         this.gaps = gaps;
+        this.keysOnly = keysOnly;
+        this.byHash = byHash;
+    }
+
+    private Scan with(ScanFilter.Builder narrower) {
+        return with(start, narrower);
+    }
+
+    private Scan with(Start later, ScanFilter.Builder narrower) {
+        ScanFilter built = narrower.build();
+        String problem = ScanFilters.problem(built);
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        return new Scan(later, built, gaps, keysOnly, byHash);
     }
 
     /** All keys of the default table. */
@@ -35,8 +73,7 @@ public final class Scan {
 
     /** That table's keys instead. */
     public Scan table(Table table) {
-        return new Scan(
-                from, filter.toBuilder().setTable(table.id()).clearAllTables().build(), gaps);
+        return with(filter.toBuilder().setTable(table.id()).clearAllTables());
     }
 
     /**
@@ -44,7 +81,7 @@ public final class Scan {
      * left so far. {@link Key#tableId} tells them apart.
      */
     public Scan allTables() {
-        return new Scan(from, filter.toBuilder().clearTable().setAllTables(true).build(), gaps);
+        return with(filter.toBuilder().clearTable().setAllTables(true));
     }
 
     /**
@@ -60,65 +97,161 @@ public final class Scan {
 
     /** The rows at these positions, inclusive and unsigned, such as those of a {@link Gap}. */
     public Scan positions(long first, long last) {
+        long lowest = Long.compareUnsigned(first, start.position) > 0 ? first : start.position;
         long end = Long.compareUnsigned(last, filter.getLast()) < 0 ? last : filter.getLast();
-        return new Scan(
-                later(Keys.startOf(first)), filter.toBuilder().setLast(end).build(), gaps);
+        return with(
+                new Start(lowest, RowOrder.higher(start.byHash, Keys.startOf(first)), start.inOrder),
+                filter.toBuilder().setLast(end));
     }
 
-    /** Rows are stored by hash, so the nodes still pass over all keys. They send only these. */
+    /** In an ordered table the nodes read only these rows. In any other they pass over all keys, and send only these. */
     public Scan rowPrefix(byte[] prefix) {
         LimitExceededException.check("a row prefix", prefix.length, Limits.ROW_BYTES, "bytes");
-        return new Scan(
-                from,
-                filter.toBuilder()
-                        .setRowPrefix(narrower(filter.getRowPrefix(), prefix))
-                        .build(),
-                gaps);
+        return with(filter.toBuilder()
+                .setRowPrefix(narrower(List.of(filter.getRowPrefix()), List.of(prefix))
+                        .get(0)));
     }
 
     public Scan rowPrefix(String prefix) {
         return rowPrefix(Keys.utf8(prefix));
     }
 
-    private static ByteString narrower(ByteString earlier, byte[] prefix) {
-        ByteString later = ByteString.copyFrom(prefix);
-        if (!later.startsWith(earlier) && !earlier.startsWith(later)) {
-            throw new IllegalArgumentException("no key has both prefixes: give each prefix a scan of its own");
+    /**
+     * Only this row and those above it, as unsigned bytes.
+     *
+     * @throws IllegalArgumentException if the table is not ordered, or the range is reversed
+     */
+    public Scan fromRow(byte[] row) {
+        return with(filter.toBuilder().setFromRow(RowOrder.higher(filter.getFromRow(), bound(row))));
+    }
+
+    public Scan fromRow(String row) {
+        return fromRow(Keys.utf8(row));
+    }
+
+    /** Only the rows below this one. It throws as {@link #fromRow(byte[])} does. */
+    public Scan toRow(byte[] row) {
+        ByteString end = bound(row);
+        return filter.hasToRow() && Keys.ORDER.compare(filter.getToRow(), end) < 0
+                ? this
+                : with(filter.toBuilder().setToRow(end));
+    }
+
+    public Scan toRow(String row) {
+        return toRow(Keys.utf8(row));
+    }
+
+    private ByteString bound(byte[] row) {
+        LimitExceededException.check("a row", row.length, Limits.ROW_BYTES, "bytes");
+        if (!TableIds.isOrdered(filter.getTable())) {
+            throw new IllegalArgumentException(ScanFilters.NOT_ORDERED);
         }
-        return later.startsWith(earlier) ? later : earlier;
+        return ByteString.copyFrom(row);
+    }
+
+    /** The prefixes of what starts with one of each list. */
+    private static List<ByteString> narrower(List<ByteString> earlier, List<byte[]> later) {
+        List<ByteString> both = later.stream()
+                .map(ByteString::copyFrom)
+                .flatMap(one -> earlier.stream()
+                        .filter(other -> one.startsWith(other) || other.startsWith(one))
+                        .map(other -> one.startsWith(other) ? one : other))
+                .distinct()
+                .toList();
+        if (both.isEmpty()) {
+            throw new IllegalArgumentException(
+                    "no key has both prefixes: give each row prefix a scan of its own, or use columnPrefixes");
+        }
+        return both;
     }
 
     public Scan columnPrefix(byte[] prefix) {
-        LimitExceededException.check("a column prefix", prefix.length, Limits.COLUMN_BYTES, "bytes");
-        return new Scan(
-                from,
-                filter.toBuilder()
-                        .setColumnPrefix(narrower(filter.getColumnPrefix(), prefix))
-                        .build(),
-                gaps);
+        return columnPrefixes(List.of(prefix));
     }
 
     public Scan columnPrefix(String prefix) {
-        return columnPrefix(Keys.utf8(prefix));
+        return columnPrefixes(prefix);
+    }
+
+    /** Only the columns that start with any of these, of which there are 1 to 64. */
+    public Scan columnPrefixes(List<byte[]> prefixes) {
+        if (prefixes.isEmpty()) {
+            throw new IllegalArgumentException("give at least one column prefix");
+        }
+        prefixes.forEach(
+                prefix -> LimitExceededException.check("a column prefix", prefix.length, Limits.COLUMN_BYTES, "bytes"));
+        List<ByteString> any = narrower(
+                filter.getColumnPrefixesCount() > 0
+                        ? filter.getColumnPrefixesList()
+                        : List.of(filter.getColumnPrefix()),
+                prefixes);
+        return with(filter.toBuilder()
+                .setColumnPrefix(any.stream().reduce(RowOrder::commonPrefix).orElseThrow())
+                .clearColumnPrefixes()
+                .addAllColumnPrefixes(any.size() > 1 ? any : List.of()));
+    }
+
+    public Scan columnPrefixes(String... prefixes) {
+        return columnPrefixes(Stream.of(prefixes).map(Keys::utf8).toList());
+    }
+
+    /** Every value comes empty. The nodes send none, and read no large one. */
+    public Scan keysOnly() {
+        return new Scan(start, filter, gaps, true, byHash);
+    }
+
+    /**
+     * An ordered table's rows come as any other's. The nodes then pass over the keys of all tables, but need no search
+     * for each row. That is quicker for more than about a twentieth of the cluster's rows.
+     */
+    public Scan inHashOrder() {
+        return new Scan(start, filter, gaps, keysOnly, true);
     }
 
     /** Goes on where a scan stopped that gave this key last. The key need not exist. */
     public Scan after(Key key) {
-        return new Scan(later(key.encoded().concat(ByteString.copyFrom(new byte[1]))), filter, gaps);
+        ByteString next = RowSpan.after(key.encoded());
+        boolean isLater = start.inOrder.isEmpty() || RowOrder.KEYS.compare(next, start.inOrder) > 0;
+        return with(
+                new Start(start.position, RowOrder.higher(start.byHash, next), isLater ? next : start.inOrder),
+                filter.toBuilder());
     }
 
     /**
      * Goes on without the buckets that give no answer within the store's timeout, and without keys whose locks have
      * been undecided for ten seconds or half of that timeout, or which have no sound copy. What
-     * it leaves out is added to {@code gaps}.
+     * it leaves out is added to {@code gaps}. It is {@linkplain #inHashOrder in hash order}.
      */
     public Scan skipUnavailable(Gaps gaps) {
-        return new Scan(from, filter.toBuilder().setSkipUndecided(true).build(), gaps);
+        return new Scan(start, filter.toBuilder().setSkipUndecided(true).build(), gaps, keysOnly, true);
     }
 
-    /** The first encoded key, for tools that speak the wire protocol. */
+    /** Whether its rows come in byte order. */
+    public boolean isInOrder() {
+        return !byHash && TableIds.isOrdered(filter.getTable());
+    }
+
+    public boolean isKeysOnly() {
+        return keysOnly;
+    }
+
+    /** The first encoded key in hash order, for tools that speak the wire protocol. */
     public ByteString from() {
-        return from;
+        return start.byHash;
+    }
+
+    /** The same in the order of rows, or empty. */
+    public ByteString fromInOrder() {
+        return start.inOrder.isEmpty()
+                ? start.inOrder
+                : Keys.encode(filter.getTable(), Keys.row(start.inOrder), Keys.column(start.inOrder));
+    }
+
+    /** For tools that speak the wire protocol: those of its part, unless that has none. */
+    public Optional<Range> positions() {
+        return Long.compareUnsigned(start.position, filter.getLast()) > 0
+                ? Optional.empty()
+                : Optional.of(new Range(start.position, filter.getLast()));
     }
 
     /** For tools that speak the wire protocol. */
@@ -129,10 +262,6 @@ public final class Scan {
     /** Null unless it skips what is unavailable. */
     public @Nullable Gaps gaps() {
         return gaps;
-    }
-
-    private ByteString later(ByteString key) {
-        return Keys.ORDER.compare(key, from) > 0 ? key : from;
     }
 
     private static long boundary(int parts, int count) {

@@ -79,12 +79,18 @@ public interface Snapshot extends AutoCloseable {
         return scan(Scan.all());
     }
 
-    /** Some of the keys, in the same order. The nodes filter them, and serve transactions first. */
+    /**
+     * Some of the keys, in the same order, or by row in an {@linkplain Table#ordered ordered} table. The nodes filter
+     * them, and serve transactions first.
+     */
     Stream<Entry> scan(Scan scan);
+
+    /** How many keys and rows that scan would give. The nodes count them, and send only numbers. */
+    Count count(Scan scan);
 
     /**
      * The keys that were written or deleted between an earlier snapshot and this one, each once and as this one has it,
-     * in a scan's order. The earlier snapshot with these changes is this snapshot. A transaction's own writes are not
+     * in hash order. The earlier snapshot with these changes is this snapshot. A transaction's own writes are not
      * among them. Timestamp 0 stands for an empty store, and so gives every key.
      *
      * <p>The stream throws {@link SnapshotTooOldException} if the history is gone, and is never short. The earlier

@@ -54,6 +54,11 @@ public record Table(String name, long id) implements Serializable {
         return Key.of(id, row, column);
     }
 
+    /** Whether its scans give rows in byte order, and read only the rows that they give. */
+    public boolean ordered() {
+        return TableIds.isOrdered(id);
+    }
+
     public boolean contains(Key key) {
         return key.tableId() == id;
     }

@@ -121,8 +121,7 @@ public final class Keys {
 
     /** In whatever table. */
     static boolean rowStartsWith(ByteString key, ByteString prefix) {
-        return prefix.isEmpty()
-                || key.substring(rowAt(key), HEADER_BYTES + rowLength(key)).startsWith(prefix);
+        return prefix.isEmpty() || rowName(key).startsWith(prefix);
     }
 
     private static int rowAt(ByteString key) {
@@ -153,7 +152,12 @@ public final class Keys {
 
     /** Without its table. */
     public static byte[] row(ByteString key) {
-        return key.substring(rowAt(key), HEADER_BYTES + rowLength(key)).toByteArray();
+        return rowName(key).toByteArray();
+    }
+
+    /** The same, with no copy. */
+    public static ByteString rowName(ByteString key) {
+        return key.substring(rowAt(key), HEADER_BYTES + rowLength(key));
     }
 
     public static byte[] column(ByteString key) {

@@ -56,5 +56,8 @@ public final class Limits {
     /** A node answers a request for permits within this time, if only with none. */
     public static final int PERMIT_WAIT_MILLIS = 2000;
 
+    /** Of one scan. */
+    public static final int COLUMN_PREFIXES = 64;
+
     private Limits() {}
 }

@@ -3,15 +3,20 @@ package io.lhstore.protocol;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.PageDigest;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.ScanFilter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a scan's filter means, on a node and in a client. */
 public final class ScanFilters {
+    public static final String NOT_ORDERED =
+            "only an ordered table has ranges of rows, and this one is not: see `lhstore table create --ordered`";
+
     private static final long RECENT_MILLIS = 5000;
 
     private ScanFilters() {}
@@ -55,7 +60,41 @@ public final class ScanFilters {
                 && ((filter.getAllTables() || Plants.isOn("scan-crosses-tables"))
                         ? Keys.rowStartsWith(key, filter.getRowPrefix())
                         : Keys.rowStartsWith(key, table, filter.getRowPrefix()))
-                && (filter.getColumnPrefix().isEmpty() || Keys.columnStartsWith(key, filter.getColumnPrefix()));
+                && (!RowOrder.hasRange(filter) || RowOrder.isInRange(filter, Keys.rowName(key)))
+                && acceptsColumn(filter, key);
+    }
+
+    public static boolean acceptsColumn(ScanFilter filter, ByteString key) {
+        return (filter.getColumnPrefix().isEmpty() || Keys.columnStartsWith(key, filter.getColumnPrefix()))
+                && (filter.getColumnPrefixesCount() == 0
+                        || filter.getColumnPrefixesList().stream()
+                                .anyMatch(prefix -> Keys.columnStartsWith(key, prefix)));
+    }
+
+    /** That of a thin client's page of all rows. */
+    public static ScanFilter of(Coordinate.Page page) {
+        ScanFilter.Builder filter = ScanFilter.newBuilder()
+                .setTable(page.getTable())
+                .setRowPrefix(page.getRowPrefix())
+                .setFromRow(page.getFromRow())
+                .setColumnPrefix(page.getColumnPrefix())
+                .addAllColumnPrefixes(page.getColumnPrefixesList());
+        if (page.hasLast()) {
+            filter.setLast(page.getLast());
+        }
+        return (page.hasToRow() ? filter.setToRow(page.getToRow()) : filter).build();
+    }
+
+    /** What is wrong with its range or its prefixes, or null. */
+    public static @Nullable String problem(ScanFilter filter) {
+        if (filter.getColumnPrefixesCount() > Limits.COLUMN_PREFIXES) {
+            return "a scan has at most " + Limits.COLUMN_PREFIXES + " column prefixes";
+        } else if (!RowOrder.hasRange(filter)) {
+            return null;
+        } else if (filter.hasToRow() && Keys.ORDER.compare(filter.getFromRow(), filter.getToRow()) > 0) {
+            return "the range of rows is reversed: it begins above its end";
+        }
+        return filter.getAllTables() || !TableIds.isOrdered(filter.getTable()) ? NOT_ORDERED : null;
     }
 
     /** Equal for equal pages. It finds damage, and is no defence against forgery. */

@@ -56,6 +56,9 @@ public final class Simulation {
     /** From here on they also have tables, in place of restores and sweeps. */
     static final long FIRST_TABLED_SEED = 2_500_000_000_000L;
 
+    /** From here on those are ordered. */
+    static final long FIRST_ORDERED_SEED = 2_750_000_000_000L;
+
     /** In a larger file, a drain may have to move every bucket, and a node sends only one or two at a time. */
     private static final int SMALL_FILE = 100;
 
@@ -106,14 +109,15 @@ public final class Simulation {
             if (seed >= AimedRuns.FIRST_SEED) {
                 AimedRuns.play(world, seed);
             } else if (seed >= TwoSites.FIRST_SEED && seed < FIRST_MIXED_SEED) {
-                new TwoSites(world).play(seed >= TwoSites.FIRST_TABLED_SEED);
+                new TwoSites(world).play(seed >= TwoSites.FIRST_TABLED_SEED, seed >= TwoSites.FIRST_ORDERED_SEED);
             } else {
                 new Simulation(world, scenarios)
                         .play(
                                 seed % LINKED_EVERY == 0,
                                 seed % RESIZED_EVERY == 3,
                                 seed >= FIRST_MIXED_SEED,
-                                seed >= FIRST_TABLED_SEED);
+                                seed >= FIRST_TABLED_SEED,
+                                seed >= FIRST_ORDERED_SEED);
             }
             Accusations.check(world);
         } catch (RuntimeException | AssertionError | StackOverflowError e) {
@@ -124,7 +128,7 @@ public final class Simulation {
         return new Result(seed, failure, world.digest(), world.counts());
     }
 
-    private void play(boolean linked, boolean resized, boolean mixed, boolean tabled) {
+    private void play(boolean linked, boolean resized, boolean mixed, boolean tabled, boolean ordered) {
         world.trace("run", () -> "** " + scenario);
         Weather usual =
                 new Weather(0, 0, new Latency(dice.scaled(50, 5 * MILLI), dice.oneOf(0, 2) / 100.0, 30 * MILLI));
@@ -181,7 +185,7 @@ public final class Simulation {
                 : Optional.empty();
         sweeping.ifPresent(Sweeping::start);
         Optional<Tabling> tabling =
-                tabled && losses.isEmpty() ? Optional.of(new Tabling(cluster, scenario)) : Optional.empty();
+                tabled && losses.isEmpty() ? Optional.of(new Tabling(cluster, scenario, ordered)) : Optional.empty();
         tabling.ifPresent(Tabling::start);
         if (dice.chance(MIRROR_SHARE)) {
             workload.mirror(restores ? Mirror.Upheaval.RESTORE : Mirror.Upheaval.NONE);

@@ -27,6 +27,9 @@ final class TwoSites {
     /** From here on, the source creates, uses and drops tables. */
     static final long FIRST_TABLED_SEED = 1_500_000_000_000L;
 
+    /** From here on those are ordered. */
+    static final long FIRST_ORDERED_SEED = 1_750_000_000_000L;
+
     private static final Weather CALM = new Weather(0, 0, Latency.steady(300));
 
     private record Site(Cluster cluster, Workload workload, Nemesis nemesis, Operator operator) {
@@ -45,7 +48,7 @@ final class TwoSites {
         dice = world.newDice();
     }
 
-    void play(boolean tabled) {
+    void play(boolean tabled, boolean ordered) {
         Scenario load = Scenario.draw(dice);
         Site source = found(load, load, EnumSet.of(Fault.EMPTY_DISKS));
         Site standby = found(
@@ -55,7 +58,7 @@ final class TwoSites {
         Sites sites = new Sites(source.cluster, standby.cluster, dice.scaled(100, 50 * World.MILLI));
         source.workload.start();
         Optional<Tabling> tabling = tabled
-                ? Optional.of(new Tabling(source.cluster, scenario(load, load, EnumSet.of(Fault.EMPTY_DISKS))))
+                ? Optional.of(new Tabling(source.cluster, scenario(load, load, EnumSet.of(Fault.EMPTY_DISKS)), ordered))
                 : Optional.empty();
         tabling.ifPresent(Tabling::start);
         if (load.observed()) {

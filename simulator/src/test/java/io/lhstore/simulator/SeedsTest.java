@@ -32,7 +32,9 @@ class SeedsTest {
                         // Too rare for these seeds: SplitFaultsTest scripts one, and the aimed seeds reach the other.
                         names("node ", Counter.values())
                                 .filter(name ->
-                                        !name.endsWith("splits_over_tombstone") && !name.endsWith("forwards_withheld")),
+                                        !name.endsWith("splits_over_tombstone") && !name.endsWith("forwards_withheld"))
+                                // These seeds have no tables. Those with ordered ones must reach it.
+                                .filter(name -> !name.endsWith("ordered_scans")),
                         names("fault ", Fault.values()),
                         names("ambush at ", Step.values()),
                         Stream.of(
@@ -68,6 +70,14 @@ class SeedsTest {
         assertThat(passing(Simulation.FIRST_TABLED_SEED, 12).totals())
                 .containsKeys(
                         "transactions in tables", "transactions refused a dropped table", "dropped tables found empty");
+    }
+
+    @Test
+    void theFirstSeedsWithOrderedTablesPass() {
+        assertThat(passing(Simulation.FIRST_ORDERED_SEED, 4).totals())
+                .containsKeys("keys scanned in order", "counts checked")
+                .hasEntrySatisfying(
+                        "node ordered_scans", scans -> assertThat(scans).isPositive());
     }
 
     @Test

@@ -1,8 +1,10 @@
 package io.lhstore.spark;
 
 import io.lhstore.client.Entry;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Table;
+import io.lhstore.protocol.Limits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -79,12 +81,17 @@ final class PartReader implements PartitionReader<InternalRow> {
     private static Iterator<Entry> read(Plan plan, Part part, Snapshot snapshot) {
         plan.snapshot.requireHistoryOf(snapshot);
         Table table = plan.snapshot.table();
+        Scan scan = table.scan()
+                .part(part.number, part.count)
+                .rowPrefix(plan.rowPrefix)
+                .columnPrefix(plan.columnPrefix);
+        List<String> columns = plan.shape.columns();
+        if (!columns.isEmpty() && columns.size() <= Limits.COLUMN_PREFIXES) {
+            scan = scan.columnPrefixes(columns.toArray(String[]::new));
+        }
         return (plan.isOneRow
                         ? snapshot.list(table, plan.rowPrefix, plan.columnPrefix)
-                        : snapshot.scan(table.scan()
-                                .part(part.number, part.count)
-                                .rowPrefix(plan.rowPrefix)
-                                .columnPrefix(plan.columnPrefix)))
+                        : snapshot.scan(plan.rowPrefix.isEmpty() ? scan.inHashOrder() : scan))
                 .filter(entry -> !Writing.isMark(entry.key()))
                 .iterator();
     }

@@ -105,7 +105,9 @@ final class Reading implements SupportsPushDownFilters, SupportsPushDownRequired
 
     @Override
     public InputPartition[] planInputPartitions() {
-        int usual = Math.max(snapshot.buckets(), SparkContext.getOrCreate().defaultParallelism());
+        // Each part of a scan in order passes all the prefix's names on its nodes.
+        int buckets = snapshot.table().ordered() && !rowPrefix.isEmpty() ? 1 : snapshot.buckets();
+        int usual = Math.max(buckets, SparkContext.getOrCreate().defaultParallelism());
         int parts = isOneRow ? 1 : options.parts() > 0 ? options.parts() : usual;
         return IntStream.rangeClosed(1, parts)
                 .mapToObj(number -> new PartReader.Part(number, parts))

@@ -23,7 +23,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -47,7 +46,7 @@ class NameIndexTest {
 
     private RocksRows rows;
     private long now = 1000 * DAY;
-    private volatile long time = 10;
+    private long time = 10;
     private long safePoint = 1;
 
     @BeforeEach
@@ -207,11 +206,8 @@ class NameIndexTest {
             List<String> all = writeNoisyRows(2000);
             rows.write(0, List.of(new RowChange.Clear(Range.ALL)));
             rows.flush();
-            CompletableFuture<Void> again = CompletableFuture.runAsync(() -> IntStream.range(0, all.size())
-                    .forEach(i -> {
-                        write(all.get(i), "", "again");
-                        Thread.yield();
-                    }));
+            CompletableFuture<Void> again =
+                    CompletableFuture.runAsync(() -> all.forEach(row -> write(row, "", "again")));
             do {
                 rows.erase(now, DAY);
             } while (!again.isDone());

@@ -75,7 +75,11 @@ public final class Pack {
 
     /** The machines may have different tables. */
     public Sorter sorter(String table) throws IOException {
-        return new Sorter(place, place.table(table), runBytes);
+        return sorter(table, false);
+    }
+
+    public Sorter sorter(String table, boolean ordered) throws IOException {
+        return new Sorter(place, place.table(table, ordered), runBytes);
     }
 
     /**

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.client.Table;
+import io.lhstore.protocol.TableIds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -21,6 +22,10 @@ import java.util.zip.CRC32C;
 record Workplace(Archive backup, Terms terms, int machine) {
     private static final String TERMS = "pack.terms";
     private static final String FOLDER = "pack";
+
+    /** After a table's name, which has no space. */
+    private static final String ORDERED = " ordered";
+
     private static final int CRC_DIGITS = 8;
 
     /** Begins a pack in an empty place, or joins the one that is there. */
@@ -42,15 +47,20 @@ record Workplace(Archive backup, Terms terms, int machine) {
     }
 
     /** Every machine gets the same for one name. */
-    Table table(String name) throws IOException {
+    Table table(String name, boolean ordered) throws IOException {
         if (name.equals(Table.DEFAULT.name())) {
             return Table.DEFAULT;
         }
         for (int number = 0; ; number++) {
             String file = "table-" + number + ".name";
-            shared().claim(file, encode(name));
-            if (read(shared(), file, String.class).equals(name)) {
-                return new Table(name, terms.firstTable() + number);
+            shared().claim(file, encode(name + (ordered ? ORDERED : "")));
+            String claimed = read(shared(), file, String.class);
+            if (claimed.equals(name + (ordered ? ORDERED : ""))) {
+                long id = terms.firstTable() + number;
+                return new Table(name, ordered ? TableIds.ordered(id) : id);
+            } else if (claimed.equals(name + (ordered ? "" : ORDERED))) {
+                throw new IllegalArgumentException(
+                        "give --ordered for the table " + name + " on all machines, or on none");
             }
         }
     }

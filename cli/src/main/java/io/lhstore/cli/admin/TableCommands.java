@@ -23,23 +23,29 @@ import picocli.CommandLine.Parameters;
         })
 public final class TableCommands {
     /** The id is text, since many readers of JSON round such large numbers. */
-    record Listed(String name, String id) {}
+    record Listed(String name, String id, boolean ordered) {}
 
     @Command(name = "create", description = "Create an empty table.", footer = "  lhstore table create pages")
     static final class Create extends AdminCommand {
         @Parameters(paramLabel = "NAME", description = "A letter or digit, and up to 63 more of those or of . _ -")
         String name = "";
 
+        @Option(names = "--ordered", description = "Scans give its rows in byte order, and pass no others.")
+        boolean ordered;
+
         @Override
         public int run(Admin admin) {
-            admin.tables().create(name);
+            var _ = ordered
+                    ? admin.tables().createOrdered(name)
+                    : admin.tables().create(name);
             return Exit.DONE;
         }
     }
 
     @Command(
             name = "list",
-            description = "Print each table but the default one: name, tab, id. `status --table` shows its size.",
+            description =
+                    "Print each table but the default one: name, tab, id, and a tab and 'ordered' if it is. `status --table` shows its size.",
             footer = "  lhstore table list")
     static final class Show extends AdminCommand {
         @Option(names = "--json", description = "Print them as JSON.")
@@ -48,12 +54,13 @@ public final class TableCommands {
         @Override
         public int run(Admin admin) throws IOException {
             List<Listed> tables = admin.tables().list().stream()
-                    .map(table -> new Listed(table.name(), TableIds.text(table.id())))
+                    .map(table -> new Listed(table.name(), TableIds.text(table.id()), table.ordered()))
                     .toList();
             if (json) {
                 System.out.println(new ObjectMapper().writeValueAsString(tables));
             } else {
-                tables.forEach(table -> System.out.println(table.name + "\t" + table.id));
+                tables.forEach(
+                        table -> System.out.println(table.name + "\t" + table.id + (table.ordered ? "\tordered" : "")));
             }
             return Exit.DONE;
         }

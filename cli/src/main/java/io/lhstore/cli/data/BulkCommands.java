@@ -13,6 +13,7 @@ import io.lhstore.cli.bulk.JsonLines;
 import io.lhstore.cli.bulk.LiveWrites;
 import io.lhstore.cli.bulk.Progress;
 import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.RowOptions;
 import io.lhstore.cli.shared.ScanOptions;
 import io.lhstore.cli.shared.SnapshotOptions;
 import io.lhstore.cli.shared.Stdout;
@@ -81,11 +82,14 @@ public final class BulkCommands {
         @Mixin
         final ScanOptions which = new ScanOptions();
 
+        @Mixin
+        final RowOptions rows = new RowOptions();
+
         @Option(
                 names = "--from-backup",
                 paramLabel = "PLACE",
                 description =
-                        "Read that backup, with no cluster. --at then takes its last point at or before that time.")
+                        "Read that backup, with no cluster and in hash order. --at then takes its last point at or before that time.")
         @Nullable
         String backup;
 
@@ -97,7 +101,7 @@ public final class BulkCommands {
             } else {
                 try (Store store = source.connect();
                         Snapshot snapshot = source.open(store)) {
-                    Scan scan = which.scan(which.table.in(store));
+                    Scan scan = rows.narrow(which.scan(which.table.in(store)));
                     Progress progress = new Progress(System.err, "exported");
                     write(out -> JsonLines.export(snapshot, scan, out, progress), progress, snapshot.timestamp());
                     nameOthers(store.admin().tables().names());
@@ -114,7 +118,7 @@ public final class BulkCommands {
             Reading point = new Reading(place, time == null ? limit : Reading.timestampAt(place, time), tally);
             try (point) {
                 Contents contents = point.chain().newest();
-                Scan scan = which.scan(which.table.in(contents));
+                Scan scan = rows.narrow(which.scan(which.table.in(contents)));
                 tally.state().getWarningsList().forEach(warning -> System.err.println("warning: " + warning));
                 Progress progress = new Progress(System.err, "exported");
                 write(out -> JsonLines.export(point.chain(), scan, out, progress), progress, contents.timestamp());

@@ -1,6 +1,7 @@
 package io.lhstore.cli.data;
 
 import io.lhstore.cli.shared.Exit;
+import io.lhstore.cli.shared.RowOptions;
 import io.lhstore.cli.shared.ScanOptions;
 import io.lhstore.cli.shared.SnapshotOptions;
 import io.lhstore.cli.shared.Stdout;
@@ -31,12 +32,19 @@ public abstract class ListingCommand implements Callable<Integer> {
     @Option(names = "--json", description = "Print JSON Lines, as export does.")
     boolean json;
 
+    @Option(names = "--keys-only", description = "Print no values. The nodes send none.")
+    boolean keysOnly;
+
     abstract Stream<Entry> entries(Store store, Snapshot snapshot);
 
     abstract void print(Entry entry, Stdout out) throws IOException;
 
-    void write(Entry entry, JsonLinesWriter lines) throws IOException {
-        lines.write(entry.key(), entry.value());
+    private void write(Entry entry, JsonLinesWriter lines) throws IOException {
+        if (keysOnly) {
+            lines.writeKey(entry.key());
+        } else {
+            lines.write(entry.key(), entry.value());
+        }
     }
 
     @Override
@@ -87,9 +95,6 @@ public abstract class ListingCommand implements Callable<Integer> {
         @Option(names = "--backwards", description = "Print the highest column first. --from is still the lowest.")
         boolean backwards;
 
-        @Option(names = "--keys-only", description = "Print only the columns. The nodes send no values.")
-        boolean keysOnly;
-
         @Mixin
         final TableOption table = new TableOption();
 
@@ -100,15 +105,6 @@ public abstract class ListingCommand implements Callable<Integer> {
             columns = from == null ? columns : columns.from(from);
             columns = to == null ? columns : columns.to(to);
             return snapshot.list(table.in(store), row, backwards ? columns.backwards() : columns);
-        }
-
-        @Override
-        void write(Entry entry, JsonLinesWriter lines) throws IOException {
-            if (keysOnly) {
-                lines.writeKey(entry.key());
-            } else {
-                super.write(entry, lines);
-            }
         }
 
         @Override
@@ -123,19 +119,28 @@ public abstract class ListingCommand implements Callable<Integer> {
 
     @Command(
             name = "scan",
-            description = "Print the keys at one snapshot, in hash order: row, tab, column, tab, value.",
+            description = {
+                "Print the keys at one snapshot: row, tab, column, tab, value.",
+                "",
+                "Rows come in byte order in an ordered table, and otherwise in that of their hashes."
+            },
             footer = {
                 "  lhstore scan --limit 20",
                 "  lhstore scan --at $at --part 3/8 --column-prefix link:",
+                "  lhstore scan --table pages --from org.example/a --to org.example/n --keys-only",
                 "  lhstore scan --json | jq -r .row"
             })
     public static final class Scan extends ListingCommand {
         @Mixin
         final ScanOptions which = new ScanOptions();
 
+        @Mixin
+        final RowOptions rows = new RowOptions();
+
         @Override
         Stream<Entry> entries(Store store, Snapshot snapshot) {
-            return snapshot.scan(which.scan(which.table.in(store)));
+            var scan = rows.narrow(which.scan(which.table.in(store)));
+            return snapshot.scan(keysOnly ? scan.keysOnly() : scan);
         }
 
         @Override
@@ -147,7 +152,11 @@ public abstract class ListingCommand implements Callable<Integer> {
 
         @Override
         void print(Entry entry, Stdout out) throws IOException {
-            out.fields(entry.key().row(), entry.key().column(), entry.value());
+            if (keysOnly) {
+                out.fields(entry.key().row(), entry.key().column());
+            } else {
+                out.fields(entry.key().row(), entry.key().column(), entry.value());
+            }
         }
     }
 }

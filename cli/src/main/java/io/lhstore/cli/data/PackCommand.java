@@ -60,6 +60,9 @@ public final class PackCommand implements Callable<Integer> {
                     + " as machines of their own. Default: the default one.")
     String table = TableIds.DEFAULT_NAME;
 
+    @Option(names = "--ordered", description = "That table is an ordered one.")
+    boolean ordered;
+
     @Override
     public Integer call() throws IOException {
         Matcher numbers = MACHINE.matcher(machine);
@@ -68,7 +71,7 @@ public final class PackCommand implements Callable<Integer> {
         } else if (place.isEmpty()) {
             throw new BadInputException("--to needs a place");
         }
-        String problem = table.equals(TableIds.DEFAULT_NAME) ? null : TableIds.problem(table);
+        String problem = table.equals(TableIds.DEFAULT_NAME) && !ordered ? null : TableIds.problem(table);
         if (problem != null) {
             throw new BadInputException(problem);
         }
@@ -80,7 +83,7 @@ public final class PackCommand implements Callable<Integer> {
                 Runtime.getRuntime().maxMemory());
         long began = System.nanoTime();
         Progress progress = new Progress(System.err, "sorted");
-        try (Sorter sorter = pack.sorter(table)) {
+        try (Sorter sorter = pack.sorter(table, ordered)) {
             PackInput input = new PackInput(sorter, progress);
             for (Path file : files) {
                 try (InputStream in = BulkCommands.open(file)) {

@@ -7,12 +7,16 @@ import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.Table;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowOrder;
+import io.lhstore.protocol.RowSpan;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,12 +77,42 @@ final class Page {
         }
     }
 
-    Bodies.Found scan(Scan all) {
-        Scan scan = all.table(calls.table(table, at));
+    Bodies.Found scan(Function<Table, Scan> rowsIn, byte[] columnPrefix) {
+        Scan rows = rowsIn.apply(calls.table(table, at));
         if (!place.isEmpty()) {
-            scan = Keys.isValid(place) ? scan.after(Key.decode(place)) : scan.positions(Keys.position(place), -1);
+            rows = Keys.isValid(place) ? rows.after(Key.decode(place)) : rows.positions(Keys.position(place), -1);
         }
         calls.room().reserve(READ_AHEAD_BYTES);
+        return rows.isInOrder() ? inOrder(rows, columnPrefix) : byHash(rows.columnPrefix(columnPrefix));
+    }
+
+    /** Few columns may match, so then the page goes no further than the row of some key that is not far away. */
+    private Bodies.Found inOrder(Scan rows, byte[] columnPrefix) {
+        try (Snapshot snapshot = calls.open(at)) {
+            Key far = columnPrefix.length == 0
+                    ? null
+                    : snapshot.scan(rows.keysOnly())
+                            .skip(MOST_KEYS)
+                            .map(Entry::key)
+                            .findFirst()
+                            .orElse(null);
+            if (far == null) {
+                return found(snapshot, takeAll(snapshot.scan(rows.columnPrefix(columnPrefix))));
+            }
+            Stream<Entry> before = snapshot.scan(rows.toRow(far.row()).columnPrefix(columnPrefix));
+            Columns rest = Columns.startingWith(columnPrefix);
+            ByteString row = RowSpan.rowOf(far.encoded());
+            if (place.startsWith(row)) {
+                rest = rest.after(Keys.column(place));
+            }
+            if (takeAll(before) && takeAll(snapshot.list(calls.table(table, at), far.row(), rest))) {
+                place = place.startsWith(row) ? RowOrder.higher(place, far.encoded()) : far.encoded();
+            }
+            return found(snapshot, false);
+        }
+    }
+
+    private Bodies.Found byHash(Scan scan) {
         long began = System.nanoTime();
         long end = scan.filter().getLast();
         try (Snapshot snapshot = calls.open(at)) {

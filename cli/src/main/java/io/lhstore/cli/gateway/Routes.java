@@ -11,6 +11,7 @@ import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
+import io.lhstore.client.Table;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.server.http.Exchange;
 import io.lhstore.server.http.Exchange.Answer;
@@ -124,12 +125,17 @@ final class Routes implements HttpService.Api {
     }
 
     private Answer scan(Exchange request) {
-        Map<String, String> query =
-                query(request, "table", "snapshot", "page", "limit", "rowPrefix", "columnPrefix", "part");
-        Scan scan = ScanOptions.inPart(query.getOrDefault("part", "1/1"), Scan.all()::part)
-                .rowPrefix(bytes(query.getOrDefault("rowPrefix", "")))
-                .columnPrefix(bytes(query.getOrDefault("columnPrefix", "")));
-        return json(request, calls -> page(calls, query).scan(scan));
+        Map<String, String> query = query(
+                request, "table", "snapshot", "page", "limit", "rowPrefix", "fromRow", "toRow", "columnPrefix", "part");
+        Scan rows = ScanOptions.inPart(query.getOrDefault("part", "1/1"), Scan.all()::part)
+                .rowPrefix(bytes(query.getOrDefault("rowPrefix", "")));
+        String from = query.get("fromRow");
+        String to = query.get("toRow");
+        Function<Table, Scan> range = table -> {
+            Scan above = from == null ? rows.table(table) : rows.table(table).fromRow(bytes(from));
+            return to == null ? above : above.toRow(bytes(to));
+        };
+        return json(request, calls -> page(calls, query).scan(range, bytes(query.getOrDefault("columnPrefix", ""))));
     }
 
     private static Page page(Calls calls, Map<String, String> query) {

@@ -7,13 +7,14 @@ import io.lhstore.client.Gaps;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Table;
 import io.lhstore.client.feed.Feed;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Which keys {@code scan}, {@code export} and {@code changes} read. */
+/** Which keys {@code scan}, {@code count}, {@code export} and {@code changes} read. */
 public final class ScanOptions {
     @Option(
             names = "--part",
@@ -27,8 +28,11 @@ public final class ScanOptions {
     @Option(names = "--row-prefix", paramLabel = "P", description = "Only rows that start so.")
     String rowPrefix = "";
 
-    @Option(names = "--column-prefix", paramLabel = "P", description = "Only columns that start so.")
-    String columnPrefix = "";
+    @Option(
+            names = "--column-prefix",
+            paramLabel = "P",
+            description = "Only columns that start so. Repeat it for any of several.")
+    List<String> columnPrefixes = new ArrayList<>();
 
     @Option(
             names = "--after-row",
@@ -47,14 +51,19 @@ public final class ScanOptions {
 
     @Option(
             names = "--skip-unavailable",
-            description = "Go on without buckets that give no answer within the timeout, and list them at the end.")
+            description = "Go on without buckets that give no answer within the timeout, and list them at the end."
+                    + " It reads in hash order.")
     public boolean skipUnavailable;
 
     private final Gaps gaps = new Gaps();
 
     /** The reader of that part and those prefixes. */
     public Feed of(Feed feed, Table in) {
-        return inPart(part, feed::part).table(in).rowPrefix(rowPrefix).columnPrefix(columnPrefix);
+        if (columnPrefixes.size() > 1) {
+            throw new BadInputException("a feed is read with one --column-prefix: give each a feed of its own");
+        }
+        Feed rows = inPart(part, feed::part).table(in).rowPrefix(rowPrefix);
+        return columnPrefixes.isEmpty() ? rows : rows.columnPrefix(columnPrefixes.getFirst());
     }
 
     /** Passes on the two numbers of a {@code --part}. */
@@ -70,7 +79,8 @@ public final class ScanOptions {
         if (afterRow == null && afterColumn != null) {
             throw new BadInputException("--after-column needs --after-row");
         }
-        Scan scan = inPart(part, in.scan()::part).rowPrefix(rowPrefix).columnPrefix(columnPrefix);
+        Scan scan = inPart(part, in.scan()::part).rowPrefix(rowPrefix);
+        scan = columnPrefixes.isEmpty() ? scan : scan.columnPrefixes(columnPrefixes.toArray(String[]::new));
         if (afterRow != null) {
             scan = scan.after(
                     in.key(Escapes.unescape(afterRow), Escapes.unescape(afterColumn == null ? "" : afterColumn)));

@@ -29,7 +29,16 @@ public final class Tables {
      * @throws RefusedException if the name is taken
      */
     public Table create(String name) {
-        order(TableOrder.newBuilder().setName(name).setCreate(true));
+        return create(name, false);
+    }
+
+    /** The same for an {@linkplain Table#ordered ordered} one. */
+    public Table createOrdered(String name) {
+        return create(name, true);
+    }
+
+    private Table create(String name, boolean ordered) {
+        order(TableOrder.newBuilder().setName(name).setCreate(true).setOrdered(ordered));
         return found(catalog(true), name);
     }
 

@@ -5,6 +5,7 @@ import io.lhstore.client.Change;
 import io.lhstore.client.Columns;
 import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.ConflictException;
+import io.lhstore.client.Count;
 import io.lhstore.client.Cursor;
 import io.lhstore.client.DatedEntry;
 import io.lhstore.client.Entry;
@@ -26,7 +27,10 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.client.process.StackRoom;
 import io.lhstore.client.process.Threads;
+import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowOrder;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -244,7 +248,7 @@ public final class BlockingTransaction implements Transaction {
                 own(span.from(), key -> key.startsWith(prefix) && span.contains(key), key -> true);
         pages.open(own.size());
         Consumer<@Nullable ByteString> trail = reads == null ? key -> {} : reads.new Trail(listed, backwards)::reached;
-        return StreamSupport.stream(new Listing(pages::next, own, columns, trail), false);
+        return StreamSupport.stream(new Listing(pages::next, own, columns, Keys.ORDER, trail), false);
     }
 
     @Override
@@ -260,13 +264,37 @@ public final class BlockingTransaction implements Transaction {
             checkOpen();
             return pages.fetch(next, limit);
         };
-        Pager pager = new Pager(ScanPages.plain(session, timestamp(), scan, false)
-                .map(stretch -> stretch.through(notingAge).through(whileOpen)));
-        List<Map.Entry<ByteString, Optional<ByteString>>> own = own(
-                scan.from(),
-                key -> !ScanFilters.isBeyond(scan.filter(), key),
-                key -> ScanFilters.accepts(scan.filter(), key));
-        return StreamSupport.stream(new Listing(pager, own), false);
+        long timestamp = timestamp();
+        Stream<Pager.Stretch> stretches = scan.isInOrder()
+                ? OrderedPages.of(session, txn, scan)
+                : ScanPages.plain(session, timestamp, scan, false).map(stretch -> stretch.through(notingAge));
+        Pager pager = new Pager(stretches.map(stretch -> stretch.through(whileOpen)));
+        return StreamSupport.stream(new Listing(pager, own(scan), scan), false);
+    }
+
+    /** The nodes know neither its own writes nor which gaps its client will meet. */
+    @Override
+    public Count count(Scan scan) {
+        checkMayScan();
+        timestamp();
+        return own(scan).isEmpty() && scan.gaps() == null
+                ? Counts.onNodes(session, txn, scan, this::checkOpen)
+                : Counts.of(scan(scan.keysOnly()));
+    }
+
+    private List<Map.Entry<ByteString, Optional<ByteString>>> own(Scan scan) {
+        ByteString first = scan.fromInOrder();
+        return own(
+                        scan.isInOrder()
+                                ? Keys.startOf(
+                                        scan.positions().orElse(Range.ALL).first())
+                                : scan.from(),
+                        key -> scan.positions().isPresent() && !ScanFilters.isBeyond(scan.filter(), key),
+                        key -> ScanFilters.accepts(scan.filter(), key)
+                                && (!scan.isInOrder() || first.isEmpty() || RowOrder.KEYS.compare(key, first) >= 0))
+                .stream()
+                .sorted(Map.Entry.comparingByKey(Listing.orderOf(scan)))
+                .toList();
     }
 
     @Override
@@ -300,8 +328,8 @@ public final class BlockingTransaction implements Transaction {
     }
 
     Stream<Change> changesSince(long sinceTimestamp, Scan scan) {
-        Pager pages = ScanPages.changes(session, sinceTimestamp, timestamp(), scan, false);
-        Changes changes = new Changes(() -> {
+        Pager pages = ScanPages.changes(session, sinceTimestamp, timestamp(), scan, scan.isKeysOnly());
+        Changes changes = new Changes(scan.isKeysOnly(), () -> {
             checkOpen();
             return this.<@Nullable List<Response.Entry>>readChanges(pages::next);
         });

@@ -15,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 final class Changes extends BoundedSplits<Change> {
     private final Supplier<@Nullable List<Response.Entry>> pages;
     private Iterator<Response.Entry> page = Collections.emptyIterator();
+    private final boolean keysOnly;
     private boolean ended;
 
-    Changes(Supplier<@Nullable List<Response.Entry>> pages) {
+    Changes(boolean keysOnly, Supplier<@Nullable List<Response.Entry>> pages) {
         super(ORDERED | NONNULL, Changes::sizeOf);
+        this.keysOnly = keysOnly;
         this.pages = pages;
     }
 
@@ -40,7 +42,9 @@ final class Changes extends BoundedSplits<Change> {
         Response.Entry entry = page.next();
         action.accept(new Change(
                 Key.decode(entry.getKey()),
-                entry.getDeleted() ? Optional.empty() : Optional.of(ValueCodec.unpack(entry.getValue())),
+                entry.getDeleted()
+                        ? Optional.empty()
+                        : Optional.of(keysOnly ? new byte[0] : ValueCodec.unpack(entry.getValue())),
                 entry.getCommit()));
         return true;
     }

@@ -4,7 +4,9 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.Columns;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
+import io.lhstore.client.Scan;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowOrder;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -29,9 +31,13 @@ final class Listing extends BoundedSplits<Entry> {
     private Iterator<Response.Entry> page = Collections.emptyIterator();
     private Response.@Nullable Entry stored;
 
-    /** Both are in key order. */
-    Listing(Pager pages, List<Map.Entry<ByteString, Optional<ByteString>>> own) {
-        this(pages::next, own, Columns.all(), key -> {});
+    /** Both are in the scan's order. */
+    Listing(Pager pages, List<Map.Entry<ByteString, Optional<ByteString>>> own, Scan scan) {
+        this(pages::next, own, scan.isKeysOnly() ? Columns.all().keysOnly() : Columns.all(), orderOf(scan), key -> {});
+    }
+
+    static Comparator<ByteString> orderOf(Scan scan) {
+        return scan.isInOrder() ? RowOrder.KEYS : Keys.ORDER;
     }
 
     /**
@@ -42,6 +48,7 @@ final class Listing extends BoundedSplits<Entry> {
             Supplier<@Nullable List<Response.Entry>> pages,
             List<Map.Entry<ByteString, Optional<ByteString>>> own,
             Columns columns,
+            Comparator<ByteString> order,
             Consumer<@Nullable ByteString> trail) {
         super(ORDERED | DISTINCT | NONNULL, BoundedSplits::sizeOf);
         this.pages = pages;
@@ -50,7 +57,7 @@ final class Listing extends BoundedSplits<Entry> {
         this.own = new ArrayDeque<>(own.size());
         own.forEach(backwards ? this.own::addFirst : this.own::addLast);
         this.trail = trail;
-        direction = backwards ? Keys.ORDER.reversed() : Keys.ORDER;
+        direction = backwards ? order.reversed() : order;
         left = columns.limit();
     }
 

@@ -152,7 +152,9 @@ public final class ScanPages {
                 .setUndecidedMillis(patience)
                 .build();
         (changes == null
-                        ? request.getScanBuilder().setPrefix(from.substring(0, 1))
+                        ? request.getScanBuilder()
+                                .setPrefix(from.substring(0, 1))
+                                .setKeysOnly(scan.isKeysOnly())
                         : request.getChangesBuilder().mergeFrom(changes))
                 .setLimit(limit)
                 .mergeFilter(filter);

@@ -6,14 +6,20 @@ import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.Permits;
+import io.lhstore.client.engine.reads.CountRound;
+import io.lhstore.client.engine.reads.OrderedPage;
+import io.lhstore.client.engine.reads.ScanParts;
 import io.lhstore.client.engine.timing.Timelines;
 import io.lhstore.client.engine.waiting.Gates;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.wire.Coordinated;
+import io.lhstore.protocol.wire.Counted;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.ScanPart;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -268,13 +274,34 @@ public final class Txn {
                         List.of(from),
                         deadline,
                         timestamp -> engine.call(Calls.request(from, timestamp).setScan(scan), deadline))
-                .thenApply(response -> {
-                    StoreException failure = readFailure(response);
-                    if (failure != null) {
-                        throw failure;
-                    }
-                    return new Page(response.getEntriesList(), response.getResume());
-                });
+                .thenApply(this::accepted)
+                .thenApply(response -> new Page(response.getEntriesList(), response.getResume()));
+    }
+
+    /** See {@link OrderedPage#fetch}. */
+    public CompletableFuture<Page> scanInOrder(Request.Scan scan, Range within, ByteString from, boolean isFirst) {
+        return inParts(sender -> OrderedPage.fetch(sender, engine.layout(), scan, within, from, isFirst))
+                .thenApply(response -> new Page(response.getEntriesList(), response.getResume()));
+    }
+
+    /** See {@link CountRound}. */
+    public CompletableFuture<Counted> count(Request.Scan scan, boolean inOrder, List<ScanPart> parts) {
+        return inParts(sender -> CountRound.take(sender, scan, inOrder, parts));
+    }
+
+    /** Each request has a deadline of its own, as each page of a scan has. */
+    private <T> CompletableFuture<T> inParts(Function<ScanParts.Sender, CompletableFuture<T>> work) {
+        return start().thenCompose(timestamp -> work.apply(
+                (key, scan) -> engine.call(Calls.request(key, timestamp).setScan(scan), engine.deadline())
+                        .thenApply(this::accepted)));
+    }
+
+    private Response accepted(Response response) {
+        StoreException failure = readFailure(response);
+        if (failure != null) {
+            throw failure;
+        }
+        return response;
     }
 
     /** A rerunnable transaction is admitted as a whole. Any other read waits for a place of its own. */

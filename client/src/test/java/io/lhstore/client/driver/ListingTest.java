@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.lhstore.client.Entry;
 import io.lhstore.client.Key;
+import io.lhstore.client.Scan;
 import io.lhstore.client.engine.Page;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Response;
@@ -57,7 +58,8 @@ class ListingTest {
 
         Map<ByteString, ByteString> expected = new TreeMap<>(stored);
         own.forEach((key, value) -> expected.compute(key, (same, old) -> value.orElse(null)));
-        assertThat(StreamSupport.stream(new Listing(new Pager(stretches), List.copyOf(own.entrySet())), false)
+        assertThat(StreamSupport.stream(
+                                new Listing(new Pager(stretches), List.copyOf(own.entrySet()), Scan.all()), false)
                         .toList())
                 .isEqualTo(expected.entrySet().stream()
                         .map(entry -> new Entry(

@@ -2,6 +2,7 @@ package io.lhstore.core.runtime;
 
 import io.lhstore.core.io.Environment;
 import io.lhstore.core.io.Surroundings;
+import io.lhstore.core.io.Workers;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.settings.Settings;
 import io.lhstore.protocol.wire.LogRecord;
@@ -27,6 +28,7 @@ public final class Context extends PeerContext {
 
     public Surroundings surroundings = Surroundings.NONE;
 
+    private final Workers workers;
     private long safePoint;
     private long cleanUpLimit;
     private LongSupplier pin = () -> Long.MAX_VALUE;
@@ -38,6 +40,7 @@ public final class Context extends PeerContext {
     public Context(Settings settings, Environment environment) {
         super(settings, environment);
 
+        workers = environment.workers();
         hotRows = new HotRows(clock);
 
         disk = new DiskWatch(environment, clock, pace, settings);
@@ -48,6 +51,11 @@ public final class Context extends PeerContext {
         rows = new SharedRows(watched, log, layout, settings.get(Setting.BATCH_BYTES), counters, clock);
         searches = new LoopShare(environment.workers(), settings, counters);
         slowReads = new SlowReads(environment.workers(), counters, settings.get(Setting.BATCH_BYTES));
+    }
+
+    /** Runs the action on the node's thread, for a wait that no tick looks after. */
+    public void after(long micros, Runnable action) {
+        workers.after(micros, action);
     }
 
     public void identify(int id) {

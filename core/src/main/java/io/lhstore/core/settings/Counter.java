@@ -4,6 +4,8 @@ package io.lhstore.core.settings;
 public enum Counter {
     READS,
     SCANS,
+    /** Pages of ordered tables, each from all the buckets that the node leads. */
+    ORDERED_SCANS,
     /** Reads and scans that needed no confirmation round. */
     LEASED_READS,
     /** Reads of hot keys that this node took for their leaders, and the questions that it put to those. */

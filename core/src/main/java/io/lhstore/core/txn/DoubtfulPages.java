@@ -17,13 +17,30 @@ import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.ScanFilter;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The keys in doubt that one page of a listing, a scan or its changes has passed. It runs on a worker. */
 final class DoubtfulPages {
+    /** There, keys may be missing too. */
+    private record Stale(Doubt rule, Range range) {
+        static @Nullable Stale in(DoubtCheck check, Range ahead) {
+            Stale found = null;
+            for (Doubt rule : check.rules()) {
+                for (DoubtRange range :
+                        rule.getCause() == Doubt.Cause.STALE ? rule.getRangesList() : List.<DoubtRange>of()) {
+                    found = Doubts.range(range).overlaps(ahead) ? new Stale(rule, Doubts.range(range)) : found;
+                }
+            }
+            return found;
+        }
+
+        Response.Builder refusal() {
+            return DoubtCheck.refusal(rule, Doubt.Cause.STALE, Span.of(range));
+        }
+    }
+
     private final DoubtCheck check;
     private final boolean lists;
     private final boolean skips;
@@ -31,8 +48,7 @@ final class DoubtfulPages {
     private final NavigableMap<ByteString, Finding> found = new TreeMap<>(Keys.ORDER);
 
     private @Nullable ByteString resume;
-    private @Nullable Doubt staleRule;
-    private @Nullable Range stale;
+    private @Nullable Stale stale;
 
     DoubtfulPages(DoubtCheck check, Request.Scan changes, ScanFilter filter, Rows.Query query) {
         this.check = check;
@@ -82,7 +98,7 @@ final class DoubtfulPages {
         if (!KeyKind.of(query.prefix()).isInternal()) {
             long first = Keys.position(lowest);
             boolean isRow = query.prefix().size() >= Keys.POSITION_BYTES;
-            findStale(new Range(first, isRow ? first : query.lastPosition()));
+            stale = Stale.in(check, new Range(first, isRow ? first : query.lastPosition()));
         }
     }
 
@@ -92,17 +108,10 @@ final class DoubtfulPages {
         }
     }
 
-    /** There, keys may be missing too. */
-    private void findStale(Range ahead) {
-        for (Doubt rule : check.rules()) {
-            for (DoubtRange range :
-                    rule.getCause() == Doubt.Cause.STALE ? rule.getRangesList() : List.<DoubtRange>of()) {
-                if (Doubts.range(range).overlaps(ahead)) {
-                    staleRule = rule;
-                    stale = Doubts.range(range);
-                }
-            }
-        }
+    /** For a page that needs every key at these positions. Null if none of them may be missing. */
+    static Response.@Nullable Builder refusalOfStale(DoubtCheck check, Range positions) {
+        Stale stale = Stale.in(check, positions);
+        return stale == null ? null : stale.refusal();
     }
 
     /** The key of the next page, if there is one in this bucket. */
@@ -120,7 +129,7 @@ final class DoubtfulPages {
                     .map(Finding::refusal)
                     .orElse(null);
         } else if (stale != null) {
-            return DoubtCheck.refusal(Objects.requireNonNull(staleRule), Doubt.Cause.STALE, Span.of(stale));
+            return stale.refusal();
         }
         return found.isEmpty() ? null : found.firstEntry().getValue().refusal();
     }
@@ -134,7 +143,7 @@ final class DoubtfulPages {
 
     void report(Response.Builder response) {
         if (stale != null) {
-            response.addGapsBuilder().setFirst(stale.first()).setLast(stale.last());
+            response.addGapsBuilder().setFirst(stale.range.first()).setLast(stale.range.last());
         }
         found.forEach((key, finding) -> {
             if (lists) {

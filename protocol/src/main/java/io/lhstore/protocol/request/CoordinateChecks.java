@@ -71,7 +71,7 @@ final class CoordinateChecks {
             return "a range or a direction is for the columns of one row";
         }
         boolean resumes = page.getResume().isEmpty() || page.getResume().size() >= Keys.POSITION_BYTES;
-        return resumes && page.getLimit() >= 0 ? null : "the page's resume or limit is malformed";
+        return resumes && page.getLimit() >= 0 ? ScanChecks.page(page) : "the page's resume or limit is malformed";
     }
 
     private static @Nullable String reads(Coordinate order) {

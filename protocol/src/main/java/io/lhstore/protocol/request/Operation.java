@@ -4,6 +4,7 @@ import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.RequestOrBuilder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ public enum Operation {
     GET(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::keyed),
     SCAN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::scan),
     LIST_SPAN(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::listSpan),
+    SCAN_IN_ORDER(Target.BUCKET, Stage.READ, Access.CLIENT, TableIds.LEVEL, ScanChecks::inOrder),
+    COUNT(Target.BUCKET, Stage.READ, Access.CLIENT, TableIds.LEVEL, ScanChecks::count),
     RECHECK(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::recheck),
     CHANGES(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::changes),
     LIST_DOUBTS(Target.BUCKET, Stage.READ, Access.ADMIN, Validation::changes),
@@ -134,8 +137,7 @@ public enum Operation {
     public static Operation of(RequestOrBuilder request) {
         return switch (request.getOperationCase()) {
             case GET -> GET;
-            case SCAN ->
-                request.getScan().getEnd().isEmpty() && !request.getScan().getBackwards() ? SCAN : LIST_SPAN;
+            case SCAN -> of(request.getScan());
             case RECHECK -> RECHECK;
             case CHANGES -> request.getChanges().getDoubts() ? LIST_DOUBTS : CHANGES;
             case PREWRITE -> PREWRITE;
@@ -159,6 +161,13 @@ public enum Operation {
             case ADMIN -> of(request.getAdmin());
             case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;
         };
+    }
+
+    private static Operation of(Request.Scan scan) {
+        if (scan.hasOrdered() || scan.hasCount()) {
+            return scan.hasOrdered() ? SCAN_IN_ORDER : COUNT;
+        }
+        return scan.getEnd().isEmpty() && !scan.getBackwards() ? SCAN : LIST_SPAN;
     }
 
     private static Operation of(AdminRequest admin) {

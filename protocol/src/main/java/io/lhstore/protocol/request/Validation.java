@@ -10,6 +10,7 @@ import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Parked;
 import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedStates;
@@ -43,6 +44,10 @@ public final class Validation {
     }
 
     static @Nullable String scan(RequestOrBuilder request) {
+        String problem = ScanFilters.problem(ScanFilters.scanOf(request).getFilter());
+        if (problem != null) {
+            return problem;
+        }
         return request.getKey().size() >= Keys.POSITION_BYTES ? header(request) : MALFORMED_KEY;
     }
 

@@ -61,6 +61,8 @@ public final class AnswerGuard {
         }
         boolean mayNameOthers = !response.getResume().isEmpty()
                 || !response.getDetail().isEmpty()
+                || response.getCounted().getRestCount() > 0
+                || response.getCoverage().getOthersCount() > 0
                 || response.hasInfo()
                 || response.hasTable()
                 || response.hasBacklog()
@@ -162,7 +164,7 @@ public final class AnswerGuard {
                         "StrandedTransaction.locked" -> rights.mayRead(bytes) ? bytes : HIDDEN_KEY;
                 case "SweepTask.row_prefix" ->
                     rights.mayReadRow(((SweepTask) owner).getTable().getId(), bytes) ? bytes : HIDDEN_ROW;
-                case "Response.resume" -> resume(bytes);
+                case "Response.resume", "ScanPart.from" -> resume(bytes);
                 default -> ByteString.EMPTY;
             };
         }

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.RowOrder;
 import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Coordinator;
@@ -51,7 +52,7 @@ public final class RequestGuard {
             case PING, TIMESTAMPS, TELL_TIME, FETCH_TABLE, CONFIRM_TABLE, INSPECT, LIST_HOLDS, ASK_PERMITS -> true;
             case GET -> mayGet(key);
             case RECHECK -> rights.mayRead(key);
-            case SCAN, LIST_SPAN, CHANGES -> mayScan(ScanFilters.scanOf(request));
+            case SCAN, LIST_SPAN, SCAN_IN_ORDER, COUNT, CHANGES -> mayScan(ScanFilters.scanOf(request));
             case PREWRITE ->
                 mayPut(key, request.getPrewrite().getValue())
                         && rights.mayWrite(request.getPrewrite().getPrimary());
@@ -79,9 +80,7 @@ public final class RequestGuard {
         return KeyKind.of(scan.getPrefix()) == KeyKind.USER
                 ? rights.mayRead(scan.getPrefix())
                         || (!scan.getFilter().getAllTables()
-                                && rights.mayReadRow(
-                                        ScanFilters.table(scan),
-                                        scan.getFilter().getRowPrefix()))
+                                && rights.mayReadRow(ScanFilters.table(scan), RowOrder.sharedPrefix(scan.getFilter())))
                 : rights.readsAll();
     }
 
@@ -116,7 +115,7 @@ public final class RequestGuard {
                 ? mayScan(Request.Scan.newBuilder()
                         .setPrefix(Coordinator.keyOf(first))
                         .build())
-                : rights.mayReadRow(page.getTable(), page.getRowPrefix());
+                : rights.mayReadRow(page.getTable(), RowOrder.sharedPrefix(ScanFilters.of(page)));
     }
 
     private boolean mayRead(List<KeyName> keys) {

@@ -64,6 +64,14 @@ class RightsTest {
             case PUT_PAGE -> passFor(WRITE, "key: KEY put_page {}");
             case SCAN -> scans("scan");
             case CHANGES -> scans("changes");
+            case SCAN_IN_ORDER ->
+                Stream.concat(
+                        passFor(
+                                READ,
+                                "key: OWN scan { ordered { from: OWN } filter { row_prefix: ROW } }",
+                                "key: OWN scan { ordered {} filter { from_row: ROW to_row: ROW } }"),
+                        passFor(NONE, "key: KEY scan { ordered { from: KEY } filter { from_row: ROW } }"));
+            case COUNT -> passFor(READ, "key: OWN scan { count {} filter { row_prefix: ROW } }");
             case TURN -> passFor(WRITE, "key: KEY turn {}", "key: KEY turn { release: true }");
             case RENEW_TURN -> passFor(WRITE, "key: KEY renew { turn: true }");
             case ASK_ROOM -> passFor(WRITE, "key: KEY ask_room {}");
@@ -104,6 +112,7 @@ class RightsTest {
                                 "coordinate { renew { turns { row: ROW } } }",
                                 "coordinate { release { turns { row: ROW } } }",
                                 "coordinate { page { row: ROW row_prefix: 'score:' column_prefix: ':' } }",
+                                "coordinate { page { from_row: ROW to_row: ROW rest { from: OWN } } }",
                                 "coordinate { page { row_prefix: ROW resume: OWN } }"),
                         passFor(
                                 WRITE,
@@ -197,7 +206,8 @@ class RightsTest {
                         Page.column_prefix Page.row_prefix Page.resume Write.key Write.value Outcome.primary
                         Release.turns Renew.turns AskRoom.key Scan.end Recheck.end Page.from_column Page.to_column
                         Seen.key Seen.to_column Commit.read_turns Prewrite.rows Commit.rows Prewrite.footprint
-                        Read.written_rows
+                        Read.written_rows ScanFilter.from_row ScanFilter.to_row ScanFilter.column_prefixes Ordered.from
+                        Page.from_row Page.to_row Page.column_prefixes ScanPart.from
                         """.split("\\s+"));
     }
 

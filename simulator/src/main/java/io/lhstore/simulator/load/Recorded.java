@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.lhstore.checker.Attempt;
 import io.lhstore.client.CommitUnknownException;
+import io.lhstore.client.Count;
 import io.lhstore.client.Outcome;
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.engine.CommitStage;
@@ -13,13 +14,17 @@ import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.Mishaps;
 import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.Writes;
+import io.lhstore.client.engine.reads.CountRound;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
 import io.lhstore.protocol.RowSpan;
+import io.lhstore.protocol.ScanFilters;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.ScanFilter;
+import io.lhstore.protocol.wire.ScanPart;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
@@ -201,6 +206,53 @@ public final class Recorded {
                                 .map(Recorded::text)
                                 .sorted(Map.Entry.comparingByKey())
                                 .toList()));
+    }
+
+    /**
+     * The keys of an ordered table whose rows are from one on and below another, in pages of that size.
+     */
+    public CompletableFuture<List<String>> scanInOrder(long table, String from, String to, int pageSize) {
+        ScanFilter filter = ScanFilter.newBuilder()
+                .setTable(table)
+                .setFromRow(ByteString.copyFromUtf8(from))
+                .setToRow(ByteString.copyFromUtf8(to))
+                .build();
+        Request.Scan scan =
+                Request.Scan.newBuilder().setFilter(filter).setLimit(pageSize).build();
+        return inOrder(scan, ByteString.EMPTY, new ArrayList<>()).thenApply(entries -> {
+            attempt.listed(in(table), key -> ScanFilters.accepts(filter, encode(key)), entries);
+            return entries.stream().map(Map.Entry::getKey).toList();
+        });
+    }
+
+    private CompletableFuture<List<Map.Entry<String, String>>> inOrder(
+            Request.Scan scan, ByteString from, List<Map.Entry<String, String>> found) {
+        return afterStart(txn.scanInOrder(scan, Range.ALL, from, found.size() % 2 == 0))
+                .thenCompose(page -> {
+                    page.entries().forEach(entry -> found.add(text(entry)));
+                    return page.resume().isEmpty()
+                            ? CompletableFuture.completedFuture(found)
+                            : inOrder(scan, page.resume(), found);
+                });
+    }
+
+    /** As the nodes count them, in pages of that size. The history is not told. */
+    public CompletableFuture<Count> count(ScanFilter filter, boolean inOrder, int pageSize) {
+        return count(
+                Request.Scan.newBuilder().setFilter(filter).setLimit(pageSize).build(),
+                inOrder,
+                inOrder
+                        ? CountRound.inOrder(client.engine.layout(), Range.ALL, ByteString.EMPTY)
+                        : CountRound.byHash(Keys.startOf(0), Range.ALL.last()));
+    }
+
+    private CompletableFuture<Count> count(Request.Scan scan, boolean inOrder, List<ScanPart> parts) {
+        return parts.isEmpty()
+                ? CompletableFuture.completedFuture(new Count(0, 0))
+                : afterStart(txn.count(scan, inOrder, parts))
+                        .thenCompose(round -> count(scan, inOrder, round.getRestList())
+                                .thenApply(rest ->
+                                        new Count(round.getKeys() + rest.keys(), round.getRows() + rest.rows())));
     }
 
     /** Those of all tables, dropped ones too. The history knows no sweep, so it is not told. */

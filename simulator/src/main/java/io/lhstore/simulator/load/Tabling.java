@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tables that are created, dropped and created again beside the workload, with rows of the workload's names. So a key that
@@ -42,6 +43,9 @@ public final class Tabling {
     private static final List<String> NAMES = List.of("pages", "links");
     private static final int MOST_ORDERS = 8;
 
+    /** With ordered tables, this one comes first and is never dropped. */
+    private static final String LASTING = "sites";
+
     /** With a longer retention time, the second sweep of a dropped table is not waited for. */
     private static final long SHORT_RETENTION_MILLIS = 10_000;
 
@@ -50,6 +54,9 @@ public final class Tabling {
     private final Scenario scenario;
     private final Dice dice;
     private final History history = new History();
+
+    /** Present if the tables are ordered. */
+    private final @Nullable OrderedUse ordered;
 
     /** Every table that a client has heard of, the oldest first. */
     private final Map<Long, String> known = new LinkedHashMap<>();
@@ -67,17 +74,18 @@ public final class Tabling {
     private int values;
     private boolean calm;
 
-    public Tabling(Cluster cluster, Scenario scenario) {
+    public Tabling(Cluster cluster, Scenario scenario, boolean areOrdered) {
         this.cluster = cluster;
         this.scenario = scenario;
         world = cluster.world;
         dice = world.newDice();
+        ordered = areOrdered ? new OrderedUse(world, dice) : null;
         worker = hire();
     }
 
     public void start() {
         administer(MOST_ORDERS);
-        work(dice.scaled(20 * MILLI, 300 * MILLI));
+        work(dice.scaled(20 * MILLI, 300 * MILLI) / (ordered == null ? 1 : 3));
     }
 
     public void calmDown() {
@@ -122,7 +130,7 @@ public final class Tabling {
     }
 
     private void administer(int ordersLeft) {
-        String name = dice.pick(NAMES);
+        String name = ordered != null && ordersLeft == MOST_ORDERS ? LASTING : dice.pick(NAMES);
         launch(administrator -> createOrDrop(administrator.client.engine, name), () -> {
             if (ordersLeft > 1) {
                 world.after(dice.nextLong(2 * scenario.duration() / MOST_ORDERS), () -> {
@@ -142,7 +150,8 @@ public final class Tabling {
                     TableOrder.Builder order =
                             TableOrder.newBuilder().setName(name).setNow(now);
                     existing.ifPresentOrElse(
-                            _ -> threatened.add(order.setDrop(true).getName()), () -> order.setCreate(true));
+                            _ -> threatened.add(order.setDrop(true).getName()),
+                            () -> order.setCreate(true).setOrdered(ordered != null));
                     return orders.give(AdminRequest.newBuilder().setTable(order).build(), dice)
                             .thenAccept(_ -> {
                                 existing.ifPresent(table -> dropped.add(table.getId()));
@@ -183,6 +192,9 @@ public final class Tabling {
 
     /** It touches each of the tables. */
     private CompletableFuture<?> use(Worker user, List<Long> tables) {
+        if (ordered != null && dice.chance(0.8)) {
+            return ordered.use(user, tables);
+        }
         String row = "row" + dice.nextInt(scenario.rows() / 4 + 1) + "/";
         List<String> keys = tables.stream()
                 .map(table -> Recorded.in(table) + row + dice.pick(List.of("t1", "t2")))

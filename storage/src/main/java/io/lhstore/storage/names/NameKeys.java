@@ -13,16 +13,22 @@ import java.util.Arrays;
  */
 public enum NameKeys {
     /** A table's id and a row. */
-    NAME,
+    NAME(0),
     /** The key of a row's empty column. That row may have lost its last key. */
-    DOUBTED_ROW,
+    DOUBTED_ROW(1),
     /** A stamp, and the first and last position of a range whose rows may have. */
-    DOUBTED_RANGE,
+    DOUBTED_RANGE(2),
     /** Present while the files may have a name that was removed. Its value is the Unix time of the first. */
-    UNERASED;
+    UNERASED(3);
 
     private static final byte[] START = Database.after(Range.ALL.last());
     private static final int BODY_AT = START.length + 1;
+
+    private final int code;
+
+    NameKeys(int code) {
+        this.code = code;
+    }
 
     /** Above every note. */
     public static byte[] start() {
@@ -30,7 +36,7 @@ public enum NameKeys {
     }
 
     public static byte[] end() {
-        return withKind(values().length, 0).array();
+        return UNERASED.beyond();
     }
 
     public static boolean includes(ByteString key) {
@@ -38,21 +44,24 @@ public enum NameKeys {
     }
 
     public byte[] first() {
-        return withKind(ordinal(), 0).array();
+        return of(ByteString.EMPTY);
     }
 
     public byte[] beyond() {
-        return withKind(ordinal() + 1, 0).array();
+        return key(code + 1, ByteString.EMPTY);
     }
 
-    private static ByteBuffer withKind(int kind, int bodyBytes) {
-        return ByteBuffer.allocate(BODY_AT + bodyBytes).put(START).put((byte) kind);
+    private static byte[] key(int code, ByteString body) {
+        byte[] key = Arrays.copyOf(START, BODY_AT + body.size());
+        key[START.length] = (byte) code;
+        body.copyTo(key, BODY_AT);
+        return key;
     }
 
     static byte[] name(long table, ByteString row) {
-        ByteBuffer name = withKind(NAME.ordinal(), Long.BYTES + row.size()).putLong(table);
-        row.copyTo(name);
-        return name.array();
+        return NAME.of(ByteString.copyFrom(
+                        ByteBuffer.allocate(Long.BYTES).putLong(table).flip())
+                .concat(row));
     }
 
     /** That of the key's row. */
@@ -73,9 +82,7 @@ public enum NameKeys {
     }
 
     public byte[] of(ByteString body) {
-        ByteBuffer key = withKind(ordinal(), body.size());
-        body.copyTo(key);
-        return key.array();
+        return key(code, body);
     }
 
     public static ByteString body(byte[] key) {
@@ -83,11 +90,11 @@ public enum NameKeys {
     }
 
     static byte[] doubted(Range range, long stamp) {
-        return withKind(DOUBTED_RANGE.ordinal(), 3 * Long.BYTES)
+        return DOUBTED_RANGE.of(ByteString.copyFrom(ByteBuffer.allocate(3 * Long.BYTES)
                 .putLong(stamp)
                 .putLong(range.first())
                 .putLong(range.last())
-                .array();
+                .flip()));
     }
 
     public static Range range(byte[] doubted) {

@@ -16,9 +16,7 @@ import io.lhstore.client.engine.WriteList;
 import io.lhstore.client.engine.calls.Calls;
 import io.lhstore.client.engine.calls.HostedCalls;
 import io.lhstore.client.engine.reads.Spans;
-import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Plants;
-import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.SweepStep;
 import io.lhstore.protocol.wire.Coordinate;
@@ -208,7 +206,11 @@ public final class EngineCoordinator implements Coordinator.General {
         return switch (order.getStepCase()) {
             case READ -> read(step, order, start, deadline);
             case PAGE ->
-                atStart(step, start, deadline, timestamp -> page(order.getPage(), step.client, timestamp, deadline));
+                atStart(
+                        step,
+                        start,
+                        deadline,
+                        timestamp -> new PageSteps(engine, order.getPage(), step.client, timestamp, deadline).take());
             case OUTCOME -> outcome(order.getOutcome(), start, deadline);
             case ASK_ROOM ->
                 engine.call(
@@ -325,66 +327,6 @@ public final class EngineCoordinator implements Coordinator.General {
             found[index] = one.build();
             return response.getCode() == Code.OK ? null : Engine.failure(response);
         }
-    }
-
-    private CompletableFuture<Response.Builder> page(
-            Coordinate.Page page, ByteString client, long timestamp, long deadline) {
-        Request.Scan.Builder scan = Request.Scan.newBuilder()
-                .setLimit(page.getLimit())
-                .setBytes(page.getBytes())
-                .setKeysOnly(page.getKeysOnly())
-                .setDated(page.getDated());
-        ByteString first = Keys.startOf(0);
-        if (page.hasRow()) {
-            first = Keys.encode(
-                    page.getTable(),
-                    page.getRow().toByteArray(),
-                    page.getColumnPrefix().toByteArray());
-            scan.setPrefix(first)
-                    .setEnd(RowSpan.endAt(first, page.getToColumn()))
-                    .setBackwards(page.getBackwards());
-            first = higher(first, RowSpan.rowOf(first).concat(page.getFromColumn()));
-        } else {
-            scan.getFilterBuilder()
-                    .setTable(page.getTable())
-                    .setRowPrefix(page.getRowPrefix())
-                    .setColumnPrefix(page.getColumnPrefix());
-            if (page.hasLast()) {
-                scan.getFilterBuilder().setLast(page.getLast());
-            }
-        }
-        if (page.getBackwards() && !page.getResume().isEmpty()) {
-            scan.setEnd(page.getResume());
-        }
-        ByteString from = page.getBackwards() ? first : higher(page.getResume(), first);
-        Request.Builder request = Calls.request(from, timestamp).setClient(client);
-        return engine.call(
-                        page.hasSince() ? request.setChanges(scan.setSince(page.getSince())) : request.setScan(scan),
-                        deadline)
-                .thenApply(response -> {
-                    if (response.getCode() != Code.OK) {
-                        throw Engine.failure(response);
-                    }
-                    Coordinated.Builder items = Coordinated.newBuilder();
-                    for (Response.Entry entry : response.getEntriesList()) {
-                        items.addItems(Coordinated.Item.newBuilder()
-                                .setTable(Keys.table(entry.getKey()))
-                                .setRow(ByteString.copyFrom(Keys.row(entry.getKey())))
-                                .setColumn(ByteString.copyFrom(Keys.column(entry.getKey())))
-                                .setValue(entry.getValue())
-                                .setDeleted(entry.getDeleted())
-                                .setCommit(page.getDated() ? entry.getCommit() : 0)
-                                .build());
-                    }
-                    return Response.newBuilder()
-                            .setTimestamp(timestamp)
-                            .setResume(response.getResume())
-                            .setCoordinated(items);
-                });
-    }
-
-    private static ByteString higher(ByteString key, ByteString other) {
-        return Keys.ORDER.compare(key, other) > 0 ? key : other;
     }
 
     private CompletableFuture<Response.Builder> outcome(Coordinate.Outcome asked, long start, long deadline) {

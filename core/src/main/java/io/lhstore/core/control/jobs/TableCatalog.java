@@ -40,13 +40,13 @@ public final class TableCatalog {
     /** Returns why not, or null. */
     public @Nullable String grant(TableOrder order) {
         return switch (order.getActionCase()) {
-            case CREATE -> create(order.getName(), order.getNow());
+            case CREATE -> create(order.getName(), order.getNow(), order.getOrdered());
             case DROP -> drop(order.getName(), order.getNow());
             case ACTION_NOT_SET -> "this node does not know that order about a table";
         };
     }
 
-    private @Nullable String create(String name, long now) {
+    private @Nullable String create(String name, long now, boolean ordered) {
         if (catalog.named(name).isPresent()) {
             return "there is a table named " + name + " already";
         } else if (catalog.existing().size() >= MOST) {
@@ -60,7 +60,11 @@ public final class TableCatalog {
                 .mapToLong(TableEntry::getDropped)
                 .reduce(now, Math::max);
         long id = TableIds.next(catalog.set().getLastSerial(), now, random);
-        put(TableEntry.newBuilder().setId(id).setName(name).setCreated(created).build());
+        put(TableEntry.newBuilder()
+                .setId(ordered ? TableIds.ordered(id) : id)
+                .setName(name)
+                .setCreated(created)
+                .build());
         return null;
     }
 

@@ -14,6 +14,9 @@ public final class ReadMarks {
     private final Lease lease;
     private long scanned;
 
+    /** It counts only for the keys of ordered tables. Such a scan reaches every bucket, and must cost other tables nothing. */
+    private long scannedInOrder;
+
     public ReadMarks(KeyBounds reads, Lease lease) {
         this.reads = reads;
         this.lease = lease;
@@ -31,12 +34,17 @@ public final class ReadMarks {
         }
     }
 
+    public void scanInOrder(long snapshot) {
+        scannedInOrder = Math.max(scannedInOrder, Plants.isOn("ordered-without-mark") ? 0 : snapshot);
+    }
+
     /** Ask once the key's lock is applied, from when on reads wait for it. 0 if earlier tenures' reads are unknown. */
     public long highest(ByteString key) {
         if (lease.floor() == 0) {
             return 0;
         }
         long own = Math.max(scanned, Math.max(reads.bound(key), reads.rowBound(key)));
+        own = scannedInOrder > own && Keys.isInOrderedTable(key) ? scannedInOrder : own;
         return Math.max(own, Plants.isOn("read-mark-without-floor") ? 1 : lease.floor());
     }
 }
