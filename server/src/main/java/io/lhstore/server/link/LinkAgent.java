@@ -17,6 +17,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.DefaultChannelPromise;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
@@ -160,9 +161,10 @@ public final class LinkAgent implements AutoCloseable {
             PacedLoop home = threads.homeOf(number);
             if (!home.inEventLoop() && !moving && channel.isActive() && drain()) {
                 moving = true;
-                channel.deregister()
-                        .addListener(left -> home.register(
-                                new DefaultChannelPromise(channel, home).addListener(registered -> moving = false)));
+                ChannelPromise arrived = new DefaultChannelPromise(channel, home).addListener(_ -> moving = false);
+                channel.deregister().addListener(_ -> {
+                    var _ = home.register(arrived);
+                });
             }
         }
 
