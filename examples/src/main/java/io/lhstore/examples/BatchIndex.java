@@ -1,12 +1,9 @@
 package io.lhstore.examples;
 
 import static io.lhstore.examples.Indexer.CANONICAL;
-import static io.lhstore.examples.Indexer.CLUSTER;
 import static io.lhstore.examples.Indexer.CONTENT;
-import static io.lhstore.examples.Indexer.COPY;
 import static io.lhstore.examples.Indexer.FROM;
 import static io.lhstore.examples.Indexer.HASH;
-import static io.lhstore.examples.Indexer.INDEX;
 import static io.lhstore.examples.Indexer.INVERTED;
 import static io.lhstore.examples.Indexer.IN_LINKS;
 import static io.lhstore.examples.Indexer.LINKS;
@@ -14,19 +11,24 @@ import static io.lhstore.examples.Indexer.SCORE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.lhstore.client.Key;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
+import io.lhstore.client.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The whole index, computed at once and in memory, to check what the observers arrived at. */
 final class BatchIndex {
     private final Map<Key, String> expected = new HashMap<>();
+    private final Tables tables;
 
-    BatchIndex(List<String> urls, Function<String, byte[]> pages) {
+    BatchIndex(Tables tables, List<String> urls, Function<String, byte[]> pages) {
+        this.tables = tables;
         record Parsed(String url, String hash, Map<String, String> links) {}
         List<Parsed> all = urls.parallelStream()
                 .map(url -> {
@@ -39,12 +41,11 @@ final class BatchIndex {
         all.forEach(page -> canonicals.merge(page.hash, page.url, BatchIndex::firstAsColumn));
         for (Parsed page : all) {
             String canonical = canonicals.getOrDefault(page.hash, "");
-            expected.put(Key.of(page.url, CONTENT), page.hash);
-            expected.put(Key.of(Indexer.PAGES, page.url), "");
-            expected.put(Key.of(INDEX + page.url, HASH), page.hash);
-            expected.put(Key.of(INDEX + page.url, LINKS), Page.format(page.links));
-            expected.put(Key.of(INDEX + page.url, CANONICAL), canonical);
-            expected.put(Key.of(CLUSTER + page.hash, COPY + page.url), canonical);
+            expected.put(tables.pages().key(page.url, CONTENT), page.hash);
+            expected.put(tables.index().key(page.url, HASH), page.hash);
+            expected.put(tables.index().key(page.url, LINKS), Page.format(page.links));
+            expected.put(tables.index().key(page.url, CANONICAL), canonical);
+            expected.put(tables.copies().key(page.hash, page.url), canonical);
         }
 
         List<Parsed> linking = all.stream()
@@ -55,35 +56,33 @@ final class BatchIndex {
         linking.forEach(page -> page.links.keySet().forEach(target -> inLinks.merge(target, 1L, Long::sum)));
         for (Parsed page : linking) {
             long weight = Indexer.weight(inLinks.getOrDefault(page.url, 0L));
-            expected.put(Key.of(INDEX + page.url, INVERTED), weight + "\n" + Page.format(page.links));
+            expected.put(tables.index().key(page.url, INVERTED), weight + "\n" + Page.format(page.links));
             page.links.forEach((target, anchor) -> {
-                expected.put(Key.of(INDEX + target, FROM + page.url), anchor);
+                expected.put(tables.index().key(target, FROM + page.url), anchor);
                 scores.merge(target, weight, Long::sum);
             });
         }
-        inLinks.forEach((url, count) -> expected.put(Key.of(INDEX + url, IN_LINKS), count.toString()));
-        scores.forEach((url, score) -> expected.put(Key.of(INDEX + url, SCORE), score.toString()));
+        inLinks.forEach((url, count) -> expected.put(tables.index().key(url, IN_LINKS), count.toString()));
+        scores.forEach((url, score) -> expected.put(tables.index().key(url, SCORE), score.toString()));
     }
 
     int keys() {
         return expected.size();
     }
 
-    /** The keys that are wrong, missing or left over in a store that holds nothing else. */
+    /** The keys that are wrong, missing or left over in the tables, and in the queues of the default one. */
     List<String> differences(Snapshot snapshot) {
         Map<Key, String> missing = new HashMap<>(expected);
         List<String> differences = new ArrayList<>();
-        snapshot.scan().forEach(entry -> {
-            String row = Indexer.text(entry.key().row());
-            if (row.endsWith("#index") || row.endsWith("#queue")) {
+        Stream.concat(
+                        Stream.of(tables.pages(), tables.index(), tables.copies()).map(Table::scan),
+                        Stream.of("combiner:sums:", "frontier:").map(Scan.all()::rowPrefix))
+                .flatMap(snapshot::scan).forEach(entry -> {
+            if (Table.DEFAULT.contains(entry.key()) && Indexer.text(entry.key().row()).endsWith("#queue")) {
                 return;
             }
-            boolean content = Indexer.text(entry.key().column()).equals(CONTENT);
-            String found = content ? Page.hash(entry.value()) : Indexer.text(entry.value());
-            String wanted = missing.remove(
-                    row.startsWith(Indexer.PAGES + "#")
-                            ? Key.of(Indexer.PAGES, Indexer.text(entry.key().column()))
-                            : entry.key());
+            String found = tables.pages().contains(entry.key()) ? Page.hash(entry.value()) : Indexer.text(entry.value());
+            String wanted = missing.remove(entry.key());
             if (!found.equals(wanted)) {
                 differences.add(entry.key() + (wanted == null ? " is left over" : " is wrong"));
             }

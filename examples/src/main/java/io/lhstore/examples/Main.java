@@ -1,6 +1,7 @@
 package io.lhstore.examples;
 
 import io.lhstore.client.Observers;
+import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import java.io.IOException;
@@ -16,7 +17,7 @@ public final class Main {
                    indexer crawl BASE_URL FOLDER   only store them, and remove those that are gone
                    indexer work                    only work, until stopped
                    indexer check BASE_URL FOLDER   wait for the workers, and compare with a batch computation
-                   indexer pages URL_PREFIX        the stored pages of one host that start so
+                   indexer pages URL_PREFIX        the stored pages that start so
                    indexer show URL""";
 
     private static final int CONCURRENCY = Integer.getInteger("concurrency", 64);
@@ -26,26 +27,29 @@ public final class Main {
     private final Store store;
     private final Indexer indexer;
 
-    private Main(Store store) {
+    private Main(Store store, Indexer indexer) {
         this.store = store;
-        this.indexer = new Indexer(store);
+        this.indexer = indexer;
     }
 
     public static void main(String[] args) throws IOException, InterruptedException {
+        String command = args.length == 0 ? "" : args[0] + "/" + (args.length - 1);
+        boolean writes = List.of("index/2", "crawl/2", "work/0").contains(command);
+        if (!writes && !List.of("check/2", "pages/1", "show/1").contains(command)) {
+            exit(2, USAGE);
+        }
         try (Store store = Store.connect(System.getenv().getOrDefault("LHSTORE_CLUSTER", "127.0.0.1:7400"))) {
-            Main main = new Main(store);
-            if (args.length > 0 && List.of("index", "crawl", "work").contains(args[0])) {
-                main.indexer.define();
-            }
-            switch (args.length == 0 ? "" : args[0] + "/" + (args.length - 1)) {
+            Main main = new Main(store, writes ? Indexer.define(store) : new Indexer(store));
+            switch (command) {
                 case "index/2" -> main.index(site(args));
                 case "crawl/2" -> main.crawl(site(args));
                 case "work/0" -> main.work();
                 case "check/2" -> main.check(site(args));
                 case "pages/1" -> main.indexer.pagesUnder(args[1]).forEach(System.out::println);
-                case "show/1" -> main.show(args[1]);
-                default -> exit(2, USAGE);
+                default -> main.show(args[1]);
             }
+        } catch (RefusedException e) {
+            exit(2, "indexer: " + e.getMessage());
         }
     }
 
@@ -78,7 +82,7 @@ public final class Main {
     }
 
     private void check(Site site) {
-        BatchIndex batch = new BatchIndex(site.urls(), site::read);
+        BatchIndex batch = new BatchIndex(Tables.open(store), site.urls(), site::read);
         store.observers().awaitIdle(PATIENCE);
         try (Snapshot snapshot = store.snapshot()) {
             List<String> differences = batch.differences(snapshot);

@@ -41,8 +41,9 @@ class IndexerTest {
     static void start() {
         cluster = LocalCluster.at(folder).up(LocalCluster.Options.forTests().nodes(3));
         store = cluster.builder().connect();
-        indexer = new Indexer(store);
-        indexer.define();
+        indexer = Indexer.define(store);
+        // As a second worker's start does.
+        Indexer.define(store);
         workers = indexer.work(8);
     }
 
@@ -57,7 +58,7 @@ class IndexerTest {
     void everyKeyEqualsTheBatchComputation() {
         settle();
         try (Snapshot snapshot = store.snapshot()) {
-            assertThat(new BatchIndex(List.copyOf(pages.keySet()), pages::get).differences(snapshot))
+            assertThat(new BatchIndex(Tables.open(store), List.copyOf(pages.keySet()), pages::get).differences(snapshot))
                     .isEmpty();
         }
     }
@@ -120,7 +121,7 @@ class IndexerTest {
         put("spam/1", "<a href=/kept>spam</a>");
         settle();
 
-        store.admin().sweeps().run(Sweep.Task.delete().rowPrefix(SITE + "spam/"));
+        store.admin().sweeps().run(Sweep.Task.delete().table(store.table("pages")).rowPrefix(SITE + "spam/"));
         pages.remove(SITE + "spam/1");
         settle();
 
