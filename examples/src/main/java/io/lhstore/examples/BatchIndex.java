@@ -75,18 +75,23 @@ final class BatchIndex {
         Map<Key, String> missing = new HashMap<>(expected);
         List<String> differences = new ArrayList<>();
         Stream.concat(
-                        Stream.of(tables.pages(), tables.index(), tables.copies()).map(Table::scan),
+                        Stream.of(tables.pages(), tables.index(), tables.copies())
+                                .map(Table::scan),
                         Stream.of("combiner:sums:", "frontier:").map(Scan.all()::rowPrefix))
-                .flatMap(snapshot::scan).forEach(entry -> {
-            if (Table.DEFAULT.contains(entry.key()) && Indexer.text(entry.key().row()).endsWith("#queue")) {
-                return;
-            }
-            String found = tables.pages().contains(entry.key()) ? Page.hash(entry.value()) : Indexer.text(entry.value());
-            String wanted = missing.remove(entry.key());
-            if (!found.equals(wanted)) {
-                differences.add(entry.key() + (wanted == null ? " is left over" : " is wrong"));
-            }
-        });
+                .flatMap(snapshot::scan)
+                .forEach(entry -> {
+                    if (Table.DEFAULT.contains(entry.key())
+                            && Indexer.text(entry.key().row()).endsWith("#queue")) {
+                        return;
+                    }
+                    String found = tables.pages().contains(entry.key())
+                            ? Page.hash(entry.value())
+                            : Indexer.text(entry.value());
+                    String wanted = missing.remove(entry.key());
+                    if (!found.equals(wanted)) {
+                        differences.add(entry.key() + (wanted == null ? " is left over" : " is wrong"));
+                    }
+                });
         missing.keySet().forEach(key -> differences.add(key + " is missing"));
         return differences;
     }

@@ -128,11 +128,7 @@ public final class Indexer {
                                 Observers.DEFAULT_RUN_DEADLINE,
                                 Isolation.SERIALIZABLE,
                                 this::cluster),
-                store.observers()
-                        .run(
-                                "invert",
-                                concurrency,
-                                (tx, key) -> invert(tx, text(key.row()))),
+                store.observers().run("invert", concurrency, (tx, key) -> invert(tx, text(key.row()))),
                 sums.run(concurrency, this::passOnNewWeights));
     }
 
@@ -239,7 +235,9 @@ public final class Indexer {
     /** In one round trip. */
     private Map<String, byte[]> read(Transaction tx, String row, String... columns) {
         Map<String, byte[]> values = new HashMap<>();
-        tx.getAll(List.of(columns).stream().map(column -> index.key(row, column)).toList())
+        tx.getAll(List.of(columns).stream()
+                        .map(column -> index.key(row, column))
+                        .toList())
                 .forEach((key, value) -> values.put(text(key.column()), value));
         return values;
     }

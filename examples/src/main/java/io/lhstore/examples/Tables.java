@@ -22,7 +22,8 @@ record Tables(Table pages, Table index, Table copies) {
         try {
             create.apply(name);
         } catch (RefusedException e) {
-            if (store.admin().tables().list().stream().noneMatch(table -> table.name().equals(name))) {
+            if (store.admin().tables().list().stream()
+                    .noneMatch(table -> table.name().equals(name))) {
                 throw e;
             }
         }

@@ -58,7 +58,8 @@ class IndexerTest {
     void everyKeyEqualsTheBatchComputation() {
         settle();
         try (Snapshot snapshot = store.snapshot()) {
-            assertThat(new BatchIndex(Tables.open(store), List.copyOf(pages.keySet()), pages::get).differences(snapshot))
+            assertThat(new BatchIndex(Tables.open(store), List.copyOf(pages.keySet()), pages::get)
+                            .differences(snapshot))
                     .isEmpty();
         }
     }
@@ -121,7 +122,9 @@ class IndexerTest {
         put("spam/1", "<a href=/kept>spam</a>");
         settle();
 
-        store.admin().sweeps().run(Sweep.Task.delete().table(store.table("pages")).rowPrefix(SITE + "spam/"));
+        store.admin()
+                .sweeps()
+                .run(Sweep.Task.delete().table(store.table("pages")).rowPrefix(SITE + "spam/"));
         pages.remove(SITE + "spam/1");
         settle();
 

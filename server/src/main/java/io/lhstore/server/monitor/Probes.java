@@ -54,7 +54,12 @@ public final class Probes {
                     @Override
                     protected void initChannel(Channel channel) {
                         var end = channel.eventLoop()
-                                .schedule(() -> channel.close(), CONNECTION_SECONDS, TimeUnit.SECONDS);
+                                .schedule(
+                                        () -> {
+                                            var _ = channel.close();
+                                        },
+                                        CONNECTION_SECONDS,
+                                        TimeUnit.SECONDS);
                         channel.closeFuture().addListener(_ -> end.cancel(false));
                         channel.pipeline()
                                 .addLast(
