@@ -3,7 +3,7 @@ package io.lhstore.examples;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
-import java.util.function.Function;
+import java.util.function.Consumer;
 
 /** The indexer's tables. {@link Indexer} says what they hold. */
 record Tables(Table pages, Table index, Table copies) {
@@ -18,9 +18,9 @@ record Tables(Table pages, Table index, Table copies) {
         createIfNeeded(store, "copies", store.admin().tables()::create);
     }
 
-    private static void createIfNeeded(Store store, String name, Function<String, Table> create) {
+    private static void createIfNeeded(Store store, String name, Consumer<String> create) {
         try {
-            create.apply(name);
+            create.accept(name);
         } catch (RefusedException e) {
             if (store.admin().tables().list().stream()
                     .noneMatch(table -> table.name().equals(name))) {
