@@ -103,7 +103,7 @@ final class LoopServer implements AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // Timers run until the loop ends.
     private void start() {
         node = replay();
-        loop.pacing().addNode();
+        loop.pacing().runNodes();
         loop.endTurnsWith(
                 () -> {
                     // Before any answer says that this node has a table which revokes a certificate.

@@ -16,10 +16,8 @@ public final class Pacing {
     /** At full pressure, a turn begins this long after the last one did. Whoever has work for it meanwhile need not wake it. */
     static final long TURN_NANOS = 1_000_000;
 
-    /** At full pressure, syncs are this far apart for each node on the thread. */
+    /** At full pressure, syncs are this far apart. */
     static final long SYNC_NANOS = 5_000_000;
-
-    static final long LONGEST_SYNC_NANOS = 8_000_000;
 
     /** On a quiet node, a leader's entry waits for those that its transaction gave other leaders. See journal/lone-commit.md. */
     static final long OWN_ENTRY_NANOS = 100_000;
@@ -30,7 +28,7 @@ public final class Pacing {
     /** One transaction at a time keeps a thread less busy than this. */
     private static final double BUSY_SHARE = 0.35;
 
-    /** A lone node's loop is that busy with a light load already, since each of its turns costs so much. */
+    /** A node's loop is that busy with a light load already, since each of its turns costs so much. */
     private static final double BUSY_SHARE_OF_NODE = 0.6;
 
     /** Cores are short if the thread waits for one this much of the time, and this much beside its work. */
@@ -49,7 +47,7 @@ public final class Pacing {
     private final LongSupplier lostNanos;
     private volatile int steps;
     private volatile boolean crowd;
-    private int nodes;
+    private boolean runsNodes;
     private long turnStart;
     private long hurriedUntil;
     private long syncedAt;
@@ -75,7 +73,7 @@ public final class Pacing {
         this.lostNanos = lostNanos;
         windowStart = nanos.getAsLong();
         hurriedUntil = windowStart;
-        syncedAt = windowStart - LONGEST_SYNC_NANOS;
+        syncedAt = windowStart - SYNC_NANOS;
     }
 
     /** From any thread, and from 0 to 1. */
@@ -83,9 +81,9 @@ public final class Pacing {
         return crowd ? (double) steps / STEPS : 0;
     }
 
-    /** The thread runs one more node. */
-    public void addNode() {
-        nodes++;
+    /** The thread is the loop of one node or more. */
+    public void runNodes() {
+        runsNodes = true;
     }
 
     public void beginTurn(long now) {
@@ -126,7 +124,7 @@ public final class Pacing {
     /** It grows slowly at first, since a light load has the cores for its syncs, and would notice the wait. */
     private long syncSpacing() {
         double pressure = pressure();
-        return Math.min((long) (nodes * SYNC_NANOS * pressure * Math.min(1, 2 * pressure)), LONGEST_SYNC_NANOS);
+        return (long) (SYNC_NANOS * pressure * Math.min(1, 2 * pressure));
     }
 
     /**
@@ -156,7 +154,7 @@ public final class Pacing {
         long before = lostBefore;
         lostBefore = crowd && turns >= LEAST_TURNS ? lostNanos.getAsLong() : 0;
         boolean isShort = before > 0 && lostBefore - before > Math.max(LOST_OF_ALL * window, LOST_OF_WORK * busyNanos);
-        boolean isBusy = busyNanos > (crowd && nodes == 1 ? BUSY_SHARE_OF_NODE : BUSY_SHARE) * window;
+        boolean isBusy = busyNanos > (crowd && runsNodes ? BUSY_SHARE_OF_NODE : BUSY_SHARE) * window;
         int aim = isShort ? STEPS : isBusy ? BUSY_STEPS : 0;
         steps = steps < aim ? steps + 1 : (int) Math.max(steps - window / WINDOW_NANOS, aim);
     }

@@ -45,14 +45,14 @@ class PacingTest {
 
     @Test
     void aQuietThreadNeverWaits() {
-        pacing.addNode();
+        pacing.runNodes();
         assertThat(run(4 * TURN, 0, CROWD)).isNegative();
         assertThat(spacing(CROWD)).isZero();
     }
 
     @Test
     void aBusyThreadWaitsHalfAsLongAsOneThatLacksACore() {
-        pacing.addNode();
+        pacing.runNodes();
         assertThat(run(0, 0, CROWD)).isEqualTo(Pacing.TURN_NANOS / 2 - TURN);
         assertThat(spacing(CROWD)).isEqualTo(Pacing.SYNC_NANOS / 2);
 
@@ -76,14 +76,14 @@ class PacingTest {
     @Test
     void aNodeThatIsHalfBusyDoesNotRest() {
         assertThat(run(TURN, 0, CROWD)).isPositive();
-        pacing.addNode();
+        pacing.runNodes();
         assertThat(run(TURN, 0, CROWD)).isNegative();
         assertThat(run(TURN / 2, 0, CROWD)).isPositive();
     }
 
     @Test
     void aFewClientsNeverWait() {
-        pacing.addNode();
+        pacing.runNodes();
         assertThat(run(0, MILLI, 2)).isNegative();
         assertThat(spacing(2)).isZero();
     }
@@ -96,18 +96,8 @@ class PacingTest {
     }
 
     @Test
-    void nodesThatShareAThreadSyncLessOftenUpToALimit() {
-        pacing.addNode();
-        pacing.addNode();
-        var unused = run(0, 0, CROWD);
-        assertThat(spacing(CROWD)).isEqualTo(Pacing.SYNC_NANOS);
-        unused = starve();
-        assertThat(spacing(CROWD)).isEqualTo(Pacing.LONGEST_SYNC_NANOS);
-    }
-
-    @Test
     void urgentWorkSuspendsTheWaitsForAMoment() {
-        pacing.addNode();
+        pacing.runNodes();
         var unused = starve();
         assertThat(spacing(CROWD)).isPositive();
         pacing.hurry();

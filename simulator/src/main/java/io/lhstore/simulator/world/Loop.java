@@ -114,7 +114,7 @@ public final class Loop {
 
     void addNode() {
         hasNode = true;
-        pacing.addNode();
+        pacing.runNodes();
     }
 
     /** In microseconds. While work takes no time, nothing is gained by waiting. */
