@@ -173,7 +173,7 @@ final class NodeServer {
     /** Throws what has stopped it. Unless the node can boot again, that does not wait for a disk that may hang. */
     private void serve(boolean fitsMemory, Optional<Probes> probes) throws IOException {
         loops.forEach(LoopServer::guardTables);
-        SpareCores.leaveToCompactions();
+        SpareCores.leaveToBackground();
         threads().forEach(this::watch);
         CompletableFuture.anyOf(all(LoopServer::boot), failure).join();
         if (!failure.isDone()) {
@@ -281,6 +281,7 @@ final class NodeServer {
         var asked = loops.stream().map(LoopServer::read).toList();
         Map<String, Long> figures =
                 new TreeMap<>(network.loop().ask(network::metrics).join());
+        figures.put("row_writes_yield", SpareCores.writersYield() ? 1L : 0L);
         figures.put("compactions_yield", SpareCores.compactionsYield() ? 1L : 0L);
         figures.put("loop_cores", (long) LoopCores.held());
         figures.putAll(ProcessSurroundings.metrics(config.network().tls()));
