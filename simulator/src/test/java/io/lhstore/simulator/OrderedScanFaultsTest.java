@@ -184,9 +184,11 @@ class OrderedScanFaultsTest extends LostSweepsScript {
         store("value", rows("other", 600));
         store("value", rows("site", 12));
         long before = pagesRead();
+        long began = world.now();
 
         ClusterJob job = end(submit(deletion()));
 
+        assertThat(world.now() - began).isLessThan(1000 * MILLI);
         assertThat(job.getProgress().getKeys()).isEqualTo(12);
         assertThat(pagesRead() - before).isEqualTo(12);
         store("value", rows("site", 300));

@@ -58,6 +58,7 @@ final class Reporter {
     private long toldVersion;
     private long syncingVersion;
     private long storedVersion;
+    private long reportedStored;
     private long reports;
     private boolean reliesOnRelay;
     private int unanswered;
@@ -94,6 +95,9 @@ final class Reporter {
         relayed.tick();
         tellImpaired();
         noteStored();
+        if (unanswered == 0 && sweeper.isQuick() && (storedVersion > reportedStored || sweeper.hasFinishedUntold())) {
+            period.makeDue();
+        }
         if (!period.isDue()) {
             return;
         }
@@ -327,6 +331,7 @@ final class Reporter {
 
     private Report report() {
         reports++;
+        reportedStored = storedVersion;
         if (StandbyPlans.isAboutToOpen(context.layout.jobs())) {
             // It waits for a new word from every bucket.
             told.clear();

@@ -169,6 +169,11 @@ final class Pass {
         }
     }
 
+    /** Whether it has done all that it can for now, and no report has said so. */
+    boolean hasFinishedUntold() {
+        return current == null && parts.values().stream().anyMatch(part -> part.isDone() && !part.told);
+    }
+
     SweepReport report() {
         report.clearParts();
         for (Part part : parts.values()) {

@@ -1,5 +1,6 @@
 package io.lhstore.core.sweep;
 
+import io.lhstore.protocol.TableIds;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.Coordination;
@@ -24,6 +25,7 @@ public final class Sweeper {
     private Map<Name, Pass> passes = new LinkedHashMap<>();
     private long version;
     private long generation;
+    private boolean isQuick;
 
     public Sweeper(Context context, Replicas replicas, Coordination coordination, Admission admission) {
         this.context = context;
@@ -46,6 +48,10 @@ public final class Sweeper {
     private void follow() {
         version = context.layout.version();
         generation = context.generation();
+        isQuick = context.layout.jobs().stream()
+                .filter(SweepPlans::isRunning)
+                .map(job -> job.getSweep().getTask())
+                .anyMatch(task -> TableIds.isOrdered(task.getTable().getId()) && !SweepPlans.isRule(task));
         Map<Name, Pass> before = passes;
         passes = new LinkedHashMap<>();
         for (ClusterJob job : context.layout.jobs()) {
@@ -69,6 +75,18 @@ public final class Sweeper {
             }
         }
         before.values().forEach(Pass::end);
+    }
+
+    /**
+     * Whether somebody waits for a sweep of an ordered table. Its work may take milliseconds, and its seven steps would
+     * each wait for a report. So those that bring news go at once.
+     */
+    public boolean isQuick() {
+        return isQuick;
+    }
+
+    public boolean hasFinishedUntold() {
+        return passes.values().stream().anyMatch(Pass::hasFinishedUntold);
     }
 
     public void report(Report.Builder report) {
