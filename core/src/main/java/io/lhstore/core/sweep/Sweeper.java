@@ -1,11 +1,11 @@
 package io.lhstore.core.sweep;
 
-import io.lhstore.protocol.TableIds;
 import io.lhstore.core.admission.Admission;
 import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.routing.Coordination;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.RecoveryPlans;
 import io.lhstore.protocol.table.SweepPlans;
 import io.lhstore.protocol.wire.ClusterJob;

@@ -150,7 +150,8 @@ public final class AnswerGuard {
             return WITHHELD.contains(name) ? HIDDEN_ROW.toStringUtf8() : shown(text);
         } else if (value instanceof ByteString bytes) {
             return switch (name) {
-                case "Table.packed_placements",
+                case "Response.value",
+                        "Table.packed_placements",
                         "Activity.Row.row",
                         "SweepTask.column_prefix",
                         "ObserverDefinition.column_prefix" -> bytes;

@@ -273,6 +273,14 @@ class RightsTest {
     }
 
     @Test
+    void aSlowReadKeepsItsValue() {
+        Response.Builder slow = Response.newBuilder().setValue(copyFromUtf8("value"));
+        slow.addSlowCallsBuilder().setKey(key("score:1"));
+
+        assertThat(answers.shown(slow.build()).getValue()).isEqualTo(slow.getValue());
+    }
+
+    @Test
     void noFieldOfAnAnswerShowsAnotherRow() {
         // These have only what an allowed request asked for, and the names that operators give.
         Set<String> harmless = Set.of("value", "entries", "coordinated", "reason", "holds", "feeds");
