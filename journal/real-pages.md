@@ -30,9 +30,9 @@ So bytes are near their floor, and the nodes' CPU is the gap: 15 µs for each ke
 Within the loops it is the work for each key: routing, locks, and applying entries. That is the commit path, which is being rewritten, and nothing outside it stands out. **No gap was fixed here.**
 At 200 commits a second, where batches are small, a commit took 9.3 ms and wrote 570 KB, since the log wrote 1.9 times its entries.
 
-## The disk: the target was half of 0.6.0's, and we got 0.73
+## The disk
 
-One node on a tmpfs of 1.4 times its live data, with 40,000 pages, 80 commits a second for 7 minutes, and a retention time of 5 s. Single runs; means of the last 200 s.
+The target was half of 0.6.0's disk, and zstd alone gave 0.73. One node on a tmpfs of 1.4 times its live data, with 40,000 pages, 80 commits a second for 7 minutes, and a retention time of 5 s. Single runs; means of the last 200 s.
 
 | MiB | 0.6.0 | with zstd |
 |---|--:|--:|
@@ -43,7 +43,7 @@ One node on a tmpfs of 1.4 times its live data, with 40,000 pages, 80 commits a 
 | Values moved for each one written | 2.8 | 3.5 |
 | Requests refused for space; p99 | 11,018; 19 ms | 326,687; 111 ms |
 
-The target of 1.2 times live data was not reached either, and the rule in the manual stays at 1.5. Three things are in the way:
+The target of 1.2 times live data was not reached either. Three things are in the way:
 
 - **Links don't shrink.** Half would need every part halved, and zstd takes only the pages to 0.62.
 - **Links have grown.** Each now has a [footprint](keys-in-doubt.md) of 32 bytes, which explains about 130 of the 170 MiB. With a third of its bits set, it rules out little once several buckets are lost.
@@ -52,4 +52,4 @@ The target of 1.2 times live data was not reached either, and the rule in the ma
   That disk was far below the manual's rule. Refused transactions hold the safe point, but that is [the smaller part](bugs/tight-disk-stalls-writes.md).
 
 Punching holes would end the last, since it frees what is dead at once and moves nothing. A prototype freed 88% of the dead bytes in place. An erased record is already a header and zeros, so the format could stay, and `Blanking` already finds such records safely.
-**It was not built.** The cleaner would have to count blocks instead of lengths, share `Blanking` with erasure, and renew a file's parity after each pass.
+It was [built later](punching.md).

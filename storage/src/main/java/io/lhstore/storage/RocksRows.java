@@ -146,7 +146,7 @@ final class RocksRows implements Rows, AutoCloseable {
         scans = new Scans(database, staging, clears, reader, writer);
         collector = new Collector(database, writer, reader, sample, dead, disk);
         census = new Census(values, sample);
-        cleaner = new ValueCleaner(database, values, reader, writer, sample, census, disk);
+        cleaner = new ValueCleaner(database, values, reader, writer, sample, census, disk, this::isExported);
         compactor = new Compactor(database, writer::drain, dead);
         burials = new LongBurials(database, reader, writer, disk);
         farCommits = new FarCommits(database, values, reader, writer);
@@ -546,6 +546,7 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_live_bytes", sample.total());
         metrics.put("rows_write_stall_millis_total", staging.stallNanos() / 1_000_000);
         metrics.put("rows_value_file_bytes", values.bytes());
+        metrics.put("rows_value_punched_bytes", values.bytesPunched());
         metrics.put("rows_value_written_bytes_total", values.bytesWritten());
         metrics.put("rows_value_moved_bytes_total", cleaner.bytesMoved());
         metrics.put("rows_value_excess_bytes", cleaner.excessGarbageBytes());

@@ -41,6 +41,12 @@ class ShortOfRoomTest {
             public long freeBytes() {
                 return free;
             }
+
+            /** {@link PunchingTest} has the other kind. */
+            @Override
+            public boolean freesPunchedPages() {
+                return false;
+            }
         };
         Disk.createFolder(path.resolve("rows"));
         RocksRows.create(path, TestFolder.MEMORY_BYTES, disk);

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * Writes zeros over the values that no read can reach, in some files of one range. Nothing moves, so this needs no
+ * Erases the values that no read can reach, in some files of one range. Nothing moves, so this needs no
  * space, and does not wait for the safe point again. A {@link Survey} spares the newest values a lookup.
  */
 final class Blanking {
@@ -82,7 +82,7 @@ final class Blanking {
         hasSkipped |= file.hasSkipped();
         part.file.isBeingErased = false;
         records = file;
-        if (file.offset() == part.end || !values.has(part.file)) {
+        if (file.offset() >= part.end || !values.has(part.file)) {
             parts.removeFirst();
             records = null;
         }

@@ -24,6 +24,9 @@ public final class Census {
     private static final int RECOUNT_SHARE = 32;
     private static final long MIN_CHANGE_BYTES = 1 << 20;
 
+    /** A file may be so many times as long as the values in it that are needed. */
+    static final int SPARSEST = 4;
+
     /** A range, its live bytes, and how many bytes of files there are for each of those. */
     record Candidate(Range range, long liveBytes, double ratio) {
         Candidate(Range range, long liveBytes, long fileBytes) {
@@ -57,7 +60,20 @@ public final class Census {
                 .map(range -> new Candidate(range.getKey(), live.bytesIn(range.getKey()), (long) range.getValue()))
                 .sorted(Comparator.comparingDouble(Candidate::ratio).reversed())
                 .collect(Collectors.toCollection(ConcurrentLinkedQueue::new));
-        dueAt = changed + live.bytesIn(Range.ALL) / RECOUNT_SHARE + MIN_CHANGE_BYTES;
+        dueAt = changed + changeWorthCounting(live.bytesIn(Range.ALL));
+    }
+
+    static long changeWorthCounting(long liveBytes) {
+        return liveBytes / RECOUNT_SHARE + MIN_CHANGE_BYTES;
+    }
+
+    /** The space that it takes, or more if most of it is punched: such files must not pile up. */
+    static long weightOf(ValueFile file) {
+        return Math.max(file.takenBytes(), file.length / SPARSEST);
+    }
+
+    static long weightOf(List<ValueFile> files) {
+        return files.stream().mapToLong(Census::weightOf).sum();
     }
 
     /** A range is charged with the files of the narrower ranges in it too, since they hold some of its live values. */
@@ -70,7 +86,7 @@ public final class Census {
                             file.range,
                             Objects::nonNull,
                             range -> range.equals(Range.ALL) ? null : Shards.parentOf(range))
-                    .forEach(range -> fileBytes.computeIfPresent(range, (_, bytes) -> bytes + file.length));
+                    .forEach(range -> fileBytes.computeIfPresent(range, (_, bytes) -> bytes + weightOf(file)));
         }
         return fileBytes;
     }

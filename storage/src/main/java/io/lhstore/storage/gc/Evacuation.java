@@ -30,7 +30,7 @@ import org.rocksdb.RocksDBException;
  * <p>A {@link Survey} of the range says which values are alive. A key is looked up only if it was written since, or if the
  * range has too many other keys to be worth a survey. A survey passes all their versions too.
  */
-final class Evacuation {
+final class Evacuation implements Cleaning {
     /** While the tables are in memory, looking up each live value costs as much as surveying so many times their bytes. */
     private static final int SURVEYED_PER_LIVE_BYTE = 1;
 
@@ -75,7 +75,7 @@ final class Evacuation {
         this.bytesMoved = bytesMoved;
         Range range = files.getFirst().range;
         rewrites = writer.sealAndWatch(range, files);
-        garbageBytes = ValueFile.bytesOf(files);
+        garbageBytes = ValueFile.takenBytesOf(files);
         roomForKnown = database.tuning.stageBytes / 16;
         boolean hasFewKeys = database.tableBytesIn(range) > SURVEYED_PER_LIVE_BYTE * liveBytes
                 && database.tableBytesIn(Range.ALL) < database.tuning.memoryBytes;
@@ -84,17 +84,19 @@ final class Evacuation {
         survey = (hasFewKeys || areCached) && liveBytes > 0 ? null : Survey.ifWorthwhile(database, files);
     }
 
-    boolean isDone() {
+    @Override
+    public boolean isDone() {
         return files.isEmpty();
     }
 
     /** What the files held and was not moved. */
-    long garbageBytes() {
+    @Override
+    public long garbageBytes() {
         return garbageBytes;
     }
 
-    /** Passes about so many bytes, and returns what is left of them. It moves nothing unless they would fit the room. */
-    long advance(long budget, long room) throws IOException, RocksDBException {
+    @Override
+    public long advance(long budget, long room, long floor) throws IOException, RocksDBException {
         if (survey != null && !survey.isDone()) {
             return survey.advance(budget);
         }

@@ -32,6 +32,10 @@ final class Intake {
         return fresh;
     }
 
+    long bytesBelowFloor() {
+        return belowFloor;
+    }
+
     /** What these wrote over can still be read. */
     long bytesAboveFloor() {
         return total - belowFloor;

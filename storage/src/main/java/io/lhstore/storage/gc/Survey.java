@@ -9,8 +9,8 @@ import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.Stride;
 import io.lhstore.storage.rocks.View;
 import io.lhstore.storage.values.ValueFile;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -30,9 +30,15 @@ public final class Survey {
 
     private static final int READ_BYTES = 256 << 10;
 
+    /** To ask for a key's length alone. */
+    private static final byte[] NO_BYTES = {};
+
     private final Database database;
     private final Range range;
-    private final IntSet files;
+    private final boolean keepsOnlyPlaces;
+
+    /** It has an entry for each file. */
+    private final Int2ObjectMap<LongArrayList> places = new Int2ObjectOpenHashMap<>();
 
     /** From an address to where its version's start and commit are in {@link #times}. */
     private final Long2IntOpenHashMap found = new Long2IntOpenHashMap();
@@ -45,20 +51,44 @@ public final class Survey {
     /** Where the pass goes on, or null once it is done. */
     private @Nullable ByteString cursor;
 
-    private Survey(Database database, Range range, List<ValueFile> files) {
+    private Survey(Database database, List<ValueFile> files, boolean keepsOnlyPlaces) {
         this.database = database;
-        this.range = range;
-        this.files = IntOpenHashSet.toSet(files.stream().mapToInt(file -> file.id));
+        this.keepsOnlyPlaces = keepsOnlyPlaces;
+        range = rangeOf(files);
+        files.forEach(file -> places.put(file.id, new LongArrayList()));
         cursor = Keys.startOf(range.first());
         found.defaultReturnValue(-1);
     }
 
     /** For files of one range. Null if it is so wide that looking up their keys costs less, as with format 1's. */
     public static @Nullable Survey ifWorthwhile(Database database, List<ValueFile> files) {
-        Range range = files.getFirst().range;
-        return database.tableBytesIn(range) <= SURVEYED_PER_FILE_BYTE * ValueFile.bytesOf(files)
-                ? new Survey(database, range, files)
-                : null;
+        return isWorthwhile(database, files) ? new Survey(database, files, false) : null;
+    }
+
+    static boolean isWorthwhile(Database database, List<ValueFile> files) {
+        return database.tableBytesIn(rangeOf(files)) <= SURVEYED_PER_FILE_BYTE * ValueFile.takenBytesOf(files);
+    }
+
+    /** The same for files of any ranges. It keeps only {@link #placesIn}, which take a tenth of the memory. */
+    static @Nullable Survey ofPlaces(Database database, List<ValueFile> files) {
+        return isWorthwhile(database, files) ? new Survey(database, files, true) : null;
+    }
+
+    private static Range rangeOf(List<ValueFile> files) {
+        return new Range(
+                files.stream()
+                        .map(file -> file.range.first())
+                        .min(Long::compareUnsigned)
+                        .orElseThrow(),
+                files.stream()
+                        .map(file -> file.range.last())
+                        .max(Long::compareUnsigned)
+                        .orElseThrow());
+    }
+
+    /** For each record that it has found in the file, in order, its offset above its length. */
+    long[] placesIn(ValueFile file) {
+        return places.get(file.id).longStream().sorted().toArray();
     }
 
     public boolean found(long address) {
@@ -84,7 +114,11 @@ public final class Survey {
             Stored version = new Stored(ByteString.EMPTY, buffer);
             for (keys.seek(from.toByteArray()); budget > 0 && Database.hasEntry(keys); keys.next()) {
                 budget -= 2 * Stored.HEADER_BYTES + keys.value(buffer);
-                if (version.isLarge() && files.contains(ValueFile.idOf(version.address()))) {
+                LongArrayList inFile = version.isLarge() ? places.get(ValueFile.idOf(version.address())) : null;
+                if (inFile != null && keepsOnlyPlaces) {
+                    int bytes = ValueFile.HEADER_BYTES + keys.key(NO_BYTES) + version.valueBytes();
+                    inFile.add((version.address() << Integer.SIZE) | bytes);
+                } else if (inFile != null) {
                     found.put(version.address(), times.size());
                     times.add(version.start());
                     times.add(version.commit());

@@ -9,18 +9,26 @@ import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
  * Decides when and where value files are cleaned. Garbage may stay as far as the disk has room for it, which saves
  * moves, but the space of what was deleted or moved away is given back in any case. The range with the most garbage for
- * its live bytes goes first, one {@link Evacuation} at a time.
+ * its live bytes goes first, one at a time. Its files get an {@link Evacuation}, or a {@link Punching} where that would
+ * move much for little.
  */
 public final class ValueCleaner {
     private static final long MIN_BYTES_PER_CALL = 1 << 20;
@@ -44,6 +52,23 @@ public final class ValueCleaner {
     private static final double WORTH_CLEANING = 1.1;
 
     private static final int FILES_AT_ONCE = 4;
+    private static final int FILES_IN_A_SURVEY = 32;
+    private static final int LEAST_OWN_SHARE = 8;
+    private static final Comparator<ValueFile> OLDEST_FIRST = Comparator.comparingInt(file -> file.id);
+    private static final Comparator<ValueFile> BY_POSITION =
+            Comparator.comparing(file -> file.range.first(), Long::compareUnsigned);
+
+    /** For the list of blanks, and the file system's own records. */
+    private static final long ROOM_TO_PUNCH_BYTES = 2 << 20;
+
+    /** From this ratio on, moving costs no more than it frees, and leaves the files in one piece. */
+    private static final double WORTH_MOVING = 2;
+
+    /** The same on a tight disk, which has no room for the emptied files to wait in. */
+    private static final double WORTH_MOVING_IF_TIGHT = 8;
+
+    /** A punched file is emptied if it still takes so many times what is needed. */
+    private static final double WASTEFUL = 1.25;
 
     private final Database database;
     private final ValueLog values;
@@ -52,9 +77,10 @@ public final class ValueCleaner {
     private final SizeSample sample;
     private final Census census;
     private final Disk disk;
+    private final LongPredicate isExported;
     private final LongAdder bytesMoved = new LongAdder();
     private final Intake intake = new Intake();
-    private @Nullable Evacuation running;
+    private @Nullable Cleaning running;
     private volatile long excessGarbage;
     private volatile long promisedBytes;
 
@@ -68,6 +94,18 @@ public final class ValueCleaner {
     /** Whether its range may have more files. */
     private boolean isPartial;
 
+    /** Those that have been punched since the last removal, and since the floor last freed more. */
+    private final Set<ValueFile> punched = new HashSet<>();
+
+    /** What the last punching has left to be emptied, by range. */
+    private final Deque<List<Punching.Left>> wasteful = new ArrayDeque<>();
+
+    /** 0, or a stamp that the floor must pass for what a punching had to leave. */
+    private long leftBelow;
+
+    private long belowFloorAtPunching;
+
+    /** @param isExported whether an open export may read values at a position, even ones that are gone for all others */
     public ValueCleaner(
             Database database,
             ValueLog values,
@@ -75,7 +113,9 @@ public final class ValueCleaner {
             RowWriter writer,
             SizeSample sample,
             Census census,
-            Disk disk) {
+            Disk disk,
+            LongPredicate isExported) {
+        this.isExported = isExported;
         this.database = database;
         this.values = values;
         this.reader = reader;
@@ -94,9 +134,9 @@ public final class ValueCleaner {
         return excessGarbage;
     }
 
-    /** Whether files are being emptied, or wait to be freed. */
+    /** Whether files are being cleaned, or space waits for the floor. */
     public boolean isAtWork() {
-        return running != null || retiredBytes() > 0;
+        return running != null || !wasteful.isEmpty() || retiredBytes() > 0 || leftBelow != 0;
     }
 
     public void leaveRoom(long bytes) {
@@ -107,22 +147,40 @@ public final class ValueCleaner {
     public void clean(long floor, long stamp) throws RocksDBException {
         try {
             values.free(floor, disk.spareBytes());
-            census.refresh();
             intake.observe(values.bytesWritten() - bytesMoved(), stamp, floor);
+            followFloor(floor);
+            census.refresh();
+            if (running instanceof Punching && !canPunch()) {
+                // A file with nothing to move can still be freed.
+                running = null;
+            }
             long budget = budgetBytes();
             while (budget > 0) {
-                Evacuation evacuation = running == null ? begin() : running;
-                if (evacuation == null) {
+                Cleaning cleaning = running == null ? begin() : running;
+                if (cleaning == null) {
                     return;
                 }
-                budget = evacuation.advance(budget, disk.freeBytes() / 2);
-                running = evacuation;
-                if (evacuation.isDone()) {
-                    finish(evacuation);
+                budget = cleaning.advance(budget, disk.freeBytes() / 2, floor);
+                running = cleaning;
+                if (cleaning.isDone()) {
+                    finish(cleaning);
                 }
             }
         } catch (IOException e) {
             throw values.failure(e);
+        }
+    }
+
+    /** What could not be punched dies as the floor rises, even if nothing more is written. */
+    private void followFloor(long floor) {
+        long died = intake.bytesBelowFloor() - belowFloorAtPunching;
+        if (leftBelow != 0
+                && running == null
+                && (floor > leftBelow || died > Census.changeWorthCounting(sample.largeBytesAtMost()))) {
+            leftBelow = floor > leftBelow ? 0 : leftBelow;
+            belowFloorAtPunching += died;
+            punched.clear();
+            census.expire();
         }
     }
 
@@ -140,27 +198,73 @@ public final class ValueCleaner {
         return (long) Math.min(bytes, (double) MAX_BYTES_PER_CALL);
     }
 
-    private @Nullable Evacuation begin() {
+    private @Nullable Cleaning begin() {
         isPressed = sample.removedLargeBytes() > SLACK_BYTES && (isPressed ? disk.isTight() : disk.isShortOfRoom());
+        while (!wasteful.isEmpty()) {
+            List<Punching.Left> left = wasteful.removeFirst();
+            long bytes = left.stream().mapToLong(Punching.Left::neededBytes).sum();
+            List<ValueFile> files = left.stream().map(Punching.Left::file).toList();
+            if (hasRoomToMove(bytes)) {
+                return evacuate(batchesOf(files, OLDEST_FIRST, FILES_AT_ONCE), bytes);
+            }
+        }
         List<ValueFile> files = isPressed ? filesWithRemovals() : values.filesInUse();
         double worth = isPressed ? 0 : leastRatioToClean();
         Queue<Census.Candidate> ranking = census.ranking();
         for (Census.Candidate best; (best = ranking.peek()) != null && best.ratio() >= worth; ) {
-            List<ValueFile> oldest = oldestOf(best.range(), files);
-            long toMove = (long) (ValueFile.bytesOf(oldest) / best.ratio());
-            if (toMove > SLACK_BYTES && !hasRoomToMove(toMove)) {
+            Range range = best.range();
+            List<ValueFile> within = files.stream()
+                    .filter(file -> covers(range, file.range) && !file.hasUnreadableValues())
+                    .toList();
+            List<List<ValueFile>> own = batchesOf(
+                    within.stream().filter(file -> file.range.equals(range)).toList(), OLDEST_FIRST, FILES_AT_ONCE);
+            if (own.isEmpty()) {
+                ranking.remove();
+                continue;
+            }
+            boolean mayMove = hasRoomToMove((long) (Census.weightOf(own.getFirst()) / best.ratio()));
+            if (canPunch() && values.areMostlyLong() && !(mayMove && isWorthMoving(best, own, within))) {
+                ranking.removeIf(candidate -> covers(range, candidate.range()));
+                List<List<ValueFile>> batches = batchesOf(within, BY_POSITION, FILES_IN_A_SURVEY);
+                return new Punching(database, values, reader, writer, isExported, batches);
+            }
+            if (!mayMove) {
                 return null;
             }
             ranking.remove();
-            if (!oldest.isEmpty()) {
-                isPartial = ValueFile.bytesOf(oldest) >= FILES_AT_ONCE * values.fileBytes();
-                return new Evacuation(database, values, reader, writer, oldest, best.liveBytes(), bytesMoved);
-            }
+            return evacuate(own, best.liveBytes());
         }
         if (isPressed) {
             census.expire();
         }
         return null;
+    }
+
+    private boolean canPunch() {
+        return disk.freesPunchedPages() && disk.freeBytes() >= ROOM_TO_PUNCH_BYTES;
+    }
+
+    private static boolean covers(Range wide, Range narrow) {
+        return wide.contains(narrow.first()) && wide.contains(narrow.last());
+    }
+
+    /** A few files from when the store was small would make each punching as wide as they are. */
+    private boolean isWorthMoving(Census.Candidate candidate, List<List<ValueFile>> own, List<ValueFile> within) {
+        return candidate.ratio() >= (disk.isTight() ? WORTH_MOVING_IF_TIGHT : WORTH_MOVING)
+                || own.stream().mapToLong(Census::weightOf).sum() < Census.weightOf(within) / LEAST_OWN_SHARE
+                || !Survey.isWorthwhile(database, within);
+    }
+
+    private boolean isWorthMoving(Punching.Left left) {
+        long taken = left.file().takenBytes();
+        boolean hasShortRecords = left.neededBytes() < (long) left.neededRecords() * ValueLog.LONG_RECORD_BYTES;
+        return left.file().length > Census.SPARSEST * left.neededBytes()
+                || taken > (isPressed && hasShortRecords ? 1 : WASTEFUL) * left.neededBytes();
+    }
+
+    private Evacuation evacuate(List<List<ValueFile>> batches, long liveBytes) {
+        isPartial = batches.size() > 1;
+        return new Evacuation(database, values, reader, writer, batches.getFirst(), liveBytes, bytesMoved);
     }
 
     /** The estimates can't tell a little garbage from none, so it is the files' age that brings the search to an end. */
@@ -169,12 +273,14 @@ public final class ValueCleaner {
         List<ValueFile> files = values.filesInUse();
         if (removed != removedBytes) {
             removedBytes = removed;
+            punched.clear();
             lastFileWithRemovals =
                     files.stream().mapToInt(file -> file.id).max().orElse(0);
         }
-        List<ValueFile> older =
-                files.stream().filter(file -> file.id <= lastFileWithRemovals).toList();
-        if (older.isEmpty()) {
+        List<ValueFile> older = files.stream()
+                .filter(file -> file.id <= lastFileWithRemovals && !punched.contains(file))
+                .toList();
+        if (older.isEmpty() && leftBelow == 0) {
             sample.forgetRemovedLargeBytes(Long.MAX_VALUE);
         }
         return older;
@@ -186,6 +292,9 @@ public final class ValueCleaner {
      * space that they win back.
      */
     private boolean hasRoomToMove(long bytes) {
+        if (bytes <= SLACK_BYTES) {
+            return true;
+        }
         long retired = retiredBytes();
         long free = disk.freeBytes();
         long spare = disk.spareBytes();
@@ -200,12 +309,32 @@ public final class ValueCleaner {
         return mayUseReserve ? bytes <= (free + spare) / 2 : bytes + retired / 4 <= spare;
     }
 
-    private void finish(Evacuation evacuation) {
+    private void finish(Cleaning cleaning) {
         running = null;
-        sample.forgetRemovedLargeBytes(evacuation.garbageBytes());
-        if (isPartial) {
+        sample.forgetRemovedLargeBytes(cleaning.garbageBytes());
+        if (cleaning instanceof Punching punching) {
+            followUp(punching);
+        } else if (isPartial) {
             census.expire();
         }
+    }
+
+    /** Has the files emptied that the punching has not done enough for. */
+    private void followUp(Punching punching) {
+        belowFloorAtPunching = intake.bytesBelowFloor();
+        if (punching.hasLeftSome() && leftBelow == 0) {
+            leftBelow = writer.skipStamp();
+        }
+        Map<Range, List<Punching.Left>> toMove = new LinkedHashMap<>();
+        for (Punching.Left left : punching.left()) {
+            if (isWorthMoving(left)) {
+                toMove.computeIfAbsent(left.file().range, _ -> new ArrayList<>())
+                        .add(left);
+            } else if (isPressed) {
+                punched.add(left.file());
+            }
+        }
+        wasteful.addAll(toMove.values());
     }
 
     private double leastRatioToClean() {
@@ -221,7 +350,7 @@ public final class ValueCleaner {
     }
 
     private long garbageBytes() {
-        return Math.max(0, values.bytesInUse() - sample.largeBytesAtMost());
+        return Math.max(0, Census.weightOf(values.filesInUse()) - sample.largeBytesAtMost());
     }
 
     /**
@@ -238,17 +367,18 @@ public final class ValueCleaner {
         return garbage - Math.clamp(room, live / 8, most) - SLACK_BYTES;
     }
 
-    /** A shard's files as a rule, and only a few of those of a huge row or of format 1. */
-    private List<ValueFile> oldestOf(Range range, List<ValueFile> files) {
-        List<ValueFile> oldest = new ArrayList<>();
-        long left = FILES_AT_ONCE * values.fileBytes();
-        for (ValueFile file :
-                files.stream().sorted(Comparator.comparingInt(file -> file.id)).toList()) {
-            if (left > 0 && file.range.equals(range) && !file.hasUnreadableValues()) {
-                oldest.add(file);
-                left -= file.length;
+    /** Each is as large as so many full files. A shard's are one batch as a rule, unlike those of a huge row or of format 1. */
+    private List<List<ValueFile>> batchesOf(List<ValueFile> files, Comparator<ValueFile> order, int fullFiles) {
+        List<List<ValueFile>> batches = new ArrayList<>();
+        long left = 0;
+        for (ValueFile file : files.stream().sorted(order).toList()) {
+            if (left <= 0) {
+                batches.add(new ArrayList<>());
+                left = fullFiles * values.fileBytes();
             }
+            batches.getLast().add(file);
+            left -= Census.weightOf(file);
         }
-        return oldest;
+        return batches;
     }
 }

@@ -51,8 +51,12 @@ public final class CachedPages {
 
     /** A descriptor, or -1, on which every read misses. */
     public static int open(Path file) {
+        return open(file, 0);
+    }
+
+    static int open(Path file, int flags) {
         try (Arena arena = Arena.ofConfined()) {
-            return (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_CLOEXEC);
+            return (int) OPEN.invokeExact(arena.allocateFrom(file.toString()), O_CLOEXEC | flags);
         } catch (Throwable e) {
             throw new IllegalStateException("Cannot call open", e);
         }

@@ -39,6 +39,9 @@ public class Disk {
     /** ENOSPC, which a lack of inodes gives too, and EDQUOT. Neither need show in the free bytes. */
     private static final List<String> LACKS_OF_ROOM = List.of(Libc.describe(28), OVER_QUOTA);
 
+    /** Others may keep a whole extent for as long as a page of it is in use, as btrfs does, and not say so. */
+    private static final List<String> FREE_PUNCHED_PAGES = List.of("ext4", "xfs", "tmpfs");
+
     private final Path folder;
     private final FileStore store;
     private final long reserveBytes;
@@ -89,6 +92,11 @@ public class Disk {
     /** The next reads of the file come from the disk. The kernel's copy may be sound while that is not. */
     public void dropCached(Path file) {
         CachedPages.drop(file);
+    }
+
+    /** Whether what a {@link SparseFile} punches comes back as free space. */
+    public boolean freesPunchedPages() {
+        return FREE_PUNCHED_PAGES.contains(store.type());
     }
 
     public long freeBytes() {

@@ -1,9 +1,11 @@
 package io.lhstore.storage.values;
 
+import static io.lhstore.storage.os.BadSectors.PAGE_BYTES;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.SparseFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,10 +16,13 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records of one file that are to be written over with zeros. A crash could leave one half done, which would pass for
+ * Records of one file that are to become erased ones, whose whole pages are punched out. A crash could leave one half done, which would pass for
  * damage, so the list is saved first, and a start goes through it again.
  */
 public final class Blanks {
+    /** A stretch is cut into records of this length, and a last one of up to twice that. */
+    private static final int PIECE_BYTES = 1 << 20;
+
     final int fileId;
 
     /** An offset and a length for each. */
@@ -36,27 +41,58 @@ public final class Blanks {
         places.add(length);
     }
 
+    /** Whatever lies between these offsets, at both of which a record must begin. */
+    void addStretch(int from, int to) {
+        for (int at = from, length; at < to; at += length) {
+            length = to - at < 2 * PIECE_BYTES ? to - at : PIECE_BYTES;
+            add(at, length);
+        }
+    }
+
+    /** After the header of a record at this offset. */
+    static int firstWholePage(int offset) {
+        return (offset + ValueFile.HEADER_BYTES + PAGE_BYTES - 1) & -PAGE_BYTES;
+    }
+
+    static int endOfWholePages(int end) {
+        return end & -PAGE_BYTES;
+    }
+
     public boolean isEmpty() {
         return places.isEmpty();
     }
 
     /**
-     * Returns the bytes written. On a copy-on-write file system they take new room.
+     * Returns the bytes erased. On a copy-on-write file system they take new room.
      *
      * @param onLostPage is run for each record that is left half done
      */
     long writeInto(ValueFile file, Disk disk, Runnable onLostPage) throws IOException {
         long bytes = 0;
-        for (int i = 0; i < places.size(); i += 2) {
-            int offset = places.getInt(i);
-            ByteBuffer blank = ValueFile.erased(file.address(offset), places.getInt(i + 1));
-            if (disk.whenThereIsRoom(blank.limit(), () -> file.writeOver(offset, blank.rewind()))) {
-                bytes += blank.limit();
-            } else {
-                onLostPage.run();
+        try (SparseFile sparse = new SparseFile(file.handle.path)) {
+            for (int i = 0; i < places.size(); i += 2) {
+                int offset = places.getInt(i);
+                int length = places.getInt(i + 1);
+                ByteBuffer blank = ValueFile.erased(file.address(offset), length);
+                int from = firstWholePage(offset);
+                int to = endOfWholePages(offset + length);
+                boolean isPunched = from < to && disk.freesPunchedPages() && sparse.punch(from, to);
+                boolean isWritten = isPunched
+                        ? (write(file, disk, offset, blank.slice(0, from - offset))
+                                && write(file, disk, to, blank.slice(to - offset, offset + length - to)))
+                        : write(file, disk, offset, blank);
+                if (isWritten) {
+                    bytes += length;
+                } else {
+                    onLostPage.run();
+                }
             }
         }
         return bytes;
+    }
+
+    private static boolean write(ValueFile file, Disk disk, int offset, ByteBuffer bytes) throws IOException {
+        return disk.whenThereIsRoom(bytes.limit(), () -> file.writeOver(offset, bytes.rewind()));
     }
 
     void save(Path path, Disk disk) throws IOException {

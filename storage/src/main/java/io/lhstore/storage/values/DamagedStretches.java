@@ -14,9 +14,6 @@ import java.util.TreeSet;
 public final class DamagedStretches {
     private static final int WINDOW_BYTES = 256 << 10;
 
-    /** No erased record is made longer. */
-    private static final int BLANK_BYTES = 1 << 20;
-
     private final ValueFile file;
     private final int end;
 
@@ -66,12 +63,7 @@ public final class DamagedStretches {
     /** Erased records to put in their place. */
     public Blanks blanks() {
         Blanks blanks = new Blanks(file.id);
-        stretches.forEach((from, to) -> {
-            for (int at = from, length; at < to; at += length) {
-                length = to - at < 2 * BLANK_BYTES ? to - at : BLANK_BYTES;
-                blanks.add(at, length);
-            }
-        });
+        stretches.forEach(blanks::addStretch);
         return blanks;
     }
 

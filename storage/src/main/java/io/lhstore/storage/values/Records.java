@@ -76,8 +76,7 @@ public final class Records {
     }
 
     /** Null if the very next record is damaged. */
-    @Nullable
-    List<ValueFile.Entry> nextIfSound(int end) throws IOException {
+    public @Nullable List<ValueFile.Entry> nextIfSound(int end) throws IOException {
         ByteBuffer bytes = file.read(
                 offset, window.clear().limit(Math.clamp(end - offset, ValueFile.HEADER_BYTES, READ_BYTES)), lostPage);
         if (bytes.limit() < ValueFile.HEADER_BYTES

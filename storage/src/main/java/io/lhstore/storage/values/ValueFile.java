@@ -49,6 +49,9 @@ public final class ValueFile {
     /** The bytes of records that have been written to the file. Stale ones may follow them. */
     public volatile int length;
 
+    /** So many of those take no space. */
+    volatile long punchedBytes;
+
     /** 0, or a stamp from which on no read leads here. */
     public volatile long retiredAt;
 
@@ -76,6 +79,16 @@ public final class ValueFile {
         return (long) id << 32 | offset;
     }
 
+    /** The space that it takes on the disk. */
+    public long takenBytes() {
+        return Math.max(0, length - punchedBytes);
+    }
+
+    public static long takenBytesOf(Collection<ValueFile> files) {
+        return files.stream().mapToLong(ValueFile::takenBytes).sum();
+    }
+
+    /** Their lengths. */
     public static long bytesOf(Collection<ValueFile> files) {
         return files.stream().mapToLong(file -> file.length).sum();
     }

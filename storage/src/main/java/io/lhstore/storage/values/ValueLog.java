@@ -5,6 +5,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.CachedPages;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.SparseFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -29,6 +30,12 @@ public final class ValueLog implements AutoCloseable {
     private static final int MOST_BYTES_READ_AHEAD = 256 << 10;
     private static final int CALLS_BETWEEN_TRIES = 10;
     private static final String BLANKS = "blanks";
+
+    /** Of a shorter record, punching frees less than half. */
+    public static final int LONG_RECORD_BYTES = 8 << 10;
+
+    /** What was appended before about so many bytes hardly counts for {@link #areMostlyLong}. */
+    private static final int RECENT_BYTES = 64 << 20;
 
     /** What is saved with the rows. Format 1 has no ranges: each of its files may hold any key. */
     @SuppressWarnings("ArrayRecordComponent") // Only carried, never compared.
@@ -56,6 +63,11 @@ public final class ValueLog implements AutoCloseable {
     /** By the index of their shard. */
     private @Nullable Head[] heads = new Head[1];
 
+    /** The last of {@link #recordsOnDisk}, of which only one is in use at a time. */
+    private @Nullable Records check;
+
+    private int recentBytes;
+    private int recentLongBytes;
     private int lastId;
     private long salvageCalls;
     private volatile long bytesWritten;
@@ -105,11 +117,16 @@ public final class ValueLog implements AutoCloseable {
                 // What a crash left beyond the length would never be erased.
                 file.handle.read(channel -> channel.truncate(length));
             }
+            measure(file);
             if (!isWhole) {
                 file.sealed = true;
                 suspect(file);
             }
         }
+    }
+
+    private void measure(ValueFile file) {
+        file.punchedBytes = disk.freesPunchedPages() ? SparseFile.punchedBytes(path(file.id)) : 0;
     }
 
     private void suspect(ValueFile file) {
@@ -144,7 +161,18 @@ public final class ValueLog implements AutoCloseable {
     /** The file as the disk has it, for a check. */
     public Records recordsOnDisk(ValueFile file) {
         disk.dropCached(path(file.id));
-        return new Records(this, file);
+        check = new Records(this, file);
+        return check;
+    }
+
+    /** Where the check of the file goes on, or 0. */
+    int checkedUpTo(ValueFile file) {
+        return check != null && check.file.equals(file) ? check.offset() : 0;
+    }
+
+    /** Whether half of the bytes that were appended of late are in long records. That holds until some are appended. */
+    public synchronized boolean areMostlyLong() {
+        return 2L * recentLongBytes >= recentBytes;
     }
 
     /** For the thread that cleans and erases. Now and then it also tries again what could not be read. */
@@ -200,6 +228,12 @@ public final class ValueLog implements AutoCloseable {
     /** Returns the value's address. */
     public synchronized long append(ByteString key, ByteString value) {
         int bytes = ValueFile.HEADER_BYTES + key.size() + value.size();
+        if (recentBytes > RECENT_BYTES) {
+            recentBytes /= 2;
+            recentLongBytes /= 2;
+        }
+        recentBytes += bytes;
+        recentLongBytes += bytes >= LONG_RECORD_BYTES ? bytes : 0;
         Head head = headOf(shards.indexOf(Keys.position(key)));
         if (bytes > head.buffer.remaining()) {
             writeBuffer(head, head.cutFor(bytes));
@@ -283,6 +317,7 @@ public final class ValueLog implements AutoCloseable {
                 bytesErased.add(blanks.writeInto(file, disk, () -> suspect(file)));
             }
             syncs.syncWrittenOver(file);
+            measure(file);
         }
     }
 
@@ -389,7 +424,7 @@ public final class ValueLog implements AutoCloseable {
             if (file.retiredAt != 0 && file.retiredAt < stamp) {
                 files.remove(file.id);
                 file.handle.closeForGood();
-                freed.add(path(file.id), file.length);
+                freed.add(path(file.id), file.takenBytes());
             }
         }
         freed.trim(Math.max(freed.bytes() - spareBytes / 8, DELETED_BYTES_PER_CALL + freed.bytes() / 32));
@@ -397,11 +432,16 @@ public final class ValueLog implements AutoCloseable {
 
     /** On the disk, with the files that are retired or being deleted. */
     public long bytes() {
-        return ValueFile.bytesOf(files.values()) + freed.bytes();
+        return ValueFile.takenBytesOf(files.values()) + freed.bytes();
     }
 
     public long bytesInUse() {
-        return ValueFile.bytesOf(filesInUse());
+        return ValueFile.takenBytesOf(filesInUse());
+    }
+
+    /** By how much the files are longer than the space that they take. */
+    public long bytesPunched() {
+        return files.values().stream().mapToLong(file -> file.punchedBytes).sum();
     }
 
     public long bytesWritten() {

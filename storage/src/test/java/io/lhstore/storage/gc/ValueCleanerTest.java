@@ -61,8 +61,8 @@ class ValueCleanerTest {
                     ledger);
             // With a sample of its own, the cleaner acts as one that read the live size just before the write.
             SizeSample stale = new SizeSample(NOTHING_SAVED, NOTHING_SAVED, 0);
-            ValueCleaner cleaner =
-                    new ValueCleaner(database, values, reader, writer, stale, new Census(values, stale), disk);
+            ValueCleaner cleaner = new ValueCleaner(
+                    database, values, reader, writer, stale, new Census(values, stale), disk, _ -> false);
             assertThat(reader.newest(version.key())).isNull();
 
             Thread writing;

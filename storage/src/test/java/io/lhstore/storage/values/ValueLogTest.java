@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.SparseFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -135,6 +136,25 @@ class ValueLogTest {
             file.retiredAt = 1;
             values.free(2, Long.MAX_VALUE);
             assertThat(values.bytes()).isZero();
+        }
+    }
+
+    @Test
+    void aCheckGoesOnWhereDeadRecordsHaveBeenJoined() throws IOException {
+        try (ValueLog values = open(NOTHING)) {
+            IntStream.range(0, 20).forEach(_ -> append(values, 100_000));
+            ValueFile.Entry kept = append(values, 100_000);
+            ValueFile file = values.files().getFirst();
+            Records check = values.recordsOnDisk(file);
+            assertThat(check.next(file.length)).hasSize(2);
+
+            try (SparseFile sparse = new SparseFile(values.path(file.id))) {
+                DeadStretches dead = new DeadStretches(values, file, sparse);
+                dead.add(0, (int) kept.address());
+                dead.punch();
+            }
+            assertThat(check.next(file.length)).isEmpty();
+            assertThat(check.next(file.length)).containsExactly(kept);
         }
     }
 
