@@ -22,6 +22,12 @@ final class BackupHolds {
     /** How long an interrupted backup can be resumed. Meanwhile nothing is cleaned up. */
     private static final Duration RESUMABLE = Duration.ofMinutes(30);
 
+    /** The same for a restore point. Another node goes on with that by itself, or gives it up. */
+    private static final Duration POINT_RESUMABLE = Duration.ofMinutes(2);
+
+    /** Most points end sooner, and need no hold, which would be two changes of the table. */
+    private static final long QUICK_POINT_NANOS = Duration.ofSeconds(10).toNanos();
+
     private static final long RENEWAL_NANOS = Duration.ofMinutes(1).toNanos();
 
     /** Each full backup starts a chain, and frequent ones must leave room for other holds. */
@@ -31,12 +37,14 @@ final class BackupHolds {
 
     private final Holds holds;
     private final Plan plan;
+    private final boolean isPoint;
     private boolean refused;
-    private long renewedAt;
+    private boolean isHeld;
+    private long dueAt = System.nanoTime() + QUICK_POINT_NANOS;
 
-    /** @param wanted false if the backup is not worth resuming, and something else keeps its changes */
-    BackupHolds(Holds holds, Plan plan, boolean wanted) {
-        refused = !wanted;
+    /** @param isPoint whether it is the changes of a continuous backup, which a feed keeps */
+    BackupHolds(Holds holds, Plan plan, boolean isPoint) {
+        this.isPoint = isPoint;
         this.holds = holds;
         this.plan = plan;
     }
@@ -46,15 +54,16 @@ final class BackupHolds {
             return;
         }
         try {
-            holds.create(snapshotName(), snapshot, RESUMABLE);
-            renewedAt = System.nanoTime();
+            holds.create(snapshotName(), snapshot, isPoint ? POINT_RESUMABLE : RESUMABLE);
+            isHeld = true;
+            dueAt = System.nanoTime() + RENEWAL_NANOS;
         } catch (RefusedException | UnavailableException e) {
-            refused = renewedAt == 0;
+            refused = !isHeld;
             return;
         }
         Parent parent = plan.parent();
         try {
-            if (parent != null) {
+            if (parent != null && !isPoint) {
                 // Another link may take the chain's hold over meanwhile.
                 holds.keepDeletions(sinceName(), parent.timestamp(), RESUMABLE);
             }
@@ -64,7 +73,7 @@ final class BackupHolds {
     }
 
     void renewIfDue(Snapshot snapshot) {
-        if (!refused && System.nanoTime() - renewedAt > RENEWAL_NANOS) {
+        if (!refused && System.nanoTime() - dueAt > 0) {
             take(snapshot);
         }
     }
@@ -89,13 +98,13 @@ final class BackupHolds {
      * @return the hold that lets a link follow it
      */
     Optional<Hold> finish(boolean endsChain) {
-        if (refused) {
+        if (refused || (isPoint && !isHeld)) {
             return Optional.empty();
         }
         try {
             Optional<Hold> chain = find(chainName());
             holds.release(snapshotName());
-            Parent parent = plan.parent();
+            Parent parent = isPoint ? null : plan.parent();
             if (parent != null) {
                 holds.release(sinceName());
             }

@@ -139,7 +139,7 @@ final class BackupJob {
                             : "a backup --since " + plan.parent().url(archive.url()) + " was begun there");
         } else if (files.contains(Contents.SUMS)) {
             // This job's earlier director got that far, and may have left its hold.
-            finish(new BackupHolds(store.admin().holds(), plan, !isPoint()), Contents.read(archive));
+            finish(new BackupHolds(store.admin().holds(), plan, isPoint()), Contents.read(archive));
             return;
         }
         if (plan.generation() != RecoveryPlans.id(layout.recovery())) {
@@ -271,8 +271,10 @@ final class BackupJob {
                 .map(range -> new Dispatcher.Part(
                         range.first(), () -> errand(range, plan, attempts.getOrDefault(range, List.of()))))
                 .toList();
-        BackupHolds holds = new BackupHolds(store.admin().holds(), plan, !isPoint());
-        holds.take(snapshot);
+        BackupHolds holds = new BackupHolds(store.admin().holds(), plan, isPoint());
+        if (!isPoint() || files.contains(Plan.FILE)) {
+            holds.take(snapshot);
+        }
         long millis = store.admin().times().toRecord(plan.timestamp());
         Dispatcher dispatcher = new Dispatcher(crew, job, tally, parts);
         List<Dispatcher.Result> results =

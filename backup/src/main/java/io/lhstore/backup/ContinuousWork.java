@@ -85,6 +85,7 @@ final class ContinuousWork implements Carrier.Work {
                 long due = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(plan.getEveryMillis());
                 show(points.take(layout()));
                 chores.forEach(chore -> chore.start(threads));
+                due = points.hasResumed() ? System.nanoTime() : due;
                 do {
                     LockSupport.parkNanos(Math.min(LOOK_NANOS, due - System.nanoTime()));
                     tally.add(0, 0);

@@ -34,8 +34,8 @@ import org.jspecify.annotations.Nullable;
  * so a feed that is ahead of the catalog, has ended or is missing calls for a full copy.
  */
 final class PointTaker {
-    /** A full copy that keeps failing is begun again after so many tries, since its snapshot holds up clean-up. */
-    private static final int TRIES_OF_A_COPY = 32;
+    /** A point that keeps failing is begun again after so many tries, since its snapshot holds up clean-up. */
+    private static final int TRIES_OF_A_POINT = 32;
 
     private final Store store;
     private final Feeds feeds;
@@ -46,6 +46,7 @@ final class PointTaker {
     private final Tally tally;
     private volatile boolean copyingAll;
     private volatile boolean distrustsChain;
+    private boolean hasResumed;
 
     PointTaker(Store store, PointArchive archive, Crew crew, ClusterJob job, Tally tally) {
         this.store = store;
@@ -61,14 +62,19 @@ final class PointTaker {
         return copyingAll;
     }
 
+    /** Whether an earlier try had begun the last point, which may therefore be old already. */
+    boolean hasResumed() {
+        return hasResumed;
+    }
+
     /** Makes the next point a full copy. */
     void copyAnew() {
         distrustsChain = true;
     }
 
-    /** Gives up what earlier tries have left unfinished, but for a full copy that can go on. */
+    /** Gives up what earlier tries have left unfinished, but for a point that can go on. */
     void takeOver(Catalog catalog, long nowMillis) throws IOException {
-        boolean resumes = position().isPresent() && (job.getTries() + 1) % TRIES_OF_A_COPY != 0;
+        boolean resumes = position().isPresent() && (job.getTries() + 1) % TRIES_OF_A_POINT != 0;
         for (Catalog.Draft draft : catalog.drafts()) {
             if (!draft.resumable() || !resumes) {
                 giveUp(draft, nowMillis);
@@ -100,10 +106,11 @@ final class PointTaker {
         }
         boolean full = parent == null;
         Catalog.Draft draft = catalog.drafts().stream()
-                .filter(begun -> full && begun.resumable())
+                .filter(Catalog.Draft::resumable)
                 .findFirst()
-                .orElseGet(() -> new Catalog.Draft(ThreadLocalRandom.current().nextLong(), full));
-        if (!catalog.drafts().contains(draft)) {
+                .orElseGet(() -> new Catalog.Draft(ThreadLocalRandom.current().nextLong(), true));
+        hasResumed = catalog.drafts().contains(draft);
+        if (!hasResumed) {
             archive.change(now -> now.begin(draft));
         }
         Archive folder = archive.folder(draft.id());
@@ -128,6 +135,10 @@ final class PointTaker {
             if (Errands.isRefusal(e)
                     || (e instanceof CancellationException && position().isEmpty())) {
                 giveUp(draft, layout.writtenMillis());
+            }
+            if (hasResumed && Errands.isRefusal(e)) {
+                // Its snapshot is gone, or it follows another point than the newest.
+                return take(layout);
             }
             throw e;
         } finally {

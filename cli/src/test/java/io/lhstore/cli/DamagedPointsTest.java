@@ -98,15 +98,33 @@ class DamagedPointsTest {
     @Test
     void soIsANewestPointThatCannotBeOpened() throws IOException {
         job.start(url, Duration.ofHours(1), null);
-        long now = store.timestamp();
-        job.start(url, Duration.ofHours(2), null);
-        await().atMost(PATIENCE)
-                .until(() -> points.read().newest().orElseThrow().timestamp() > now);
+        awaitPointAfter(Duration.ofHours(2));
         damage(folderOf(points.read().newest().orElseThrow()), "manifest.json");
 
         job.start(url, Duration.ofSeconds(1), null);
 
         await().atMost(PATIENCE).until(() -> fullCopies().size() > 1);
+    }
+
+    @Test
+    void aPointThatAnEarlierTryHasBegunIsFinished() throws IOException {
+        job.start(url, Duration.ofHours(1), null);
+        awaitPointAfter(Duration.ofHours(2));
+        Catalog.Link before = points.read().newest().orElseThrow();
+        points.change(catalog -> catalog.begin(new Catalog.Draft(42, true)));
+
+        job.start(url, Duration.ofHours(3), null);
+
+        await().atMost(PATIENCE)
+                .until(() -> points.read().points().stream().anyMatch(point -> point.since() > before.timestamp()));
+        assertThat(points.read().points()).anyMatch(point -> point.id() == 42 && point.since() != 0);
+    }
+
+    private void awaitPointAfter(Duration every) {
+        long now = store.timestamp();
+        job.start(url, every, null);
+        await().atMost(PATIENCE)
+                .until(() -> points.read().newest().orElseThrow().timestamp() > now);
     }
 
     @Test

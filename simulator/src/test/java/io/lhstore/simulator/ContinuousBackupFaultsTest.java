@@ -27,6 +27,23 @@ class ContinuousBackupFaultsTest extends Script {
             .build();
 
     @Test
+    void aRollingRestartStopsItsCarrierAtMostTwice() {
+        start(5, 1);
+        order(JobOrder.newBuilder().setSubmit(ClusterJob.newBuilder().setContinuous(PLAN)));
+        eventually("it has a carrier", () -> job().getCarrier() != 0);
+        int stopped = 0;
+        for (int node = 1; node <= 5; node++) {
+            stopped += job().getCarrier() == node ? 1 : 0;
+            cluster.host(node).crash();
+            seconds(10);
+            cluster.host(node).start();
+            seconds(10);
+        }
+
+        assertThat(stopped).isLessThanOrEqualTo(2);
+    }
+
+    @Test
     void itOutlivesItsCarriersAndItsFeedEndsWithIt() {
         start(3, 1);
         order(JobOrder.newBuilder().setSubmit(ClusterJob.newBuilder().setContinuous(PLAN)));

@@ -63,7 +63,7 @@ public record Catalog(
         }
     }
 
-    /** A folder that is being written. Only a full copy of the cluster is worth resuming. */
+    /** A folder that is being written. A point can be resumed, and a merge can't. */
     public record Draft(long id, boolean resumable) {}
 
     /** A folder that no reader of that version or a later one needs. It stays at least until that Unix time. */

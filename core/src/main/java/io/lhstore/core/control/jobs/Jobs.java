@@ -21,6 +21,7 @@ import io.lhstore.protocol.wire.RestorePlan;
 import io.lhstore.protocol.wire.SweepPlan;
 import io.lhstore.protocol.wire.TableOrder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -255,7 +256,7 @@ public final class Jobs {
             } else if (job.getAttended() || !kind(job).hasWork(job)) {
                 job.clearCarrier();
             } else if (!mayCarry(layout.member(job.getCarrier()))) {
-                job.setCarrier(carrierAfter(job.getCarrier()));
+                job.setCarrier(job.getCarrier() == 0 ? carrierAfter(0) : youngestCarrier());
             }
         }
         jobs.stream()
@@ -319,6 +320,15 @@ public final class Jobs {
                 .map(Member::getId)
                 .toList();
         return able.stream().filter(id -> id > node).findFirst().orElse(able.isEmpty() ? 0 : able.getFirst());
+    }
+
+    /** In a rolling restart, that one has had its turn. The next in any fixed order might be about to stop, each time. */
+    private int youngestCarrier() {
+        return layout.members().stream()
+                .filter(this::mayCarry)
+                .map(Member::getId)
+                .min(Comparator.comparingLong(id -> roster.get(id).reports))
+                .orElse(0);
     }
 
     /** The table calls a draining node so, whether it lives or not. */

@@ -42,6 +42,9 @@ public final class NodeLoad {
     /** 0 until it has reported to this controller, which holds the view barrier shut. */
     public long oldestView;
 
+    /** How many reports it has sent since it started. That is very many until it has reported to this controller. */
+    public long reports = Long.MAX_VALUE;
+
     /** The newest table on its disk. While that takes no writes, the newest in its memory. */
     long storedVersion;
 
