@@ -42,6 +42,8 @@ public enum KeyKind {
     /** With its length in front, as in any key. */
     static final ByteString INTERNAL_ROW = ByteString.copyFrom("\0\10\377lhnote\377", ISO_8859_1);
 
+    private static final ByteString AFTER_INTERNAL_ROW = ByteString.copyFrom("\0\10\377lhnotf", ISO_8859_1);
+
     static final int TAG_AT = Keys.POSITION_BYTES + INTERNAL_ROW.size();
 
     static final long STAND_IN_PREFIX = 0xFF6C_6870_7269_6DFFL;
@@ -77,6 +79,11 @@ public enum KeyKind {
             case 'O' -> OUTCOMES;
             default -> UNKNOWN;
         };
+    }
+
+    /** The lowest key above all the internal ones at that position. */
+    public static ByteString afterInternal(long position) {
+        return Keys.startOf(position).concat(AFTER_INTERNAL_ROW);
     }
 
     /** Whether it is an observer's or a sweep's, and so has no row and column of a user's form. */

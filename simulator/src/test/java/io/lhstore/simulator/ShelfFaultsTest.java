@@ -114,7 +114,7 @@ class ShelfFaultsTest extends Script {
         }
     }
 
-    @KnownIssue("the pages beside notifications")
+    @Test
     void notificationsCostAScanNoPages() {
         start(3, 1);
         int without = pagesOfAScanAfterWriting("first");

@@ -16,6 +16,7 @@ import io.lhstore.core.io.Rows;
 import io.lhstore.core.io.RowsContract;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.record.Stored;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -84,6 +86,38 @@ class RocksRowsTest extends RowsContract {
         }
         assertThat(scan(ByteString.EMPTY, Range.of(0, 0), 20, 1000)).hasSize(30 * perRound);
         assertThat(metric("rows_cache_bytes") + metric("rows_index_bytes")).isLessThan(30L * perRound * 8000 / 4);
+    }
+
+    /** The notifications are more than a page may pass. They lie before the longer rows, and after the shorter. */
+    @Test
+    void aScanPassesTheNotificationsOfARowInOneStep() {
+        List<ByteString> users = Stream.of("a", "b", "the third row", "the fourth row")
+                .map(row -> key(row, ""))
+                .sorted(Keys.ORDER)
+                .toList();
+        write(users.stream().map(key -> version(key, 10, "v")).toList());
+        writeAll(12_000, i -> version(Notices.notice("o" + i, users.get(i % 3)), 10, ""));
+        writeAll(2, i -> version(Notices.notice("o" + i, users.get(3)), 10, ""));
+        for (int flushes = 0; flushes < 2; flushes++, rows.flush()) {
+            for (long since : new long[] {5, 0}) {
+                Rows.Page page = rows.changes(new Rows.Query(
+                        since,
+                        0,
+                        20,
+                        Keys.startOf(0),
+                        ByteString.EMPTY,
+                        Range.ALL.last(),
+                        100,
+                        1 << 20,
+                        false,
+                        _ -> true,
+                        ByteString.EMPTY,
+                        false,
+                        true));
+                assertThat(page.versions()).map(Version::key).isEqualTo(users);
+                assertThat(page.resume()).isNull();
+            }
+        }
     }
 
     /** Each table has a part of some rows, and a filter of several blocks. */

@@ -2,6 +2,7 @@ package io.lhstore.core.io;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.core.io.RowChange.Version;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.wire.ScrubProgress;
@@ -35,6 +36,8 @@ public interface Rows {
      * @param end if not empty, only the keys below it
      * @param backwards the highest key comes first, and the page's resume is the next one's {@code end}. Only for a
      *     prefix with a whole row, and without {@code since}.
+     * @param skipsInternal no internal key is wanted, so those of each position are passed in one step. That step is free
+     *     if another key came before it, and so a backlog of notifications costs no pages.
      */
     record Query(
             long since,
@@ -48,7 +51,24 @@ public interface Rows {
             boolean keysOnly,
             Predicate<ByteString> wanted,
             ByteString end,
-            boolean backwards) {
+            boolean backwards,
+            boolean skipsInternal) {
+        public Query(
+                long since,
+                long until,
+                long before,
+                ByteString from,
+                ByteString prefix,
+                long lastPosition,
+                int limit,
+                int bytes,
+                boolean keysOnly,
+                Predicate<ByteString> wanted,
+                ByteString end,
+                boolean backwards) {
+            this(since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, wanted, end, backwards, false);
+        }
+
         public Query(
                 long since,
                 long until,
@@ -94,12 +114,12 @@ public interface Rows {
         public Query without(Predicate<ByteString> keys) {
             Predicate<ByteString> rest = wanted.and(keys.negate());
             return new Query(
-                    since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, rest, end, backwards);
+                    since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, rest, end, backwards, skipsInternal);
         }
 
         public Query endingAt(ByteString key) {
             return new Query(
-                    since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, wanted, key, backwards);
+                    since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, wanted, key, backwards, skipsInternal);
         }
 
         public Query changedSince(long timestamp) {
@@ -115,7 +135,15 @@ public interface Rows {
                     keysOnly,
                     wanted,
                     end,
-                    backwards);
+                    backwards,
+                    skipsInternal);
+        }
+
+        /** If the rows are to be passed from this key on, the key at which that ends. */
+        public @Nullable ByteString skipFrom(ByteString key) {
+            return skipsInternal && !backwards && KeyKind.of(key).isInternal()
+                    ? KeyKind.afterInternal(Keys.position(key))
+                    : null;
         }
 
         /** Whether a key belongs in the page, given its newest version below {@link #before}. */

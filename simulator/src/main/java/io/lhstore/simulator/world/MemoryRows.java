@@ -371,9 +371,16 @@ public final class MemoryRows implements Rows {
                         && Long.compareUnsigned(Keys.position(entry.getKey()), query.lastPosition()) <= 0,
                 entry -> keys.higherEntry(entry.getKey()));
         var entries = query.backwards() ? within.toList().reversed().iterator() : within.iterator();
+        ByteString skippedTo = null;
         while (entries.hasNext()) {
             Map.Entry<ByteString, KeyHistory> entry = entries.next();
             ByteString key = entry.getKey();
+            ByteString beyond = query.skipFrom(key);
+            boolean isFree = beyond != null && (skippedTo == null ? visited > 0 : skippedTo.equals(beyond));
+            skippedTo = beyond;
+            if (isFree) {
+                continue;
+            }
             if (page.size() >= query.limit() || size >= query.bytes() || visited++ >= KEYS_PER_PAGE) {
                 return new Page(page, query.backwards() ? RowSpan.after(key) : key);
             }

@@ -191,14 +191,25 @@ public final class Scans {
         List<Stored> versions = new ArrayList<>();
         long size = 0;
         int searches = 0;
+        boolean isSkipFree = false;
         for (int seen = 0; ; seen++) {
             ByteString storedKey = stored.key();
             ByteString stagedKey = staged.key();
             boolean isStaged = stagedKey != null && (storedKey == null || order.compare(stagedKey, storedKey) <= 0);
             ByteString key = isStaged ? stagedKey : storedKey;
+            ByteString beyond = key == null ? null : query.skipFrom(key);
+            seen -= beyond != null && isSkipFree ? 1 : 0;
+            isSkipFree = beyond == null;
             boolean isFull = versions.size() >= query.limit() || size >= query.bytes();
             if (key == null || (seen > 0 && isFull) || seen >= KEYS_PER_PAGE || searches >= SEARCHES_PER_PAGE) {
                 return new Page(load(versions, query), key != null && query.backwards() ? RowSpan.after(key) : key);
+            }
+            if (beyond != null) {
+                stored.skipTo(beyond);
+                for (ByteString next; (next = staged.key()) != null && order.compare(next, beyond) < 0; ) {
+                    staged.next();
+                }
+                continue;
             }
             boolean wanted = query.wanted().test(key);
             Stored newest = !wanted ? null : isStaged ? reader.newest(key) : new Stored(key, stored.value());

@@ -17,6 +17,8 @@ import org.rocksdb.RocksIterator;
  * iterator reaches into a span that is skipped: RocksDB would pass all its tombstones in one call.
  */
 final class StoredKeys implements AutoCloseable {
+    private static final int STEPS_BEFORE_SEEK = 4;
+
     private final Database database;
     private final @Nullable LongList slots;
     final DeadSpans.@Nullable Jumps skipped;
@@ -132,6 +134,18 @@ final class StoredKeys implements AutoCloseable {
         } else {
             Objects.requireNonNull(iterator).next();
             settle(iterator);
+        }
+    }
+
+    /** Forwards, to the first key from that one on. Mostly it is near, and a seek costs as much as several steps. */
+    void skipTo(ByteString target) throws RocksDBException {
+        for (int steps = 0; key != null && isBelow(key, target); steps++) {
+            if (steps < STEPS_BEFORE_SEEK) {
+                next();
+            } else {
+                jump(Objects.requireNonNull(iterator), target);
+                settle(iterator);
+            }
         }
     }
 
