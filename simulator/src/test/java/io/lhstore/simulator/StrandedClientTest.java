@@ -46,7 +46,7 @@ class StrandedClientTest extends Script {
     }
 
     /** A recovery that gives up the side which the clients last heard from leaves them in the same place. */
-    @KnownIssue("clients that find it")
+    @Test
     void clientsFindTheOnlyNodeLeftThoughTheirTableCallsItDown() {
         start(9, 1);
         put("k/", "v");

@@ -250,6 +250,13 @@ public final class Peers {
         return !peer.suspect && !peer.down;
     }
 
+    /** For when no node is usable. One that the table calls down may be back, and have a newer table. */
+    void doubtTable(Peer peer) {
+        if (peer.down && peer.listed) {
+            pingEvery(peer, SUSPECT_PING_MILLIS);
+        }
+    }
+
     boolean isDeferred(Peer peer) {
         return transport.defers(peer.address);
     }

@@ -244,6 +244,7 @@ public final class Router {
                 return peer;
             }
         }
+        everyone.forEach(peers::doubtTable);
         return everyone.get(from % everyone.size());
     }
 
