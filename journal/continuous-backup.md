@@ -45,7 +45,7 @@ stood for other ranges: keys would have been left out in silence. The checkpoint
 ## The position
 
 It is a [feed](feeds.md). A chain's holds would have cost six orders a point, each a change of the table for all nodes, and a failed point would have held up all clean-up for 30 minutes. A feed costs one acknowledgement,
-ends by itself at a recovery, and gives way on full disks. Only a full copy still takes a hold, since only that is worth resuming.
+ends by itself at a recovery, and gives way on full disks. Only a full copy and [a slow point](bugs/rolling-restart-starves-points.md) still take a hold.
 
 Points are dropped by the time that most machines report, and never counted from later than the newest point. Otherwise one oracle with a wrong clock, or a week's outage, would have dropped them all. The place remembers `--keep`,
 because a second command without it would have cut 30 days to the default 7.

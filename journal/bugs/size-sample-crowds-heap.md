@@ -14,6 +14,18 @@ With the first form, the same import spent 16 of 115 s collecting, in one run on
 An idle bucket that is led takes about 7 KB, not the 5 that the budget assumes, in dozens of small objects. So about 100 of the old generation's 139 MB are live, and 30 full collections took 8 s.
 Two maps and five queues of each bucket now start empty. Two runs then had 12 of 57 s, with 21 full collections, and 13 of 45. The script allows a quarter, so it passes only at times.
 
+**The collector's options are no cure.** Four more runs as it is had 12 of 48, 12 of 41, 14 of 75 and 13 of 98 s: the less CPU the import gets, the better the ratio. These ran beside them, once or twice each:
+
+| options | young collections | full ones |
+|---|---|---|
+| as it is, in 41 s | 216 in 5.7 s | 29 in 6.9 s |
+| `SurvivorRatio=2` | 374 in 8.1 s | 17 in 3.7 s |
+| `NewRatio=4`, `SurvivorRatio=3` | 533 in 8.5 s | 19 in 4.0 s |
+| as it is, in 75 s | 250 in 9.2 s | 14 in 5.0 s |
+| `SurvivorRatio=4`, `MarkSweepDeadRatio=0` | 320 in 10.6 s | 8 in 2.5 s |
+
+About 12 MB outlive each young collection, most likely the import's 8,000 keys in flight, and each key allocates about 4 KB, nearly all on the commit path. In a heap dump, no field that every bucket has held more than 2 MB but `ShortWay.waiting`, with 5.
+
 **Test.** `SizeSampleTest`.
 
 **Cost.** A node of 512 MiB with 8,192 buckets has 8 to 16 entries for each, so one bucket's size is known to about a third. The node's total is still within 1%, and splits go by totals.

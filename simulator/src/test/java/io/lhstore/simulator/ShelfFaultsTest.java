@@ -13,7 +13,6 @@ import io.lhstore.client.engine.observe.Feed;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.LoadPage;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.UnavailableException;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Member.State;

@@ -66,7 +66,20 @@ public interface Rows {
                 Predicate<ByteString> wanted,
                 ByteString end,
                 boolean backwards) {
-            this(since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, wanted, end, backwards, false);
+            this(
+                    since,
+                    until,
+                    before,
+                    from,
+                    prefix,
+                    lastPosition,
+                    limit,
+                    bytes,
+                    keysOnly,
+                    wanted,
+                    end,
+                    backwards,
+                    false);
         }
 
         public Query(
@@ -114,12 +127,36 @@ public interface Rows {
         public Query without(Predicate<ByteString> keys) {
             Predicate<ByteString> rest = wanted.and(keys.negate());
             return new Query(
-                    since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, rest, end, backwards, skipsInternal);
+                    since,
+                    until,
+                    before,
+                    from,
+                    prefix,
+                    lastPosition,
+                    limit,
+                    bytes,
+                    keysOnly,
+                    rest,
+                    end,
+                    backwards,
+                    skipsInternal);
         }
 
         public Query endingAt(ByteString key) {
             return new Query(
-                    since, until, before, from, prefix, lastPosition, limit, bytes, keysOnly, wanted, key, backwards, skipsInternal);
+                    since,
+                    until,
+                    before,
+                    from,
+                    prefix,
+                    lastPosition,
+                    limit,
+                    bytes,
+                    keysOnly,
+                    wanted,
+                    key,
+                    backwards,
+                    skipsInternal);
         }
 
         public Query changedSince(long timestamp) {
