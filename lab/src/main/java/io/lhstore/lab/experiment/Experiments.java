@@ -1,5 +1,6 @@
 package io.lhstore.lab.experiment;
 
+import io.lhstore.lab.fleet.BesideFloor;
 import io.lhstore.lab.fleet.FullLoad;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Command;
             Overload.class,
             BadDay.class,
             FullLoad.class,
+            BesideFloor.class,
             LargeInputs.class,
             Fill.class,
             ChangedShare.class,

@@ -7,6 +7,7 @@ import io.lhstore.bench.load.Tally;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.client.admin.Status;
 import io.lhstore.server.LocalCluster;
+import io.lhstore.lab.fleet.Stutter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -142,7 +143,7 @@ public final class Failover extends AtPeak {
                                     .anyMatch(node -> node.id() == victim.id()
                                             && node.trouble().contains("slow"))),
                     Thread::startVirtualThread);
-            Faults.stutter(lab, number, 0.08, 0.1, OUTAGE_SECONDS);
+            Stutter.afflict(lab.cluster.running(number).orElseThrow(), Duration.ofMillis(80), OUTAGE_SECONDS);
             int cured = load.second();
             settle(victim);
             scores.add(all -> {

@@ -3,10 +3,6 @@ package io.lhstore.lab.experiment;
 import io.lhstore.bench.load.Measurement;
 import io.lhstore.bench.load.Tally;
 import io.lhstore.client.admin.Status;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.io.Writer;
-import java.nio.charset.StandardCharsets;
 import java.util.Comparator;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -27,31 +23,6 @@ final class Faults {
                 .orElseThrow();
         lab.score.note("%s: node %d, which leads %d buckets".formatted(fault, victim.id(), victim.leaders()));
         return victim;
-    }
-
-    /** Pauses the node for so long in each period. One shell sends all signals, since starting one takes milliseconds. */
-    static void stutter(Lab lab, int node, double pause, double period, int seconds) {
-        long pid = lab.cluster.running(node).orElseThrow().pid();
-        try {
-            Process shell = new ProcessBuilder(
-                            "sh",
-                            "-c",
-                            "while read signal; do kill -$signal $0; done; kill -CONT $0",
-                            Long.toString(pid))
-                    .start();
-            try (Writer signals = shell.outputWriter(StandardCharsets.US_ASCII)) {
-                long start = System.nanoTime();
-                for (int periods = 1; Lab.secondsSince(start) < seconds; periods++) {
-                    signals.append("STOP\n").flush();
-                    Lab.sleep(pause);
-                    signals.append("CONT\n").flush();
-                    Lab.sleep(periods * period - Lab.secondsSince(start));
-                }
-            }
-            shell.onExit().join();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** Counted from the start of the second in which the fault struck. */

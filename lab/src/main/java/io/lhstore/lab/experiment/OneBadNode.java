@@ -6,6 +6,7 @@ import io.lhstore.bench.load.Run;
 import io.lhstore.bench.workload.Crawl;
 import io.lhstore.client.Store;
 import io.lhstore.client.admin.Status;
+import io.lhstore.lab.fleet.Stutter;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -98,7 +99,7 @@ public final class OneBadNode extends AtPeak {
         }
         Runnable scoreCluster = switch (fault) {
             case PAUSES ->
-                slowDown(lab, fault, victim, () -> Faults.stutter(lab, lab.number(victim), 0.04, 0.1, FAULT_SECONDS));
+                slowDown(lab, fault, victim, () -> Stutter.afflict(lab.cluster.running(lab.number(victim)).orElseThrow(), Stutter.PAUSE, FAULT_SECONDS));
             case SLOW_DISK ->
                 slowDown(
                         lab,

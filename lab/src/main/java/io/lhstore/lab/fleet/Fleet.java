@@ -1,10 +1,15 @@
 package io.lhstore.lab.fleet;
 
 import io.lhstore.client.Store;
+import io.lhstore.lab.floor.Floor;
+import io.lhstore.lab.floor.Trace;
+import io.lhstore.protocol.table.Loops;
+import io.lhstore.transport.Address;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -45,7 +50,7 @@ final class Fleet {
             description = "Machines for workers, with one link agent each.")
     int workerMachines = 2;
 
-    @Option(names = "--port", description = "The first machine's. Each of the others has the next.")
+    @Option(names = "--port", description = "The first machine's. Each of the others has the next, and the floor as many again.")
     private int port = 7400;
 
     @Option(names = "--dir", description = "Where the data goes. It is deleted afterwards.")
@@ -71,6 +76,15 @@ final class Fleet {
     /** As {@code lhstore node --role} takes it. */
     String role(int machine) {
         return machine < control ? "control" : machine < firstServer() ? "relay" : "any";
+    }
+
+    String kind(int machine) {
+        return machine < firstServer() ? role(machine) : machine < nodes() ? "storage" : "workers'";
+    }
+
+    /** The storage machine that is paused, or lost. */
+    int victim() {
+        return nodes() - 1;
     }
 
     int size() {
@@ -108,7 +122,25 @@ final class Fleet {
     }
 
     String listenAddress(int machine) {
-        return (hosts.isEmpty() ? LOOPBACK : "0.0.0.0") + ":" + port(machine);
+        return listenHost() + ":" + port(machine);
+    }
+
+    private String listenHost() {
+        return hosts.isEmpty() ? LOOPBACK : "0.0.0.0";
+    }
+
+    /** The machine whose node or loop has this address, or {@link Trace#NOBODY} for an empty one. */
+    int machineAt(String address) {
+        return address.isEmpty() ? Trace.NOBODY : Address.parse(Loops.process(address)).port() - port;
+    }
+
+    /** The floor's oracle is on the first three machines. Its ports follow the machines' own. */
+    Floor.Layout floor() {
+        List<Floor.Place> places = new ArrayList<>();
+        IntStream.concat(IntStream.range(0, Floor.ORACLES), IntStream.range(firstServer(), size()))
+                .forEachOrdered(machine -> places.add(new Floor.Place(
+                        machine, new Address(host(machine), port(size() + places.size())), listenHost())));
+        return new Floor.Layout(places, servers);
     }
 
     String addresses(int count) {

@@ -8,34 +8,39 @@ import io.lhstore.client.admin.Status;
 import io.lhstore.lab.score.Scorecard;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Holds what the workers measured to the conditions of a pass. */
-record Judge(Load load, Timetable times, Scorecard score) {
+record Judge(Load load, Ordeal ordeal, Timetable times, Scorecard score) {
     private static final int ROUND_TRIPS = 50;
+    private static final int TIMES_THE_FLOOR = 2;
+    private static final int LONGEST_MILLIS = 3000;
 
     /** Arrivals are random, so a run that keeps up may still commit a little less than its rate. */
-    private static final double KEPT_UP = 0.98;
+    static final double KEPT_UP = 0.98;
 
-    void rates(Measurement peak, Measurement run, List<Workers.Result> results) {
+    void rates(List<Workers.Awake> results, double floorsP99) {
+        Measurement run =
+                Measurement.merge(results.stream().map(Workers.Awake::run).toList());
         double roundTrip = results.stream()
-                .mapToDouble(Workers.Result::roundTripMillis)
+                .mapToDouble(Workers.Awake::roundTripMillis)
                 .sorted()
                 .toArray()[results.size() / 2];
         Measurement surge =
-                Measurement.merge(results.stream().map(Workers.Result::surge).toList());
+                Measurement.merge(results.stream().map(Workers.Awake::surge).toList());
         score.note("the run: " + run);
         score.note("the surge: " + surge);
-        score.report("closed loop, commits a second", peak.perSecond());
-        score.report("closed loop, p99, ms", peak.total().millisAt(99));
         score.atLeast("commits a second", run.perSecond(), KEPT_UP * load.rate);
-        score.atLeast("commits a second in the surge", surge.perSecond(), KEPT_UP * Load.SURGE * load.rate);
+        score.atLeast("commits a second in the surge", surge.perSecond(), KEPT_UP * Ordeal.SURGE * load.rate);
         score.report("p99 in the surge, ms", surge.total().millisAt(99));
-        Tally all = Tally.sum(List.of(peak.total(), run.total(), surge.total()));
+        Tally all = Tally.sum(List.of(run.total(), surge.total()));
         score.none("failed or dropped", all.failed() + all.dropped());
         score.report("loaded round trip, ms", roundTrip);
-        // Within one machine, fifty round trips are shorter than one commit.
-        latency(run, Math.max(ROUND_TRIPS * roundTrip, (double) RateSearch.P99_LIMIT.toMillis()));
+        score.report(ROUND_TRIPS + " of those, ms", ROUND_TRIPS * roundTrip);
+        score.report("the floor's p99, ms", floorsP99);
+        // Machines that are quick enough for the goal itself are held to that.
+        latency(run, Math.max(TIMES_THE_FLOOR * floorsP99, (double) RateSearch.P99_LIMIT.toMillis()));
     }
 
     void latency(Measurement run, double limit) {
@@ -46,36 +51,32 @@ record Judge(Load load, Timetable times, Scorecard score) {
             }
         }
         score.report("p50, ms", run.total().millisAt(50));
-        if (load.faults) {
-            after("the wake", run.slice(0, times.oracleDies()), limit);
-            after("the oracle's death", run.slice(times.oracleDies(), times.machineIsLost()), limit);
-            after("the lost machine", run.slice(times.machineIsLost(), times.seconds()), limit);
-        } else {
-            after("the wake", run, limit);
-        }
+        var events = times.events(ordeal.faults);
+        events.forEach((second, event) -> after(
+                event, run.slice(second, Objects.requireNonNullElse(events.higherKey(second), times.seconds())), limit));
     }
 
-    void costs(Measurement run, List<Usage> usage) {
-        long commits = run.slice(times.calmBegins(), times.calmEnds()).total().committed();
-        Usage.totals(usage)
+    void costs(Outcome calm) {
+        long commits = calm.all().total().committed();
+        Usage.totals(calm.stretches().stream().map(Stretch::usage).toList())
                 .forEach((what, amount) -> score.report("for each commit, " + what, (double) amount / commits));
     }
 
-    void routing(List<Workers.Result> results, int bucketsAtWaking, Status beforeFaults) {
+    void routing(List<Workers.Awake> results, int bucketsAtWaking, Status beforeFaults) {
         int image = results.stream()
-                .mapToInt(Workers.Result::newestImageAtWaking)
+                .mapToInt(Workers.Awake::newestImageAtWaking)
                 .max()
                 .orElseThrow();
         Statistics all = results.stream()
-                .map(Workers.Result::sinceConnecting)
+                .map(Workers.Awake::sinceConnecting)
                 .reduce(Statistics::plus)
                 .orElseThrow();
-        score.atLeast("splits that every client slept through", bucketsAtWaking - image, load.splits);
+        score.atLeast("splits that every client slept through", bucketsAtWaking - image, ordeal.splits);
         score.atMost("most forwards of a request", all.maxForwards(), 2);
         score.none(
                 "third forwards refused before any fault",
                 beforeFaults.forwards().refusedThird());
-        if (load.faults) {
+        if (ordeal.faults) {
             score.report("those of the clients' own requests, in the whole run", (double) all.refusedThird());
         } else {
             score.none("those of the clients' own requests, in the whole run", all.refusedThird());
@@ -91,8 +92,8 @@ record Judge(Load load, Timetable times, Scorecard score) {
                 .asDoubleStream()
                 .findFirst()
                 .orElse(Double.POSITIVE_INFINITY);
-        score.report(
-                "after " + event + ": longest transaction, ms", stretch.total().maxMillis());
+        score.atMost(
+                "after " + event + ": longest transaction, ms", stretch.total().maxMillis(), LONGEST_MILLIS);
         score.atMost("after " + event + ": seconds until p99 is back", back, Timetable.GRACE);
         score.atMost(
                 "after " + event + ": p99 from 5 s on, ms",

@@ -27,8 +27,11 @@ final class Notes implements AutoCloseable {
 
     static final Topic<Timetable> TIMETABLE = new Topic<>("timetable", Timetable.class);
     static final Topic<String> ORACLE_LEADER = new Topic<>("oracle-leader", String.class);
-    static final Topic<Usage> USAGE = new Topic<>("usage", Usage.class);
-    static final Topic<Workers.Result> RESULT = new Topic<>("result", Workers.Result.class);
+    static final Topic<Rota> ROTA = new Topic<>("rota", Rota.class);
+    static final Topic<Rota.Record> TURNS = new Topic<>("turns", Rota.Record.class);
+    static final Topic<Stretch> CALM = new Topic<>("calm", Stretch.class);
+    static final Topic<Workers.Awake> AWAKE = new Topic<>("awake", Workers.Awake.class);
+    static final Topic<Workers.Audited> AUDITED = new Topic<>("audited", Workers.Audited.class);
     static final Topic<Boolean> END = new Topic<>("end", Boolean.class);
 
     private static final Duration POLL = Duration.ofSeconds(1);

@@ -1,5 +1,6 @@
 package io.lhstore.lab.fleet;
 
+import io.lhstore.lab.floor.Floor;
 import io.lhstore.lab.score.Scorecard;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -7,8 +8,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
-/** The part of a machine that runs a node, and gives it the faults that the timetable has for it. */
+/** The part of a machine that runs a node, and gives it the faults that are meant for it. */
 final class Server {
     /** The others must still be able to read that the run has ended. */
     private static final Duration LINGER = Duration.ofSeconds(5);
@@ -16,48 +18,76 @@ final class Server {
     private static final Duration TIME_TO_REFUSE = Duration.ofSeconds(10);
 
     private final Fleet fleet;
-    private final Load load;
     private final int machine;
+    private final Floor floor;
+    private final Path data;
     private final Scorecard score;
+    private Process node;
 
-    Server(Fleet fleet, Load load, int machine, Scorecard score) {
+    /** Starts the node. */
+    Server(Fleet fleet, int machine, Floor floor, Path data, Scorecard score) throws IOException, InterruptedException {
         this.fleet = fleet;
-        this.load = load;
         this.machine = machine;
+        this.floor = floor;
+        this.data = data;
         this.score = score;
-    }
-
-    void play(Notes notes, Path data) throws IOException, InterruptedException {
-        Process node = start(data);
+        node = start();
         if (node.waitFor(TIME_TO_REFUSE)) {
             throw new IllegalStateException(
                     "the node of machine " + machine + " did not start: see its file in --logs");
         }
+    }
+
+    void takeTurns(Notes notes) throws IOException, InterruptedException {
+        Rota rota = notes.await(Notes.ROTA);
+        notes.post(Notes.TURNS, machine, rota.follow((turn, counted) -> {
+            floor.gap(Duration.ofMillis(turn.gapMillis()));
+            if (!turn.paused() || machine != fleet.victim()) {
+                return watch(counted);
+            }
+            CompletableFuture<Void> pauses = turn.who() == Turn.Who.FLOOR
+                    ? floor.stutter(Stutter.PAUSE, Stutter.PERIOD)
+                    : CompletableFuture.runAsync(
+                            () -> Stutter.afflict(node.toHandle(), Stutter.PAUSE, Rota.WARM_UP + rota.seconds()),
+                            Thread::startVirtualThread);
+            Stretch seen = watch(counted);
+            pauses.cancel(false);
+            return seen;
+        }));
+    }
+
+    void endure(Notes notes, Ordeal ordeal) throws IOException, InterruptedException {
         Timetable times = notes.await(Notes.TIMETABLE);
-        String kind = (stores() ? "storage" : fleet.role(machine)) + " nodes";
-        notes.post(Notes.USAGE, machine, Usage.whileCalm(times, fleet.host(machine), Map.of(kind, node.toHandle())));
-        if (load.faults && notes.await(Notes.ORACLE_LEADER).equals(fleet.address(machine))) {
+        notes.post(Notes.CALM, machine, watch(times.calm()));
+        if (ordeal.faults && notes.await(Notes.ORACLE_LEADER).equals(fleet.address(machine))) {
             times.await(times.oracleDies());
             node.destroyForcibly().waitFor();
             score.note("killed the oracle's leader, " + fleet.address(machine));
             times.await(times.oracleDies() + 2);
-            node = start(data);
+            node = start();
         }
-        if (load.faults && machine == fleet.nodes() - 1) {
+        if (ordeal.faults && machine == fleet.victim()) {
             times.await(times.machineIsLost());
             // A machine that is lost closes no connection, as a killed process would.
             new ProcessBuilder("sh", "-c", "kill -STOP " + node.pid()).start().waitFor();
             score.note("silenced " + fleet.address(machine) + " for good");
         }
+    }
+
+    void linger(Notes notes) throws IOException, InterruptedException {
         notes.await(Notes.END);
         Thread.sleep(LINGER);
     }
 
-    private boolean stores() {
-        return machine >= fleet.firstServer();
+    private Stretch watch(Window window) throws IOException, InterruptedException {
+        var watcher = new Usage.Watcher(
+                fleet.host(machine),
+                Map.of(fleet.kind(machine) + " nodes", node.toHandle(), "the lab beside the nodes", ProcessHandle.current()),
+                NodeMetrics.at(fleet.address(machine)));
+        return new Stretch(machine, watcher.during(window), null);
     }
 
-    private Process start(Path data) throws IOException {
+    private Process start() throws IOException {
         List<String> arguments = new ArrayList<>(List.of(
                 "node",
                 "--data=" + data,
@@ -67,7 +97,7 @@ final class Server {
                 "--join=" + fleet.seeds(),
                 "--machine=machine-" + machine,
                 "--role=" + fleet.role(machine),
-                "--loops=" + (stores() ? fleet.loops : 1),
+                "--loops=" + (machine >= fleet.firstServer() ? fleet.loops : 1),
                 "--memory=" + fleet.memory,
                 "--end-with=" + ProcessHandle.current().pid()));
         fleet.settings.entrySet().forEach(setting -> arguments.add("--set=" + setting));

@@ -2,6 +2,9 @@ package io.lhstore.lab.fleet;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * When things happen, in seconds after the clients wake. The first half of the run has no fault but dying workers.
@@ -21,6 +24,23 @@ record Timetable(long wakeMillis, int seconds) {
 
     int calmEnds() {
         return oracleDies() - GRACE;
+    }
+
+    Window calm() {
+        return window(calmBegins(), calmEnds());
+    }
+
+    Window window(int from, int to) {
+        return Window.of(Instant.ofEpochMilli(wakeMillis).plusSeconds(from), to - from);
+    }
+
+    /** The wake and the faults, by their seconds. */
+    NavigableMap<Integer, String> events(boolean faults) {
+        var events = new TreeMap<>(Map.of(0, "the wake"));
+        if (faults) {
+            events.putAll(Map.of(oracleDies(), "the oracle's death", machineIsLost(), "the lost machine"));
+        }
+        return events;
     }
 
     int oracleDies() {

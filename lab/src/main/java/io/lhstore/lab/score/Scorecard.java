@@ -28,6 +28,11 @@ public final class Scorecard {
         out.flush();
     }
 
+    public void table(List<String> rows) {
+        out.println("\n" + String.join("\n", rows));
+        out.flush();
+    }
+
     /** For the experiment's own answers. */
     public Checks checks() {
         return checks;

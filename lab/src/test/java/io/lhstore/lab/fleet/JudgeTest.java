@@ -40,22 +40,34 @@ class JudgeTest {
 
     @Test
     void aHostThatSeveralPartsShareCountsOnce() {
-        var first = new Usage(List.of(new Usage.Amount("CPU", "a", 5)));
-        var second = new Usage(List.of(new Usage.Amount("CPU", "b", 2)));
+        var first = new Usage(List.of(new Usage.Amount("CPU", "a", 5)), Map.of());
+        var second = new Usage(List.of(new Usage.Amount("CPU", "b", 2)), Map.of());
         assertThat(Usage.totals(List.of(first, first, second))).isEqualTo(Map.of("CPU", 7L));
     }
 
+    @Test
+    void noTransactionMayTakeOverThreeSeconds() {
+        assertThat(misses(second -> second == 450, 3_100_000))
+                .singleElement()
+                .asString()
+                .startsWith("after the lost machine: longest");
+    }
+
     private static List<String> misses(IntPredicate slow) {
+        return misses(slow, 900_000);
+    }
+
+    private static List<String> misses(IntPredicate slow, int slowMicros) {
         List<Tally> seconds = IntStream.range(0, TIMES.seconds())
                 .mapToObj(second -> {
                     var micros = new Histogram(2);
-                    micros.recordValueWithCount(slow.test(second) ? 900_000 : 9_000, 1000);
+                    micros.recordValueWithCount(slow.test(second) ? slowMicros : 9_000, 1000);
                     return new Tally(micros, 0, 0, 0, 0, 0);
                 })
                 .toList();
         var out = new StringWriter();
         var score = new Scorecard(new PrintWriter(out));
-        new Judge(new Load(), TIMES, score).latency(new Measurement(seconds, Tally.sum(List.of()), null), 50);
+        new Judge(new Load(), new Ordeal(), TIMES, score).latency(new Measurement(seconds, Tally.sum(List.of()), null), 50);
         score.finish();
         return out.toString().lines().filter(line -> line.contains("MISSED")).toList();
     }
