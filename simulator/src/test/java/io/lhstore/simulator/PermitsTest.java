@@ -21,6 +21,7 @@ import io.lhstore.simulator.world.Latency;
 import io.lhstore.simulator.world.Processor;
 import io.lhstore.simulator.world.Wires.Weather;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -307,6 +308,39 @@ class PermitsTest extends Script {
         crowd.stop();
 
         assertThat(later).as("the rate after the overload").isGreaterThan(usual * 8 / 10);
+    }
+
+    /** Its usual queue is 0 to 6 ms, as on a virtual machine. Transactions come whether or not others have ended. */
+    @Test
+    void aBriefQueueAtOneOfManyNodesLeavesNoBacklog() {
+        settings = settings.with(Setting.SLOW_MILLIS, 0).with(Setting.LEAST_SHARE, 2);
+        start(10, 40);
+        cluster.wires.setWeather(new Weather(0, 0, Latency.steady(5 * MILLI)));
+        cluster.wires.keepOrder();
+        cluster.hasSocketQueue = cluster.host(1)::equals;
+        options = options.with(Options.Path.DIRECT);
+        List<Worker> workers =
+                Stream.generate(() -> new Worker(client(options), true)).limit(10).toList();
+        var dice = world.newDice();
+        List<Long> lastTimes = new ArrayList<>();
+        for (int millis = 0; millis < 2800; millis++) {
+            cluster.socketQueueMillis = millis >= 500 && millis < 1000 ? 40 : dice.nextInt(7);
+            Worker worker = workers.get(dice.nextInt(workers.size()));
+            List<String> keys =
+                    Stream.generate(() -> "row" + ++columns + "/").limit(3).toList();
+            long began = world.now();
+            List<Long> times = millis >= 2600 ? lastTimes : new ArrayList<>();
+            worker.launch(
+                    () -> worker.transact(
+                            (_, txn) -> txn.get(keys).thenRun(() -> keys.forEach(key -> txn.write(key, "v" + ++columns))),
+                            true),
+                    _ -> times.add((world.now() - began) / MILLI));
+            world.run(MILLI);
+        }
+        until("its transactions end", () -> lastTimes.size() == 200);
+
+        assertThat(counted("permits")).isPositive();
+        assertThat(Collections.max(lastTimes)).as("ms, 1.6 s after the queue").isLessThan(150);
     }
 
     @Test

@@ -51,7 +51,7 @@ public final class Admission {
         requestLimit = context.settings.get(Setting.REQUEST_LIMIT);
         backlogLimit = context.settings.get(Setting.BACKLOG_BYTES);
         tickMillis = context.settings.get(Setting.TICK_MILLIS);
-        shares = new Shares(context.settings, context.counters, context::now);
+        shares = new Shares(context.settings, context.counters, context::now, this::nodesPerRation);
         thin = new ThinPermits(context, shares);
         requests = new RequestRoom(context, shares);
         reserve = new Reserve(context, environment.rows());
@@ -59,6 +59,10 @@ public final class Admission {
         values = new ValueRoom(context);
         intake = new LockIntake(context, replicas, reserve);
         locks = new LockMemory(context, replicas, intake, reserve);
+    }
+
+    private double nodesPerRation(long mark) {
+        return thin.nodesPerRation(mark);
     }
 
     /** Counts the call as in progress until it leaves. If it may not go on, answers it and returns false. */

@@ -1,5 +1,6 @@
 package io.lhstore.core.admission;
 
+import io.lhstore.protocol.Plants;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -32,6 +33,9 @@ final class Ration {
     /** The least with no backlog. A permit then serves about one transaction, so many permits don't mean many under way. */
     private static final double EASY_TOLERANCE = 2;
 
+    /** About so many have a say in one transaction: the replicas of its first keys. */
+    private static final int MOST_NODES = 9;
+
     private static final double BACKLOG_MILLIS = 1000;
 
     /** Permits come once in a tick, so a shorter wait is no sign that they are scarce. */
@@ -51,7 +55,14 @@ final class Ration {
     record Wish(long place, long since, long until, int count, IntConsumer granted) {}
 
     private final Queue<Wish> line = new PriorityQueue<>(Comparator.comparingLong(Wish::place));
+
+    /** Those whose transactions it gives permits for. */
+    private double nodes = 1;
+
+
+    /** For each of those nodes, as is what is used. */
     private double perTick;
+
     private double credit;
     private double usedPerTick;
     private double startsPerTick;
@@ -95,7 +106,7 @@ final class Ration {
     }
 
     private int bundle() {
-        return Math.clamp((int) perTick, 1, BUNDLE);
+        return Math.clamp((int) (nodes * perTick), 1, BUNDLE);
     }
 
     /**
@@ -104,7 +115,15 @@ final class Ration {
      */
     double tolerance() {
         double least = Math.max(LEAST_TOLERANCE, EASY_TOLERANCE * (1 - lastWaitMillis / BACKLOG_MILLIS));
-        return Math.clamp(USUAL_PER_START * startsPerTick / perTick, least, MOST_TOLERANCE);
+        return Math.min(MOST_TOLERANCE, nodes * Math.max(least, USUAL_PER_START * startsPerTick / perTick));
+    }
+
+    /**
+     * A node that rations alone gives the permits of all transactions that touch it, and not only of its own. Theirs is then the
+     * only queue that they pass, so it may be longer too. See journal/lone-rations.md.
+     */
+    void standsFor(double nodesPerRation) {
+        nodes = Plants.isOn("lone-ration-counts-only-its-own") ? 1 : Math.min(nodesPerRation, MOST_NODES);
     }
 
     /**
@@ -117,11 +136,11 @@ final class Ration {
         if (!line.isEmpty() && now - line.element().since > SHORT_WAIT_MILLIS) {
             keep(now);
         }
-        usedPerTick += (used - usedPerTick) / SETTLING_TICKS;
+        usedPerTick += (used / nodes - usedPerTick) / SETTLING_TICKS;
         used = 0;
         perTick *= StrictMath.pow(Math.clamp(room, 0.5, 2), Math.min(ticks, LONGEST_TICKS) / SETTLING_TICKS);
         perTick = Math.clamp(perTick, LEAST_PER_TICK, 2 * usedPerTick + SPARE_PER_TICK);
-        credit = Math.min(credit + perTick, Math.max(1, SAVED_TICKS * perTick));
+        credit = Math.min(credit + nodes * perTick, Math.max(1, SAVED_TICKS * nodes * perTick));
         List<Wish> overdue = new ArrayList<>(0);
         line.removeIf(wish -> wish.until <= now && overdue.add(wish));
         overdue.forEach(wish -> wish.granted.accept(0));

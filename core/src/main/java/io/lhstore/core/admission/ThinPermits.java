@@ -60,6 +60,24 @@ public final class ThinPermits {
         }
     }
 
+    /** Of the storage nodes that this one hears from, and itself, how many there are for each that rations this mark. */
+    double nodesPerRation(long mark) {
+        int nodes = 1;
+        int rationing = 1;
+        for (Member member : context.layout.members()) {
+            int node = member.getId();
+            if (node != context.self()
+                    && member.getRole() == Member.Role.ANY
+                    && context.now() - context.peers.heardAt(node) < MEMORY_MILLIS
+                    && isInService(node)) {
+                Word word = words.get(node);
+                nodes++;
+                rationing += word != null && (word.rationed & mark) != 0 ? 1 : 0;
+            }
+        }
+        return (double) nodes / rationing;
+    }
+
     /** Whether a node that this read needs rations its client. */
     public boolean mustAsk(Request read) {
         return busiest(read) != 0;

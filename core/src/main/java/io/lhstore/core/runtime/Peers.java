@@ -102,7 +102,8 @@ public final class Peers {
     }
 
     public long heardAt(int node) {
-        return peer(node).heardAt;
+        Peer peer = peers.get(node);
+        return peer == null ? 0 : peer.heardAt;
     }
 
     /** Whether another process has lately called it silent, and it has not been heard here since. */

@@ -20,7 +20,7 @@ class SharesTest {
     private static final ByteString JOB = new ClientTag("job", "", true).pack();
 
     private long now;
-    private final Shares shares = new Shares(Settings.DEFAULTS, new Counters(), () -> now);
+    private final Shares shares = new Shares(Settings.DEFAULTS, new Counters(), () -> now, _ -> 1);
     private final List<Long> resumed = new ArrayList<>();
 
     private final class Get extends Claim {
@@ -134,7 +134,7 @@ class SharesTest {
     /** A full cluster: more under way add nothing to its work, and lengthen every queue. */
     @Test
     void unequalNodesThatFillEachOthersQueuesGiveAboutAsManyPermits() {
-        List<Shares> nodes = List.of(shares, new Shares(Settings.DEFAULTS, new Counters(), () -> now));
+        List<Shares> nodes = List.of(shares, new Shares(Settings.DEFAULTS, new Counters(), () -> now, _ -> 1));
         Request wish = Request.newBuilder()
                 .setClient(CRAWL)
                 .setAskPermits(Request.AskPermits.newBuilder().setBacklogMillis(3000))
