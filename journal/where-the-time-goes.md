@@ -6,3 +6,8 @@
 One machine can't say, since its packets and wake-ups are cheap. The design study used the same shape.
 
 *The first run had spells of seconds. Are those the permits', and which gap between writes is best?* The same shape, with both switched by the clock. It also gives the legs and the workers' profile, since we lost those files of the first.
+
+## The full load
+
+*With lone rations mended, does the whole scenario pass beside the floor, and where does its time go? Which gap suits 70 connections on a machine?* The first run's miss is understood.
+Smaller clusters have neither so many connections nor so many machines of which one is always slow. Thirty workers' machines are enough, by what eight needed.

@@ -319,8 +319,9 @@ class PermitsTest extends Script {
         cluster.wires.keepOrder();
         cluster.hasSocketQueue = cluster.host(1)::equals;
         options = options.with(Options.Path.DIRECT);
-        List<Worker> workers =
-                Stream.generate(() -> new Worker(client(options), true)).limit(10).toList();
+        List<Worker> workers = Stream.generate(() -> new Worker(client(options), true))
+                .limit(10)
+                .toList();
         var dice = world.newDice();
         List<Long> lastTimes = new ArrayList<>();
         for (int millis = 0; millis < 2800; millis++) {
@@ -332,7 +333,8 @@ class PermitsTest extends Script {
             List<Long> times = millis >= 2600 ? lastTimes : new ArrayList<>();
             worker.launch(
                     () -> worker.transact(
-                            (_, txn) -> txn.get(keys).thenRun(() -> keys.forEach(key -> txn.write(key, "v" + ++columns))),
+                            (_, txn) ->
+                                    txn.get(keys).thenRun(() -> keys.forEach(key -> txn.write(key, "v" + ++columns))),
                             true),
                     _ -> times.add((world.now() - began) / MILLI));
             world.run(MILLI);

@@ -59,7 +59,6 @@ final class Ration {
     /** Those whose transactions it gives permits for. */
     private double nodes = 1;
 
-
     /** For each of those nodes, as is what is used. */
     private double perTick;
 

@@ -99,7 +99,12 @@ public final class OneBadNode extends AtPeak {
         }
         Runnable scoreCluster = switch (fault) {
             case PAUSES ->
-                slowDown(lab, fault, victim, () -> Stutter.afflict(lab.cluster.running(lab.number(victim)).orElseThrow(), Stutter.PAUSE, FAULT_SECONDS));
+                slowDown(
+                        lab,
+                        fault,
+                        victim,
+                        () -> Stutter.afflict(
+                                lab.cluster.running(lab.number(victim)).orElseThrow(), Stutter.PAUSE, FAULT_SECONDS));
             case SLOW_DISK ->
                 slowDown(
                         lab,

@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
         sortOptions = false,
         description = "Runs a crawl in turn with a bare program that has its legs and syncs, and shows where the time"
                 + " goes. Each has three turns, and three more with one machine paused for 40 ms in 100."
- + " It runs on one machine or on many, with no TLS.")
+                + " It runs on one machine or on many, with no TLS.")
 public final class BesideFloor extends FleetCommand {
     private static final double TIMES_THE_FLOOR = 1.5;
     private static final int ROUNDS = 3;

@@ -134,8 +134,8 @@ final class Breakdown {
                 .filter(figures::containsKey)
                 .map(name -> number(figures.getOrDefault(name, 0.0)) + " " + name)
                 .toList();
-        lines.add(
-                "    %3.0f%% %s machine %d: %s".formatted(share.getValue(), how, share.getKey(), String.join(", ", state)));
+        lines.add("    %3.0f%% %s machine %d: %s"
+                .formatted(share.getValue(), how, share.getKey(), String.join(", ", state)));
     }
 
     private static <T> Stream<Map.Entry<T, Double>> most(Map<T, Double> shares) {
@@ -184,7 +184,10 @@ final class Breakdown {
         return row(
                 name,
                 byMachine.values().stream().mapToDouble(value -> value).sorted().toArray(),
-                most(byMachine).findFirst().map(last -> "machine " + last.getKey()).orElse(""));
+                most(byMachine)
+                        .findFirst()
+                        .map(last -> "machine " + last.getKey())
+                        .orElse(""));
     }
 
     private static String row(String name, double[] sorted, String remark) {

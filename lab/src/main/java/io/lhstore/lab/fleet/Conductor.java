@@ -93,7 +93,8 @@ final class Conductor implements AutoCloseable {
         var calm = Outcome.of(Turn.ofStore(load.rate), notes.await(Notes.CALM, fleet.size()));
         score.table(Breakdown.of("before the faults", calm, fleet::kind));
         times.events(ordeal.faults).forEach((second, event) -> {
-            List<Stretch> aftermath = results.stream().map(one -> one.aftermaths().get(second)).toList();
+            List<Stretch> aftermath =
+                    results.stream().map(one -> one.aftermaths().get(second)).toList();
             score.table(Breakdown.of("after " + event, Outcome.of(calm.turn(), aftermath), fleet::kind));
         });
         var judge = new Judge(load, ordeal, times, score);

@@ -50,7 +50,9 @@ final class Fleet {
             description = "Machines for workers, with one link agent each.")
     int workerMachines = 2;
 
-    @Option(names = "--port", description = "The first machine's. Each of the others has the next, and the floor as many again.")
+    @Option(
+            names = "--port",
+            description = "The first machine's. Each of the others has the next, and the floor as many again.")
     private int port = 7400;
 
     @Option(names = "--dir", description = "Where the data goes. It is deleted afterwards.")
@@ -131,7 +133,9 @@ final class Fleet {
 
     /** The machine whose node or loop has this address, or {@link Trace#NOBODY} for an empty one. */
     int machineAt(String address) {
-        return address.isEmpty() ? Trace.NOBODY : Address.parse(Loops.process(address)).port() - port;
+        return address.isEmpty()
+                ? Trace.NOBODY
+                : Address.parse(Loops.process(address)).port() - port;
     }
 
     /** The floor's oracle is on the first three machines. Its ports follow the machines' own. */

@@ -53,7 +53,9 @@ record Judge(Load load, Ordeal ordeal, Timetable times, Scorecard score) {
         score.report("p50, ms", run.total().millisAt(50));
         var events = times.events(ordeal.faults);
         events.forEach((second, event) -> after(
-                event, run.slice(second, Objects.requireNonNullElse(events.higherKey(second), times.seconds())), limit));
+                event,
+                run.slice(second, Objects.requireNonNullElse(events.higherKey(second), times.seconds())),
+                limit));
     }
 
     void costs(Outcome calm) {

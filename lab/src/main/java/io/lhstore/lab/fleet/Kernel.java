@@ -63,7 +63,9 @@ record Kernel(long nanos, Map<String, Double> host, Map<String, Task> processes,
         for (String name : List.of("OutSegs", "RetransSegs")) {
             host.put(name, Double.valueOf(tcp.getLast().get(tcp.getFirst().indexOf(name))));
         }
-        host.put("pgpgout", Double.valueOf(rows("/proc/vmstat", "pgpgout").getFirst().getLast()));
+        host.put(
+                "pgpgout",
+                Double.valueOf(rows("/proc/vmstat", "pgpgout").getFirst().getLast()));
         Map<String, Task> processes = new TreeMap<>();
         Map<Path, Task> threads = new HashMap<>();
         for (var process : byKind.entrySet()) {
@@ -89,8 +91,8 @@ record Kernel(long nanos, Map<String, Double> host, Map<String, Task> processes,
                     "us of CPU in " + kind, hostName + now.name, (long) (1e6 * (used.user + used.system))));
         });
         amounts.add(new Usage.Amount("us of CPU on all hosts", hostName, (long) (1e6 * busy(before))));
-        amounts.add(new Usage.Amount(
-                "TCP segments, those within a host too", hostName, (long) grown(before, "OutSegs")));
+        amounts.add(
+                new Usage.Amount("TCP segments, those within a host too", hostName, (long) grown(before, "OutSegs")));
         return amounts;
     }
 

@@ -17,7 +17,9 @@ final class Load {
     @Option(names = "--warm-up", description = "Seconds of that loop that don't count. Half as many follow that do.")
     int warmUp = 30;
 
-    @Option(names = "--turn-seconds", description = "That count in each turn of the floor or the store, after four more.")
+    @Option(
+            names = "--turn-seconds",
+            description = "That count in each turn of the floor or the store, after four more.")
     int turnSeconds = 10;
 
     @Option(names = "--pages")

@@ -41,8 +41,7 @@ interface NodeMetrics {
         Map<String, Double> figures = new TreeMap<>();
         for (String operation : List.of("timestamps", "get", "prewrite", "commit")) {
             figures.put(
-                    "ms in the node: " + operation,
-                    meanMillis(grown, "request", "{operation=\"" + operation + "\"}"));
+                    "ms in the node: " + operation, meanMillis(grown, "request", "{operation=\"" + operation + "\"}"));
         }
         figures.put("ms for a sync", meanMillis(grown, "disk_work", "{lane=\"log\"}"));
         figures.put("ms for a loop's turn", meanMillis(grown, "loop_turn", ""));

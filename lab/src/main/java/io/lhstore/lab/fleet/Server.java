@@ -82,7 +82,11 @@ final class Server {
     private Stretch watch(Window window) throws IOException, InterruptedException {
         var watcher = new Usage.Watcher(
                 fleet.host(machine),
-                Map.of(fleet.kind(machine) + " nodes", node.toHandle(), "the lab beside the nodes", ProcessHandle.current()),
+                Map.of(
+                        fleet.kind(machine) + " nodes",
+                        node.toHandle(),
+                        "the lab beside the nodes",
+                        ProcessHandle.current()),
                 NodeMetrics.at(fleet.address(machine)));
         return new Stretch(machine, watcher.during(window), null);
     }

@@ -165,10 +165,12 @@ final class Workers implements AutoCloseable {
         note(clients.traffic());
         BiFunction<Integer, Integer, Traced> between =
                 (from, to) -> new Traced(measured.slice(from, to), tracer.traces(times.window(from, to)));
-        notes.post(Notes.CALM, machine, new Stretch(machine, usage, between.apply(times.calmBegins(), times.calmEnds())));
+        notes.post(
+                Notes.CALM, machine, new Stretch(machine, usage, between.apply(times.calmBegins(), times.calmEnds())));
         Map<Integer, Stretch> aftermaths = new TreeMap<>();
         for (int second : times.events(ordeal.faults).keySet()) {
-            aftermaths.put(second, new Stretch(machine, Usage.NONE, between.apply(second, second + times.seconds() / 10)));
+            aftermaths.put(
+                    second, new Stretch(machine, Usage.NONE, between.apply(second, second + times.seconds() / 10)));
         }
         notes.post(
                 Notes.AWAKE,

@@ -67,7 +67,8 @@ class JudgeTest {
                 .toList();
         var out = new StringWriter();
         var score = new Scorecard(new PrintWriter(out));
-        new Judge(new Load(), new Ordeal(), TIMES, score).latency(new Measurement(seconds, Tally.sum(List.of()), null), 50);
+        new Judge(new Load(), new Ordeal(), TIMES, score)
+                .latency(new Measurement(seconds, Tally.sum(List.of()), null), 50);
         score.finish();
         return out.toString().lines().filter(line -> line.contains("MISSED")).toList();
     }

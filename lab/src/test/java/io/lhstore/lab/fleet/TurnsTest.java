@@ -62,7 +62,8 @@ class TurnsTest {
                 step("prewrite", 1, "6", 10, 20),
                 step("prewrite", 1, "7/2", 11, 30),
                 step("commit", 1, "4", 34, 50));
-        assertThat(Stream.of(Leg.values()).map(trace::millis)).containsExactly(0.0, 3.0, 6.0, 1.0, 20.0, 4.0, 16.0, 0.0);
+        assertThat(Stream.of(Leg.values()).map(trace::millis))
+                .containsExactly(0.0, 3.0, 6.0, 1.0, 20.0, 4.0, 16.0, 0.0);
         assertThat(Stream.of(Leg.READ, Leg.LOCK, Leg.DECISION).map(trace::lastAnswer))
                 .containsExactly(4, 7, 4);
     }

@@ -31,12 +31,12 @@ class FloorTest {
                 machines.add(new Floor(layout, machine, folder));
             }
             machines.getLast().gap(Duration.ofMillis(2));
-            Traced run = machines.getLast().offer(new Offer(200, 0, 1, 1, SHUNNED)).join();
+            Traced run =
+                    machines.getLast().offer(new Offer(200, 0, 1, 1, SHUNNED)).join();
 
             assertThat(run.all().total().failed() + run.all().total().dropped()).isZero();
-            assertThat(run.sample())
-                    .hasSizeGreaterThan(100)
-                    .hasSize((int) run.all().total().committed());
+            assertThat(run.sample()).hasSizeGreaterThan(100).hasSize((int)
+                    run.all().total().committed());
             for (Leg leg : List.of(Leg.READ, Leg.LOCK, Leg.DECISION)) {
                 assertThat(run.sample().stream().map(trace -> trace.lastAnswer(leg)))
                         .isSubsetOf(SHUNNED - 1, SHUNNED + 1, SHUNNED + 2);
