@@ -70,8 +70,10 @@ final class TimestampBatches {
     }
 
     void send() {
-        open.forEach(this::send);
-        open.clear();
+        if (!open.isEmpty()) {
+            open.forEach(this::send);
+            open.clear();
+        }
     }
 
     private void send(Addressee addressee, Batch batch) {

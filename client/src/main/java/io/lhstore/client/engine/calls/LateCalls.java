@@ -30,7 +30,11 @@ final class LateCalls {
     /** See {@link Calls#watch}. */
     List<Call> watch(List<Call> all, long pause) {
         long now = calls.timers.now();
-        peers.watchSilence(pause);
+        for (Call call : all) {
+            if (call.peer != null) {
+                peers.watchSilence(call.peer, pause);
+            }
+        }
         List<Call> expired = new ArrayList<>();
         for (Call call : all) {
             if (call.peer != null) {

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One loop's address: what waits to be sent there, and how it has been answering. */
-public final class Peer {
+public final class Peer extends Chain.Link<Peer> {
     public final String address;
     final int loop;
     final Line line;
@@ -23,6 +23,7 @@ public final class Peer {
 
     long heardAt = Long.MIN_VALUE;
     long pingedAt = Long.MIN_VALUE;
+    long watchedAt = Long.MIN_VALUE;
     long usedAt;
     /** When part of a long frame last came from it. Other answers may be queued behind that. */
     long streamedAt = Long.MIN_VALUE;
@@ -64,6 +65,11 @@ public final class Peer {
         this.address = address;
         this.loop = Loops.index(address);
         this.line = line;
+    }
+
+    /** Whether it has been sent a frame since its connection last ended. */
+    boolean isOpen() {
+        return linked;
     }
 
     public void receivedPart(long now) {

@@ -10,10 +10,8 @@ import io.lhstore.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Predicate;
 
 /** The connections: packs requests into frames, tells slow nodes from silent ones, and closes what is idle. */
@@ -60,7 +58,7 @@ public final class Peers {
     private final Tally tally;
     private final Map<String, Peer> byAddress = new LinkedHashMap<>();
     private final Map<String, Line> lines = new HashMap<>();
-    private final Set<Peer> open = new LinkedHashSet<>();
+    private final Chain<Peer> open = new Chain<>();
     private final List<Peer> urgent = new ArrayList<>();
 
     /** With the time since when, oldest first. */
@@ -79,12 +77,13 @@ public final class Peers {
     }
 
     public Peer at(String address) {
-        return byAddress.computeIfAbsent(address, unknown -> {
-            Line line = lines.computeIfAbsent(Loops.process(unknown), process -> new Line());
-            Peer peer = new Peer(unknown, line);
-            line.peers.add(peer);
-            return peer;
-        });
+        Peer peer = byAddress.get(address);
+        if (peer == null) {
+            peer = new Peer(address, lines.computeIfAbsent(Loops.process(address), process -> new Line()));
+            peer.line.peers.add(peer);
+            byAddress.put(address, peer);
+        }
+        return peer;
     }
 
     List<Peer> unconfirmed() {
@@ -194,7 +193,8 @@ public final class Peers {
             bytes += requests.get(end).getSerializedSize();
         }
         peer.usedAt = timers.now();
-        if (open.add(peer)) {
+        if (!peer.isOpen()) {
+            open.add(peer);
             idleCheck.wake();
         }
         tally.frames++;
@@ -270,21 +270,27 @@ public final class Peers {
         return timers.now() < relay.shunnedUntil;
     }
 
-    /** @param ownPause how long this process has just been held up, which is not the peers' fault */
-    void watchSilence(long ownPause) {
-        for (Peer peer : open) {
-            if (peer.waiting > 0 && peer.line.watchedAt != timers.now()) {
-                watchBacklog(peer.line, peer.address);
-            }
-            peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
-            long silence = peer.waiting > peer.parked ? timers.now() - peer.quietSince - allowance(peer) : 0;
-            if (silence >= PING_MILLIS) {
-                pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
-            }
-            if (silence >= SUSPECT_MILLIS + peer.line.waitingBytes / SLOW_BYTES_PER_MILLI) {
-                peer.fellSilent();
-                passOverInTime(peer);
-            }
+    /**
+     * For a peer that owes an answer. A store may know of thousands that don't.
+     *
+     * @param ownPause how long this process has just been held up, which is not the peer's fault
+     */
+    void watchSilence(Peer peer, long ownPause) {
+        if (!peer.isOpen() || peer.watchedAt == timers.now()) {
+            return;
+        }
+        peer.watchedAt = timers.now();
+        if (peer.line.watchedAt != timers.now()) {
+            watchBacklog(peer.line, peer.address);
+        }
+        peer.quietSince = Math.min(timers.now(), peer.quietSince + ownPause);
+        long silence = peer.waiting > peer.parked ? timers.now() - peer.quietSince - allowance(peer) : 0;
+        if (silence >= PING_MILLIS) {
+            pingEvery(peer, peer.suspect ? SUSPECT_PING_MILLIS : PING_MILLIS);
+        }
+        if (silence >= SUSPECT_MILLIS + peer.line.waitingBytes / SLOW_BYTES_PER_MILLI) {
+            peer.fellSilent();
+            passOverInTime(peer);
         }
     }
 
@@ -333,7 +339,7 @@ public final class Peers {
     }
 
     private boolean closeIdle() {
-        for (Peer peer : List.copyOf(open)) {
+        for (Peer peer : open.toList()) {
             if (peer.waiting == 0 && timers.now() - peer.usedAt >= IDLE_MILLIS) {
                 open.remove(peer);
                 transport.close(peer.address);
@@ -343,8 +349,10 @@ public final class Peers {
     }
 
     void closeAll() {
-        open.forEach(peer -> transport.close(peer.address));
-        open.clear();
+        for (Peer peer : open.toList()) {
+            open.remove(peer);
+            transport.close(peer.address);
+        }
         transport.hangUp();
     }
 }
