@@ -92,12 +92,12 @@ public final class Txn {
     }
 
     public CompletableFuture<Long> start() {
-        begin(List.of(), engine.deadline(), false);
+        begin(null, engine.deadline(), false);
         return start.then(CompletableFuture::completedFuture);
     }
 
-    /** Asks for the start, unless that has been done. */
-    void begin(Collection<ByteString> firstKeys, long deadline, boolean toRead) {
+    /** Asks for the start, unless that has been done. The first keys are null if the caller has yet to name them. */
+    void begin(@Nullable Collection<ByteString> firstKeys, long deadline, boolean toRead) {
         if (!begun) {
             begin(firstKeys, deadline, () -> start.ask(deadline, toRead));
         }
@@ -105,7 +105,7 @@ public final class Txn {
 
     /** The timestamp is taken only once it is admitted, and the nodes of the first keys have room. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void begin(Collection<ByteString> firstKeys, long deadline, Runnable takeStart) {
+    private void begin(@Nullable Collection<ByteString> firstKeys, long deadline, Runnable takeStart) {
         begun = true;
         CompletableFuture<Void> admitted = attempts == null ? Gates.OPEN : attempts.admit(deadline);
         CompletableFuture<Void> ready = Gates.isOpen(admitted)
@@ -130,8 +130,11 @@ public final class Txn {
         takeStart.run();
     }
 
-    private CompletableFuture<Void> room(Collection<ByteString> keys, long deadline) {
-        return ticket == null ? Gates.OPEN : ticket.pass(keys, deadline);
+    private CompletableFuture<Void> room(@Nullable Collection<ByteString> keys, long deadline) {
+        if (ticket == null) {
+            return Gates.OPEN;
+        }
+        return keys == null ? ticket.passUnseen(deadline) : ticket.pass(keys, deadline);
     }
 
     /** Takes the step at its start, once the nodes of these keys have room. */

@@ -17,11 +17,13 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +60,9 @@ public final class Permits {
     private static final Comparator<Waiter> ORDER =
             Comparator.comparing(Waiter::isNew).thenComparingLong(Waiter::number);
 
+    /** If the nodes that ration have a copy of one key in so many, most transactions of a few keys need one of them. */
+    private static final int WIDESPREAD_ONE_IN = 3;
+
     private record Permit(Backlog from, long until) {}
 
     private record Waiter(
@@ -83,7 +88,24 @@ public final class Permits {
         public CompletableFuture<Void> pass(Collection<ByteString> keys, long deadline) {
             boolean isNew = !begun || forEachRead;
             begun |= !keys.isEmpty();
-            Peer node = (held != null && !forEachRead) || closed || !areAnyNeeded() ? null : busiest(keys, isNew);
+            return waitAt(mayNeedOne() ? busiest(keys, isNew) : null, keys, isNew, deadline);
+        }
+
+        /**
+         * For a transaction that takes its snapshot before it names a key. If it waited only then, its snapshot would age, and
+         * it would mostly conflict. So it waits now, if most transactions have to.
+         */
+        public CompletableFuture<Void> passUnseen(long deadline) {
+            boolean waits = mayNeedOne() && !forEachRead && !Plants.isOn("begin-waits-with-snapshot");
+            return waitAt(waits ? busiestForMost() : null, List.of(), true, deadline);
+        }
+
+        private boolean mayNeedOne() {
+            return (held == null || forEachRead) && !closed && areAnyNeeded();
+        }
+
+        private CompletableFuture<Void> waitAt(
+                @Nullable Peer node, Collection<ByteString> keys, boolean isNew, long deadline) {
             if (node == null) {
                 return Gates.OPEN;
             }
@@ -235,6 +257,10 @@ public final class Permits {
     private final BooleanSupplier mayStart;
     private final Timers.Chore checker;
     private final Map<Peer, Backlog> backlogs = new LinkedHashMap<>();
+
+    /** Also some whose word no longer counts. */
+    private final Set<Peer> rationers = new LinkedHashSet<>();
+
     private long neededUntil = Long.MIN_VALUE;
     private long overloadedUntil = Long.MIN_VALUE;
     private long firstGivesUpAt = Long.MAX_VALUE;
@@ -260,12 +286,28 @@ public final class Permits {
         long until = timers.now() + MEMORY_MILLIS;
         node.rationsUntil = (rationed & mark) != 0 ? until : Long.MIN_VALUE;
         node.overloadedUntil = (rationed & ~ClientTag.BATCH_MARK) != 0 ? until : Long.MIN_VALUE;
+        if (node.rationsUntil == until) {
+            rationers.add(node);
+        }
         neededUntil = Math.max(neededUntil, node.rationsUntil);
         overloadedUntil = Math.max(overloadedUntil, node.overloadedUntil);
     }
 
     private boolean areAnyNeeded() {
         return timers.now() < neededUntil || !backlogs.isEmpty() || mark == ClientTag.BATCH_MARK;
+    }
+
+    /** Null unless so many nodes ration that any transaction is likely to need one. Equally busy ones take turns. */
+    private @Nullable Peer busiestForMost() {
+        rationers.removeIf(node -> rank(node) <= CALM);
+        long copies = (long) rationers.size() * Math.max(1, router.layout().parameters().getReplicas());
+        if (rationers.isEmpty() || copies * WIDESPREAD_ONE_IN < router.storageNodes()) {
+            return null;
+        }
+        Peer busiest = Collections.max(rationers, Comparator.comparingInt(this::rank));
+        rationers.remove(busiest);
+        rationers.add(busiest);
+        return busiest;
     }
 
     /** Nothing need wait for a node whose work has gone to others. */

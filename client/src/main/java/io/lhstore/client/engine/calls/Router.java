@@ -103,6 +103,11 @@ public final class Router {
         return layout;
     }
 
+    /** How many nodes the table has, but for relays. */
+    int storageNodes() {
+        return standIns.size();
+    }
+
     long tableVersion() {
         return layout.version();
     }

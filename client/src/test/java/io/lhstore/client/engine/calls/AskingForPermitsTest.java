@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.engine.Script;
 import io.lhstore.client.engine.Txn;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.protocol.wire.Table;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -28,6 +30,37 @@ class AskingForPermitsTest {
         grant(1);
         script.expectOne("2 timestamps 1");
         assertThat(script.engine.statistics().delayedMillis()).isEqualTo(1500);
+    }
+
+    @Test
+    void soDoesOneThatHasNamedNoKeyYet() {
+        leaderRations();
+        Txn txn = script.engine.begin();
+        var unused = txn.start();
+        grant(1);
+        script.issueTimestamps();
+        var unusedRead = txn.get(List.of(key("a")));
+        script.expectOne("1 get a");
+    }
+
+    @Test
+    void butNotIfMostTransactionsNeedNoneOfThoseNodes() {
+        Table.Builder larger = script.table.toBuilder().setVersion(2);
+        for (int id = 4; id <= 12; id++) {
+            larger.addMembers(Member.newBuilder().setId(id).setAddress(String.valueOf(id)));
+        }
+        script.table = larger.build();
+        script.pass(1000);
+        leaderRations();
+        var unused = script.engine.begin().start();
+        script.expectOne("2 timestamps 1");
+    }
+
+    @Test
+    void aSnapshotIsTakenAtOnce() {
+        leaderRations();
+        var unused = script.engine.snapshot().start();
+        script.expectOne("2 timestamps 1");
     }
 
     @Test
