@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # The runs of link.md and gap.md, on one machine. Usage: link.sh CHECKOUT FOLDER 'MODE CLIENTS AT_ONCE [WORKLOAD]'...
+# NODES_FROM names another checkout for the nodes.
 # MODE is "direct" or "link". With DELAY (ms each way), run it as root under `unshare -n`.
 set -u
 L=$1/bin/lhstore D=$2
@@ -14,7 +15,7 @@ fi
 mkdir -p "$D"
 all=$(seq -f "$seen.%g:15000" -s, "$NODES")
 for node in ${all//,/ }; do
-  taskset -c "$SERVERS" "$L" node --data "$D/$node" --listen "${node/$seen/$own}" --advertise "$node" --join "$all" --insecure \
+  taskset -c "$SERVERS" "${NODES_FROM:-${L%/bin/*}}/bin/lhstore" node --data "$D/$node" --listen "${node/$seen/$own}" --advertise "$node" --join "$all" --insecure \
     --memory "${MEMORY:-3GiB}" >"$D/$node.log" 2>&1 &
   pids+=($!)
 done
