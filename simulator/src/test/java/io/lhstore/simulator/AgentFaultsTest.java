@@ -5,6 +5,8 @@ import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.testing.KnownIssue;
+import io.lhstore.protocol.wire.Request;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Client;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.load.Worker;
@@ -219,6 +221,32 @@ class AgentFaultsTest extends Script {
         System.out.printf("%d commits in %d writes%n", commits, writes);
         assertThat(writes).isLessThan(9 * commits);
         assertThat(2000 / commits).as("milliseconds for a commit").isLessThan(2 * Switchboard.HOLD_MILLIS);
+    }
+
+    @Test
+    void combinedRequestsGetPreviewsThatSoManyLoneOnesWouldNot() {
+        start(3, 1);
+        assertThat(previewsOfAHundredRequests(10)).isEqualTo(100);
+        assertThat(previewsOfAHundredRequests(1)).isLessThan(50);
+    }
+
+    private long previewsOfAHundredRequests(int count) {
+        long[] previews = {0};
+        cluster.wires.tap((_, to, frame) -> {
+            for (Response answer : frame.getResponsesList()) {
+                previews[0] += to.equals(someone.port) && answer.getCode() == Response.Code.PREVIEW ? 1 : 0;
+            }
+            return frame;
+        });
+        Request.Builder request = Request.newBuilder();
+        request.getTimestampsBuilder().setCount(count).setPreview(true);
+        someone.submit(() -> {
+            for (int i = 0; i < 100; i++) {
+                var _ = someone.engine.call(null, request.build(), 1000);
+            }
+        });
+        world.run(100 * MILLI);
+        return previews[0];
     }
 
     private long localWrites() {
