@@ -42,7 +42,8 @@ class BeginInAFloodTest extends Script {
         }
         seconds(4);
         int flooded = rate(2);
-        System.out.printf("%d commits a second, and %d in the flood, beside %d conflicts%n", peak, flooded, failures / 2);
+        System.out.printf(
+                "%d commits a second, and %d in the flood, beside %d conflicts%n", peak, flooded, failures / 2);
         int conflicts = failures / 2;
         stopped = true;
         until("the transactions end", () -> workers.stream().noneMatch(Worker::isBusy));
