@@ -70,10 +70,21 @@ public final class AnswerGuard {
                 || response.getWorkCount()
                                 + response.getJobsCount()
                                 + response.getGapsCount()
-                                + response.getSlowCallsCount()
                                 + response.getDoubtfulCount()
                         > 0;
-        return mayNameOthers && !rights.readsAll() ? (Response) cleaned(response) : response;
+        if ((!mayNameOthers && response.getSlowCallsCount() == 0) || rights.readsAll()) {
+            return response;
+        }
+        return mayNameOthers ? (Response) cleaned(response) : withSlowCallsCleaned(response);
+    }
+
+    /** Any answer may be slow, and the rest of it must be as if it were quick. */
+    private Response withSlowCallsCleaned(Response response) {
+        Response.Builder shown = response.toBuilder().clearSlowCalls();
+        response.getSlowCallsList().stream()
+                .filter(this::isShown)
+                .forEach(call -> shown.addSlowCalls((SlowCall) cleaned(call)));
+        return shown.build();
     }
 
     /** The whole page is refused: a fold that was shown only a part would leave the rest without a notification. */

@@ -329,6 +329,23 @@ class RightsTest {
                 .containsExactly(calls.get(0));
     }
 
+    @Test
+    void aSlowAnswerIsOtherwiseShownAsAQuickOneIs() {
+        for (FieldDescriptor field : Response.getDescriptor().getFields()) {
+            Response.Builder answer = Response.newBuilder();
+            fill(answer, field, key("page:1"), 0);
+            Response quick = answers.shown(answer.clearSlowCalls().build());
+
+            answer.addSlowCallsBuilder().setKey(key("page:1"));
+
+            assertThat(answers.shown(answer.build()).toBuilder()
+                            .clearSlowCalls()
+                            .build())
+                    .as(field.getName())
+                    .isEqualTo(quick);
+        }
+    }
+
     private static void fill(Message.Builder message, FieldDescriptor field, ByteString bytes, int depth) {
         Object value = switch (field.getJavaType()) {
             case BYTE_STRING -> field.getName().matches("packed_placements|column_prefix") ? null : bytes;
