@@ -43,8 +43,13 @@ public final class RidingFile implements AutoCloseable {
 
     /** Does not wait for the disk. */
     public void begin(long offset, ByteBuffer bytes) throws IOException {
-        Disk.write(channel, offset, bytes);
+        leave(offset, bytes);
         var _ = writeOut(START);
+    }
+
+    /** The kernel has it at once, and the disk with the next write that is begun. */
+    public void leave(long offset, ByteBuffer bytes) throws IOException {
+        Disk.write(channel, offset, bytes);
     }
 
     /** Afterwards the next sync of a carrier makes the write durable, if it is not yet. */

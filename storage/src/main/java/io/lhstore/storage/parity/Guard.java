@@ -183,12 +183,12 @@ final class Guard {
     private boolean mends(int page, byte[] content, int sum, int from, int length) {
         byte[] error = new byte[PAGE_BYTES];
         System.arraycopy(bytes, sum + from, error, from, length);
-        add(error, content);
+        Parity.add(error, content);
         if (isSound(page, content)) {
             addToSums(page, error);
             return true;
         }
-        add(error, content);
+        Parity.add(error, content);
         return false;
     }
 
@@ -199,16 +199,9 @@ final class Guard {
 
     private void addToSums(int page, byte[] content) {
         for (int at : layout.sumsAt(page)) {
-            // With equal indexes, the compiler uses vector instructions.
             System.arraycopy(bytes, at, scratch, 0, PAGE_BYTES);
-            add(content, scratch);
+            Parity.add(content, scratch);
             System.arraycopy(scratch, 0, bytes, at, PAGE_BYTES);
-        }
-    }
-
-    private static void add(byte[] page, byte[] to) {
-        for (int at = 0; at < PAGE_BYTES; at++) {
-            to[at] ^= page[at];
         }
     }
 

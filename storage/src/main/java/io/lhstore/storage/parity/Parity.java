@@ -1,9 +1,6 @@
 package io.lhstore.storage.parity;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.OptionalInt;
 import java.util.zip.CRC32C;
@@ -14,8 +11,6 @@ import java.util.zip.CRC32C;
  */
 public final class Parity {
     public static final int BYTES = 512;
-
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
     private Parity() {}
 
@@ -31,9 +26,14 @@ public final class Parity {
             length = Math.min(piece.length, bytes.limit() - at);
             Arrays.fill(piece, length, piece.length, (byte) 0);
             bytes.get(at, piece, 0, length);
-            for (int i = 0; i < piece.length; i += Long.BYTES) {
-                LONGS.set(parity, i, (long) LONGS.get(parity, i) ^ (long) LONGS.get(piece, i));
-            }
+            add(piece, parity);
+        }
+    }
+
+    /** With equal indexes, the compiler uses vector instructions. */
+    static void add(byte[] piece, byte[] parity) {
+        for (int at = 0; at < parity.length; at++) {
+            parity[at] ^= piece[at];
         }
     }
 
