@@ -23,10 +23,14 @@ import io.lhstore.core.replica.chunks.RowChunks;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.storage.lookup.BlockReader;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
 import io.lhstore.storage.os.ReopenException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -42,6 +46,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -334,7 +340,7 @@ class DamagedRowsTest {
         assertThat(lost).hasSize(1);
     }
 
-    /** An empty block is made in different ways, by its length. */
+    /** An empty block has the length of the one that it replaces. */
     @Test
     void everyBlockOfATableMayBeBad() throws IOException {
         Path table = writeTwoTables();
@@ -361,6 +367,50 @@ class DamagedRowsTest {
         assertThat(rows.holes().list()).isNotEmpty();
         mend();
         assertWhole();
+    }
+
+    /** Gives each blank whose length allows it the form that 0.6.0 wrote, which RocksDB no longer reads. */
+    private void blankAsBefore() throws IOException {
+        Path table = writeTwoTables();
+        restart();
+        for (long at = 0; at < Files.size(table) - 5000; at += 5000) {
+            FaultyDisk.flipBit(table, at, 0);
+        }
+        refusedKeys();
+        folder.close();
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(table)).order(ByteOrder.LITTLE_ENDIAN);
+        int context = bytes.getInt(bytes.limit() - 44);
+        int old = 0;
+        Matcher blank = Pattern.compile("(?s)\\x00{4}\\xff++..\\x01\\x00\\x00\\x80\\x00....").matcher(Files.readString(table, ISO_8859_1));
+        while (blank.find()) {
+            int size = blank.group().length() - BlockReader.TRAILER_BYTES;
+            if (size % 4 == 0) {
+                ByteBuffer block = ByteBuffer.allocate(blank.group().length()).order(ByteOrder.LITTLE_ENDIAN);
+                block.putInt(size - 4, size / 4 - 1);
+                block.putInt(size + 1, BlockReader.checksum(block.array(), size, context, blank.start()));
+                FaultyDisk.overwrite(table, blank.start(), block.array());
+                old++;
+            }
+        }
+        assertThat(old).isPositive();
+    }
+
+    @Test
+    void blocksThatAnEarlierVersionBlankedAreRenewedAtTheFirstStart() throws IOException {
+        blankAsBefore();
+        Files.delete(path.resolve("current/blanks_renewed"));
+        restart();
+        assertThat(refusedKeys()).hasSizeGreaterThan(KEYS / 2);
+        mend();
+        assertWhole();
+    }
+
+    @Test
+    void aSoundBlockThatRocksDbRefusesIsNoProofOfDamage() throws IOException {
+        blankAsBefore();
+        assertThatThrownBy(this::restart)
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("The data was kept");
     }
 
     @Test

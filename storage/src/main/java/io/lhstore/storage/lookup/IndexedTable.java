@@ -12,7 +12,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A table of versions whose index is in memory. */
-final class IndexedTable implements AutoCloseable {
+public final class IndexedTable implements AutoCloseable {
     /** What {@link Place#find} gives for a tombstone. */
     static final byte[] NO_VERSION = {};
 
@@ -56,6 +56,20 @@ final class IndexedTable implements AutoCloseable {
         } catch (Doubt | RuntimeException e) {
             close();
             throw e;
+        }
+    }
+
+    /** Whether the table's properties pass their checksum, and so does all that leads to them. */
+    public static boolean hasSoundProperties(Path table) {
+        int descriptor = CachedPages.open(table);
+        try {
+            TableFile file = TableFile.read(descriptor, table.toFile().length());
+            file.block(required(file.named(file.contents(), Block::extent), "rocksdb.properties"));
+            return true;
+        } catch (Doubt _) {
+            return false;
+        } finally {
+            CachedPages.close(descriptor);
         }
     }
 

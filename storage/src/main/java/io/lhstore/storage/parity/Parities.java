@@ -102,15 +102,20 @@ public final class Parities {
      * a block, whose keys must never come back.
      */
     public synchronized boolean repair(Path file) throws IOException {
-        Path parity = parityOf(file);
         if (repairs(file)) {
             return true;
         }
+        forget(file);
+        return false;
+    }
+
+    /** Durably, before the file is changed on purpose. */
+    public synchronized void forget(Path file) throws IOException {
+        Path parity = parityOf(file);
         done.add(parity);
         if (Files.deleteIfExists(parity)) {
             Disk.sync(folder);
         }
-        return false;
     }
 
     /** Writes what it can, and keeps the parity. Returns whether the file was damaged, and is whole again. */

@@ -1,5 +1,6 @@
 package io.lhstore.storage.rocks;
 
+import io.lhstore.storage.lookup.IndexedTable;
 import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.parity.Parities;
 import java.io.IOException;
@@ -16,12 +17,15 @@ import org.rocksdb.Status;
  * finds damage starts over with an empty disk. So only what no version or option can explain counts.
  */
 public final class Damage {
-    /** RocksDB parses a table's properties before it looks at their checksum, and then does not name the table. */
+    /**
+     * RocksDB parses a table's properties before it looks at their checksum, and then does not name the table. But it says
+     * the same of a sound block that it does not understand.
+     */
     private static final String UNPARSED = "properties unsorted|bad entry in block|bad block contents";
 
     private static final Pattern LOST_OR_ALTERED = Pattern.compile(
             "checksum mismatch|size mismatch|too short|truncated|bad record length|CURRENT file|No such file or directory"
-                    + "|entry in MANIFEST|Bad (table|extended) magic number|unsupported checksum type|" + UNPARSED,
+                    + "|entry in MANIFEST|Bad (table|extended) magic number|unsupported checksum type",
             Pattern.CASE_INSENSITIVE);
 
     private static final Pattern TABLE = Pattern.compile("\\b\\d{6,}\\.sst\\b");
@@ -66,6 +70,23 @@ public final class Damage {
     public static boolean isProvenBy(RocksDBException e) {
         return (Database.is(e, Status.Code.Corruption) || Database.is(e, Status.Code.IOError))
                 && LOST_OR_ALTERED.matcher(String.valueOf(e.getMessage())).find();
+    }
+
+    /** The same for a failure to open that table. */
+    public static boolean isProvenBy(RocksDBException e, Table table) {
+        return isProvenBy(e) || (isOfUnnamedTable(e.getMessage()) && !IndexedTable.hasSoundProperties(table.path()));
+    }
+
+    /** The same for a failure to open the database in that folder. */
+    static boolean isProvenAtOpeningBy(RocksDBException e, Path folder) throws IOException {
+        try {
+            return isProvenBy(e)
+                    || (isOfUnnamedTable(e.getMessage())
+                            && ClosedTables.list(folder).stream().anyMatch(table -> isProvenBy(e, table)));
+        } catch (RocksDBException unlisted) {
+            e.addSuppressed(unlisted);
+            return false;
+        }
     }
 
     /** Whether RocksDB has read the files and refuses them. It also says "corruption" of one that it could not read. */

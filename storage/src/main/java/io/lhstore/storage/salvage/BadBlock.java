@@ -51,35 +51,44 @@ record BadBlock(Path table, long offset, int size, boolean isFilter) {
      * In that case the whole table is deleted, so that the next start does without it.
      */
     boolean blank() throws IOException {
+        if (fitsEmpty()) {
+            return replaceIfBad(empty());
+        } else if (isBad()) {
+            Files.delete(table);
+        }
+        return false;
+    }
+
+    /** For a sound block that {@link OldBlanks} has found. */
+    void blankAgain() throws IOException {
+        if (fitsEmpty()) {
+            write(empty());
+        }
+    }
+
+    private boolean fitsEmpty() {
+        return size > 2 * Integer.BYTES + Short.BYTES && size <= MOST_HASHED_BYTES;
+    }
+
+    /** One place to start reading from, and a hash index with no entry, whose slots have one byte each. */
+    private ByteBuffer empty() {
         ByteBuffer empty = zeros();
         int footerAt = size - Integer.BYTES;
-        if (size % Integer.BYTES == 0) {
-            // Nothing but places to start reading from, and their number.
-            empty.putInt(footerAt, footerAt / Integer.BYTES);
-        } else if (size <= MOST_HASHED_BYTES) {
-            // One such place, and a hash index with no entry, whose slots have one byte each.
-            int slotsEnd = footerAt - Short.BYTES;
-            Arrays.fill(empty.array(), Integer.BYTES, slotsEnd, FREE_SLOT);
-            empty.putShort(slotsEnd, (short) (slotsEnd - Integer.BYTES)).putInt(footerAt, HASHED | 1);
-        } else {
-            if (isBad()) {
-                Files.delete(table);
-            }
-            return false;
-        }
-        return replaceBy(empty);
+        int slotsEnd = footerAt - Short.BYTES;
+        Arrays.fill(empty.array(), Integer.BYTES, slotsEnd, FREE_SLOT);
+        return empty.putShort(slotsEnd, (short) (slotsEnd - Integer.BYTES)).putInt(footerAt, HASHED | 1);
     }
 
     /** For a part of the filter, where zeros exclude no key. Returns false if it is none, or reads well this time. */
     boolean blankFilter() throws IOException {
-        return isFilter && replaceBy(zeros());
+        return isFilter && replaceIfBad(zeros());
     }
 
     private ByteBuffer zeros() {
         return ByteBuffer.allocate(size + TRAILER_BYTES).order(LITTLE_ENDIAN);
     }
 
-    private boolean isBad() throws IOException {
+    boolean isBad() throws IOException {
         try (FileChannel file = FileChannel.open(table)) {
             ByteBuffer block = read(file, offset, size + TRAILER_BYTES);
             return block.getInt(size + 1) != checksum(block, file);
@@ -88,15 +97,19 @@ record BadBlock(Path table, long offset, int size, boolean isFilter) {
         }
     }
 
-    private boolean replaceBy(ByteBuffer block) throws IOException {
-        if (!isBad()) {
-            return false;
+    private boolean replaceIfBad(ByteBuffer block) throws IOException {
+        boolean isBad = isBad();
+        if (isBad) {
+            write(block);
         }
+        return isBad;
+    }
+
+    private void write(ByteBuffer block) throws IOException {
         try (FileChannel file = FileChannel.open(table, READ, WRITE)) {
             Disk.write(file, offset, block.putInt(size + 1, checksum(block, file)));
             file.force(false);
         }
-        return true;
     }
 
     private static ByteBuffer read(FileChannel file, long at, int bytes) throws IOException {

@@ -19,6 +19,8 @@ import java.util.zip.CRC32C;
  * adds them to the holes. A table can lose keys while RocksDB is closed, or takes no writes.
  */
 public final class LostKeys {
+    static final String NAME = "lost_keys";
+
     private final Path file;
     private final Disk disk;
 
@@ -29,7 +31,7 @@ public final class LostKeys {
 
     /** Of the RocksDB in that folder, which is closed. */
     public static List<Span> beside(Path folder) throws IOException {
-        return read(folder.resolveSibling("lost_keys"));
+        return read(folder.resolveSibling(NAME));
     }
 
     List<Span> read() throws IOException {

@@ -31,6 +31,10 @@ public final class SavedHoles {
         return stampsIn(contents).stream().anyMatch(stamp -> stamp > reached);
     }
 
+    static boolean existIn(Path contents) throws IOException {
+        return !stampsIn(contents).isEmpty();
+    }
+
     private static List<Long> stampsIn(Path contents) throws IOException {
         return Disk.list(contents).stream()
                 .map(file -> file.getFileName().toString())

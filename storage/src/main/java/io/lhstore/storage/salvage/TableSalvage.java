@@ -50,7 +50,7 @@ public final class TableSalvage {
         this.ledger = ledger;
         this.folder = folder;
         this.disk = disk;
-        file = new LostKeys(folder.resolveSibling("lost_keys"), disk);
+        file = new LostKeys(folder.resolveSibling(LostKeys.NAME), disk);
         names = new LostNames(folder.resolveSibling("."), disk);
         parities = Parities.ofTables(folder.resolveSibling("."));
         unflushed = file.read();
@@ -98,7 +98,7 @@ public final class TableSalvage {
         try (TableKeys _ = new TableKeys(table)) {
             return false;
         } catch (RocksDBException e) {
-            return Damage.isProvenBy(e);
+            return Damage.isProvenBy(e, table);
         }
     }
 
