@@ -13,6 +13,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,9 @@ public final class NewestCache implements AutoCloseable {
 
     /** The offsets that {@link #touchEntries} has found. */
     private final long[] ahead = new long[LookAhead.CHANGES];
+
+    /** Held for every change but a slot's promotion. */
+    private final ReentrantLock changing = new ReentrantLock();
 
     private long head = UNIT;
 
@@ -140,11 +144,17 @@ public final class NewestCache implements AutoCloseable {
         return offset < tail;
     }
 
-    /** The value is read again, since the entry may have been written over meanwhile. */
-    private synchronized void renew(long at, long slot, FlatKey key) {
-        byte[] value = slotAt(at) == slot ? valueAt(offsetOf(slot), key) : null;
-        if (value != null) {
-            put(at, key, ByteBuffer.wrap(value), EARNED);
+    /** The value is read again, since the entry may have been written over meanwhile. A loop must not wait for this. */
+    private void renew(long at, long slot, FlatKey key) {
+        if (changing.tryLock()) {
+            try {
+                byte[] value = slotAt(at) == slot ? valueAt(offsetOf(slot), key) : null;
+                if (value != null) {
+                    put(at, key, ByteBuffer.wrap(value), EARNED);
+                }
+            } finally {
+                changing.unlock();
+            }
         }
     }
 
@@ -153,9 +163,14 @@ public final class NewestCache implements AutoCloseable {
         return tickets.get(ticketOf(key));
     }
 
-    public synchronized void fill(FlatKey key, int ticket, byte[] value) {
-        if (ticket(key) == ticket) {
-            put(slotOf(key), key, ByteBuffer.wrap(value), EARNED);
+    public void fill(FlatKey key, int ticket, byte[] value) {
+        changing.lock();
+        try {
+            if (ticket(key) == ticket) {
+                put(slotOf(key), key, ByteBuffer.wrap(value), EARNED);
+            }
+        } finally {
+            changing.unlock();
         }
     }
 
@@ -163,7 +178,16 @@ public final class NewestCache implements AutoCloseable {
      * To be called for each write, once a lookup would find it. Most keys that are written are not read soon. So a key
      * keeps an entry that it has earned, and one that {@code isLikely} to be read gets one on trial, which is the first to make room.
      */
-    public synchronized void written(FlatKey key, ByteBuffer value, boolean isLikely) {
+    public void written(FlatKey key, ByteBuffer value, boolean isLikely) {
+        changing.lock();
+        try {
+            follow(key, value, isLikely);
+        } finally {
+            changing.unlock();
+        }
+    }
+
+    private void follow(FlatKey key, ByteBuffer value, boolean isLikely) {
         tickets.setRelease(ticketOf(key), ticket(key) + 1);
         long at = slotOf(key);
         long slot = slotAt(at);
@@ -192,7 +216,16 @@ public final class NewestCache implements AutoCloseable {
         return true;
     }
 
-    public synchronized void clear(Range range) {
+    public void clear(Range range) {
+        changing.lock();
+        try {
+            makeVoid(range);
+        } finally {
+            changing.unlock();
+        }
+    }
+
+    private void makeVoid(Range range) {
         for (int i = 0; i < TICKETS; i++) {
             tickets.incrementAndGet(i);
         }
