@@ -31,7 +31,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -381,7 +380,8 @@ class DamagedRowsTest {
         ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(table)).order(ByteOrder.LITTLE_ENDIAN);
         int context = bytes.getInt(bytes.limit() - 44);
         int old = 0;
-        Matcher blank = Pattern.compile("(?s)\\x00{4}\\xff++..\\x01\\x00\\x00\\x80\\x00....").matcher(Files.readString(table, ISO_8859_1));
+        Matcher blank = Pattern.compile("(?s)\\x00{4}\\xff++..\\x01\\x00\\x00\\x80\\x00....")
+                .matcher(Files.readString(table, ISO_8859_1));
         while (blank.find()) {
             int size = blank.group().length() - BlockReader.TRAILER_BYTES;
             if (size % 4 == 0) {

@@ -1,6 +1,7 @@
 package io.lhstore.storage.rocks;
 
 import java.util.List;
+import java.util.Map;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
@@ -32,6 +33,12 @@ public final class JobSizes {
     /** From this size on, few rows are in more than one table of level 0, and compactions cost the most. */
     private static final int STAGES_OF_LARGE_STORE = 64;
 
+    /**
+     * When RocksDB merges level 0: at so many tables, or bytes. It is {@code isPacked} unless a small store with ample room
+     * takes heavy writes. Most of those are soon written over, and packing them is a third of a flush's work.
+     */
+    private record Level0Options(int tables, long bytes, boolean isPacked) {}
+
     private final RocksDB rocks;
     private final ColumnFamilyHandle versions;
     private final List<ColumnFamilyHandle> others;
@@ -39,7 +46,7 @@ public final class JobSizes {
     private final long stageBytes;
     private volatile long firstLevelBytes;
     private volatile boolean isLargeStore;
-    private int level0Tables;
+    private Level0Options level0Options = new Level0Options(0, 0, true);
 
     JobSizes(
             RocksDB rocks,
@@ -80,29 +87,36 @@ public final class JobSizes {
         long grown = Math.min(2 * firstLevelBytes, most);
         if (wanted < firstLevelBytes * 2 / 3 || (wanted >= grown && wanted > firstLevelBytes)) {
             set(versions, wanted, wanted);
+            level0Options = new Level0Options(level0Options.tables, wanted, level0Options.isPacked);
             for (ColumnFamilyHandle family : others) {
                 set(family, Math.min(wanted, 2 * stageBytes), wanted);
             }
             firstLevelBytes = wanted;
         }
-        fitLevel0();
+        fitLevel0(wanted == most && firstLevelBytes == most);
     }
 
-    private void fitLevel0() throws RocksDBException {
+    private void fitLevel0(boolean hasAmpleRoom) throws RocksDBException {
         long stages = rocks.getLongProperty(versions, "rocksdb.live-sst-files-size") / stageBytes;
         isLargeStore = stages >= STAGES_OF_LARGE_STORE / (isLargeStore ? 2 : 1);
         int least = isLargeStore ? MANY_LEVEL0_TABLES : FEW_LEVEL0_TABLES;
         TableAges.Level0 level0 = ages.level0();
         boolean waits =
                 level0.youngBytes() > Math.max(YOUNG_STAGES_TO_WAIT * stageBytes, level0.bytes() / LEVEL0_PER_YOUNG);
-        int wanted = waits ? MOST_WAITING_TABLES : least;
-        if (wanted != level0Tables) {
+        long heavyBytes = level0Options.isPacked ? YOUNG_STAGES_TO_WAIT * stageBytes : stageBytes / 2;
+        boolean isPacked = isLargeStore || !hasAmpleRoom || level0.youngBytes() <= heavyBytes;
+        Level0Options wanted = new Level0Options(
+                waits ? MOST_WAITING_TABLES : least, isPacked ? firstLevelBytes : firstLevelBytes / 2 * 3, isPacked);
+        if (!wanted.equals(level0Options)) {
             rocks.setOptions(
                     versions,
-                    MutableColumnFamilyOptions.builder()
-                            .setLevel0FileNumCompactionTrigger(wanted)
-                            .build());
-            level0Tables = wanted;
+                    MutableOptions.of(
+                            MutableColumnFamilyOptions.class,
+                            Map.of(
+                                    "level0_file_num_compaction_trigger", wanted.tables,
+                                    "max_bytes_for_level_base", wanted.bytes,
+                                    "compression_per_level", (isPacked ? "" : "kNoCompression:") + "kLZ4Compression")));
+            level0Options = wanted;
         }
     }
 

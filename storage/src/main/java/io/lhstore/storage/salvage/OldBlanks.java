@@ -57,7 +57,8 @@ public final class OldBlanks {
             int count = -1;
             long zeros = 0;
             for (long at = 0; at < size; at += READ_BYTES) {
-                int length = BadSectors.read(table, file, at, some.clear(), lostPages::add).limit();
+                int length = BadSectors.read(table, file, at, some.clear(), lostPages::add)
+                        .limit();
                 for (int i = 0; i < length; i++) {
                     zeros = (byte) count == 0 ? zeros + 1 : 0;
                     count = (count >>> Byte.SIZE) | (some.get(i) << (Integer.SIZE - Byte.SIZE));
@@ -73,7 +74,10 @@ public final class OldBlanks {
         for (BadBlock block : found) {
             long end = block.offset() + block.size() + TRAILER_BYTES;
             // Zeros in a value look the same, but have no checksum of their own.
-            if (lostPages.subSet(block.offset() - BadSectors.PAGE_BYTES + 1, end).isEmpty() && !block.isBad()) {
+            if (lostPages
+                            .subSet(block.offset() - BadSectors.PAGE_BYTES + 1, end)
+                            .isEmpty()
+                    && !block.isBad()) {
                 sound.add(block);
             }
         }

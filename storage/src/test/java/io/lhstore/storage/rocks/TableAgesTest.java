@@ -15,7 +15,10 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.WriteBatch;
 
 class TableAgesTest {
+    private static final int ZEROS = 100_000;
+
     private Database database;
+    private long stamp;
 
     @BeforeEach
     void create(@TempDir Path path) throws Exception {
@@ -36,7 +39,8 @@ class TableAgesTest {
     private void writeTables(int count, int bytes) throws RocksDBException {
         byte[] value = new byte[bytes];
         new SplittableRandom(1).nextBytes(value);
-        for (int stamp = 1; stamp <= count; stamp++) {
+        for (int table = 0; table < count; table++) {
+            stamp++;
             try (WriteBatch batch = new WriteBatch()) {
                 batch.put(Stored.stamped(new byte[10], stamp), value);
                 database.write(batch, 0);
@@ -64,6 +68,34 @@ class TableAgesTest {
         assertThat(isMergeDue()).isFalse();
         database.ages.observeFloor(11);
         assertThat(isMergeDue()).isTrue();
+    }
+
+    @Test
+    void tablesGoUnpackedOnlyUnderHeavyWritesAndNotBeyondLevel0() throws RocksDBException {
+        int bytes = database.tuning.stageBytes / 5 * 3;
+        assertThat(tableBytesOfZeros()).isLessThan(ZEROS / 10);
+        writeTables(4, bytes);
+        assertThat(tableBytesOfZeros()).isGreaterThan(ZEROS);
+
+        database.rocks.compactRange();
+        assertThat(database.rocks.getLongProperty("rocksdb.live-sst-files-size"))
+                .isLessThan(4L * bytes + ZEROS / 5);
+        assertThat(tableBytesOfZeros()).isLessThan(ZEROS / 10);
+    }
+
+    private long tableBytesOfZeros() throws RocksDBException {
+        try (WriteBatch batch = new WriteBatch()) {
+            batch.put(Stored.stamped(new byte[11], ++stamp), new byte[ZEROS]);
+            database.write(batch, 0);
+        }
+        database.flush();
+        return database.rocks
+                .getColumnFamilyMetaData()
+                .levels()
+                .getFirst()
+                .files()
+                .getFirst()
+                .size();
     }
 
     @Test
