@@ -24,7 +24,10 @@ Two maps and five queues of each bucket now start empty. Two runs then had 12 of
 | as it is, in 75 s | 250 in 9.2 s | 14 in 5.0 s |
 | `SurvivorRatio=4`, `MarkSweepDeadRatio=0` | 320 in 10.6 s | 8 in 2.5 s |
 
-About 12 MB outlive each young collection, most likely the import's 8,000 keys in flight, and each key allocates about 4 KB, nearly all on the commit path. In a heap dump, no field that every bucket has held more than 2 MB but `ShortWay.waiting`, with 5.
+**Another collector may be.** Side by side in one run of about 90 s, the serial collector paused for 14.2 s, the parallel one for 8.2 and G1 for 7.1, both with four threads. After 40 s their processes had 343, 347 and 327 MB.
+Neither was taken, since every limit of a small node's heap was measured under the serial one, also with values of 8 MB.
+
+About 12 MB outlive each young collection, most likely the import's 8,000 keys in flight, and each key allocates about 4 KB, nearly all on the commit path. In a heap dump, no field that every bucket has held more than 2 MB but `ShortWay.waiting`, with 5: that queue never shrinks.
 
 **Test.** `SizeSampleTest`.
 
