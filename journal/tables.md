@@ -59,7 +59,7 @@ No cost shows. But runs differ by a tenth, so these can't prove the goal of at m
 
 400 random runs of the simulator passed, with 511 drops. On a real cluster that 0.6.0 had filled, with a row that imitates a table's key, 0.6.0's `scan`, `changes`, `list` and `delete` saw only the default table.
 
-Of 90 random runs with tables and a standby, 89 passed. In seed 1500000000089 a recovered standby did not catch up in time. Its pages crept through the shelved notifications of a default-table observer, and no table's key was in those that were looked at.
+Of 90 random runs with tables and a standby, 89 passed. In seed 1500000000089 a recovered standby did not catch up in time. Its pages crept through the shelved notifications of a default-table observer, and no table's key was in those that were looked at. The seed passes once [pages skip those](bugs/scan-pages-through-notifications.md), with no other change.
 That resembles the known issue with a busy row, but the cause was not established.
 
 ## Not done

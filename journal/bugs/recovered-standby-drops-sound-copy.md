@@ -16,8 +16,13 @@ Even that reading skipped the values, and did not wait until its mends were on t
 | is that far behind, and lacks the one value that is damaged | Nobody has that value, so the key is refused until it is written. |
 | was named as lost, and runs with its old data set aside | It is not waited for. |
 
+**It also stood still at a lock whose primary lay in a lost stretch,** since that check is only ever told to retry. Such a transaction is now searched for like any other whose record is lost, and its keys are `undecided` if nothing is found.
+A recovery that rebuilds no bucket has no rule of doubt for that, and still waits. That case was only read.
+
 Not chosen: to call the stretch lost, which drops keys that never changed, and to use only the doubt, which refuses hundreds of sound keys for one late entry.
 
 **Tests.** `DamagedSurvivorTest`, `StalledBucketTest.itsSurvivorIsMendedBeforeTheOtherReplicasGo` and `RecoveredStandbyTest.itKeepsTheValuesThatEitherSurvivorHas`, with two planted bugs.
 
-**Limits.** A standby does not fetch from its source a key of which none of its own replicas has a sound copy. Random runs can show that refusal, since `Rotting` counts copies on nodes that a disaster is about to give up.
+**Random runs.** For a trial, the seeds were changed to have five replicas and mostly a disaster, and to rot rows on a node that is left. Of 120 runs 32 had such rot, and all passed. Of 60 with a standby 22 had it, and one failed: its reader met a stretch that was rightly in doubt.
+
+**Limits.** A standby does not fetch from its source a key of which none of its own replicas has a sound copy, or only an older one. Random runs can show that refusal, since `Rotting` counts copies on nodes that a disaster is about to give up.

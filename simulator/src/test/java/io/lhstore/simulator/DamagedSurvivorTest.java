@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Two of five replicas are left for a recovery, which deletes the one that is not its survivor. */
+/** A recovery deletes the replicas that are left beside its survivor. Most tests have two of five left. */
 class DamagedSurvivorTest extends SweepScript {
     private static final String KEPT = "site/kept";
     private static final String CHANGED = "site/changed";
@@ -84,6 +84,30 @@ class DamagedSurvivorTest extends SweepScript {
 
         assertThat(answer(ADDED).getDetail()).contains("sound copy");
         assertThat(values(List.of(KEPT, CHANGED))).containsExactly("old", "new");
+        cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(Range.ALL))));
+    }
+
+    /** The lock is on a sound key, and asks its primary for the outcome. */
+    @Test
+    void aRecoveryEndsThoughATransactionsPrimaryIsLost() {
+        start(3, 1);
+        survivor = leader(0);
+        long start = timestamp();
+        send(prewrite(KEPT, start, KEPT, "new"));
+        send(prewrite(ELSEWHERE, start, KEPT, "new"));
+        long commit = timestamp();
+        send(commit(KEPT, start, commit));
+        // So that the commit is not among the bucket's last entries.
+        send(prewrite("third/", timestamp(), "third/", "x"));
+        send(prewrite("fourth/", timestamp(), "fourth/", "x"));
+        followers(0).forEach(Host::destroy);
+        survivor.crash();
+        survivor.start();
+        seconds(10);
+        survivor.disk().rows().write(0, List.of(new RowChange.Mend(ROW, List.of(new RowChange.Hole(ROW, commit)))));
+        recover();
+
+        assertThat(answer(ELSEWHERE).getReason()).isEqualTo(Doubts.REASON);
         cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(Range.ALL))));
     }
 

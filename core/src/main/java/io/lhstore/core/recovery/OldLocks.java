@@ -147,7 +147,9 @@ final class OldLocks {
         context.questions.add(new PeerContext.Question(check.build(), answer -> {
             if (answer.getCode() == Code.OK || answer.getCode() == Code.ROLLED_BACK) {
                 outcomes.put(start, answer.getTimestamp());
-            } else if (answer.getCode() == Code.TOO_OLD) {
+            } else if (answer.getCode() == Code.TOO_OLD
+                    // Without a rule, its keys could not be put in doubt.
+                    || (rule != null && answer.getReason().equals(Doubts.OUTCOME_LOST))) {
                 stranded.add(start);
             } else {
                 asked.remove(start);

@@ -16,8 +16,10 @@ import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.table.Excused;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import java.util.ArrayList;
 import java.util.List;
@@ -299,7 +301,10 @@ public final class SharedRows {
             case COMMIT, CHECK -> Code.RETRY;
             default -> Code.INVALID;
         };
-        call.reply(code, "the disks are damaged: no replica has a sound copy of " + keys);
+        call.reply(Response.newBuilder()
+                .setCode(code)
+                .setReason(call.request().getCheck().getRecovering() ? Doubts.OUTCOME_LOST : "")
+                .setDetail("the disks are damaged: no replica has a sound copy of " + keys));
     }
 
     /** The reads that the workers have not finished. Behind a stuck disk, they outlast the requests that caused them. */

@@ -23,6 +23,9 @@ public final class Doubts {
     /** The {@code reason} of the answer INVALID to a read of a key that is in doubt. */
     public static final String REASON = "in_doubt";
 
+    /** That of the answer RETRY to a recovery's check of a primary of which no replica has a sound copy. */
+    public static final String OUTCOME_LOST = "outcome_lost";
+
     private Doubts() {}
 
     /** For the next version of the table. */
