@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Any other is declined before it has had an effect, and comes again as a call.
  */
 final class ShortWay {
+    private static final int FEW_STEPS = 32;
+
     private final Context context;
     private final Proposals proposals;
     private final Gets gets;
@@ -23,8 +25,9 @@ final class ShortWay {
     private final long patienceMillis;
 
     /** In the order of their batches. */
-    private final Queue<Step> waiting = new ArrayDeque<>(0);
+    private Queue<Step> waiting = new ArrayDeque<>(0);
 
+    private boolean hasGrown;
     private Step.@Nullable Door door;
 
     ShortWay(Context context, Proposals proposals, Gets gets, Prewrites prewrites, Primaries primaries) {
@@ -68,6 +71,7 @@ final class ShortWay {
             door = from;
             step.mark = batch.number;
             waiting.add(step);
+            hasGrown |= waiting.size() > FEW_STEPS;
             proposals.hurry();
         }
         return batch != null;
@@ -86,6 +90,11 @@ final class ShortWay {
     /** The router knows what to tell those that have waited long. */
     void tick() {
         handBackThrough(context.now() - patienceMillis);
+        if (hasGrown && waiting.isEmpty()) {
+            // A node may lead thousands of buckets, and a queue never shrinks.
+            waiting = new ArrayDeque<>(0);
+            hasGrown = false;
+        }
     }
 
     /** Their entries may or may not commit. */

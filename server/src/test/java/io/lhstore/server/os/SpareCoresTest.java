@@ -37,8 +37,8 @@ class SpareCoresTest {
             }
             assertThat(isIdleClass(thread)).isTrue();
 
-            LinuxThread started = writer.submit(() -> helper.submit(LinuxThread::current))
-                    .get()
+            LinuxThread started = writer.submit(
+                            () -> helper.submit(LinuxThread::current).get())
                     .get();
             assertThat(started.writesRows()).isFalse();
             assertThat(isIdleClass(started)).isFalse();
