@@ -21,10 +21,13 @@ import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
+import java.lang.reflect.Field;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,9 +71,15 @@ class ValueCleanerTest {
             Thread writing;
             Thread cleaning;
             // The write stops with its value in the file, while the cache still says that the key is absent.
-            synchronized (cache) {
-                writing = startUntilBlocked(() -> database.run(() -> writer.write(1, List.of(version))));
-                cleaning = startUntilBlocked(() -> database.run(() -> cleaner.clean(1, 0)));
+            ReentrantLock changing = lockOf(cache);
+            changing.lock();
+            try {
+                writing = start(() -> database.run(() -> writer.write(1, List.of(version))), changing::hasQueuedThread);
+                cleaning = start(
+                        () -> database.run(() -> cleaner.clean(1, 0)),
+                        thread -> thread.getState() == Thread.State.BLOCKED);
+            } finally {
+                changing.unlock();
             }
             writing.join();
             cleaning.join();
@@ -83,9 +92,15 @@ class ValueCleanerTest {
         }
     }
 
-    private static Thread startUntilBlocked(Runnable task) throws InterruptedException {
+    private static ReentrantLock lockOf(NewestCache cache) throws ReflectiveOperationException {
+        Field field = NewestCache.class.getDeclaredField("changing");
+        field.setAccessible(true);
+        return (ReentrantLock) field.get(cache);
+    }
+
+    private static Thread start(Runnable task, Predicate<Thread> isBlocked) throws InterruptedException {
         Thread thread = Thread.ofPlatform().start(task);
-        while (thread.getState() != Thread.State.BLOCKED) {
+        while (!isBlocked.test(thread)) {
             Thread.sleep(1);
         }
         return thread;
