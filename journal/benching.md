@@ -16,6 +16,8 @@ The study also had a witness in memory and a farewell at a clean stop. By its ar
 
 ## When to bench
 
+These times now hold only for groups that [nobody can release](release.md#when-to-bench).
+
 A bench has a price: until it ends, losing B or C stops the group even if A is back.
 
 | question | decision | why |

@@ -133,6 +133,13 @@ final class RaftLog {
         return configurations.lastKey();
     }
 
+    /** The one in force at that index, and all later ones. */
+    List<Configuration> configurationsFrom(long index) {
+        return configurations.tailMap(Objects.requireNonNull(configurations.floorKey(index)), true).values().stream()
+                .map(InForce::configuration)
+                .toList();
+    }
+
     LogPoint point(long index) {
         InForce inForce =
                 Objects.requireNonNull(configurations.floorEntry(index)).getValue();

@@ -2,11 +2,9 @@ package io.lhstore.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.Bench.Phase;
 import io.lhstore.raft.SimulatedReplica.Disk;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Replica 1 leads, and benches 3. Most of these are the shortest ways to lose a commit if one condition of the rule is
  * dropped. They are played to the end, so that it is an {@link Invariant} that fails.
  */
-class BenchingTest extends GroupScript {
+class BenchingTest extends BenchScript {
     @Test
     void thePairRestartsAloneAndAnOldDiskAmongItLosesNothing() {
         bench();
@@ -195,76 +193,5 @@ class BenchingTest extends GroupScript {
         List.of(1, 2, 3).forEach(node -> restart(node, replica(node).disk));
 
         assertThat(wins(2, 1, 3) && commits(2, 1, 3)).isTrue();
-    }
-
-    private void found(int voters, int nodes) {
-        group = new RaftSimulation(voters, nodes);
-        group.benches = true;
-        int[] all = IntStream.rangeClosed(1, voters).toArray();
-        assertThat(wins(all) && commits(all)).isTrue();
-    }
-
-    private void miss(List<Integer> away, Integer... heard) {
-        group.replicas.forEach(replica -> replica.away = away);
-        group.hearOnly(replica(1), List.of(heard));
-    }
-
-    private void beginToEnter() {
-        found(3, 4);
-        miss(List.of(3), 1, 2);
-    }
-
-    private void bench() {
-        beginToEnter();
-        assertThat(commits(1, 2)).isTrue();
-        assertThat(phase(2)).isEqualTo(Phase.BENCHED);
-    }
-
-    private void beginToLeave() {
-        replica(1).away = List.of();
-        raft(1).tick();
-        deliver(1, 3);
-        talk(3);
-        deliver(3, 1);
-    }
-
-    private void deposeAndRollBack() {
-        Disk old = replica(2).disk;
-        assertThat(wins(3, 2) && commits(3, 2)).isTrue();
-        restart(2, old);
-    }
-
-    private void reconfigure(List<Integer> voters, List<Integer> learners) {
-        raft(1).leading().reconfigure(members(voters, learners));
-    }
-
-    /** Whatever is on its way is lost. */
-    private void restart(int node, Disk disk) {
-        group.network.clear();
-        replica(node).restart(disk);
-    }
-
-    /** Whether the first of them, which leads, commits a new entry while only these talk. */
-    private boolean commits(int... nodes) {
-        Raft first = raft(nodes[0]);
-        long index = first.leading().propose(ByteString.copyFromUtf8("by " + nodes[0]));
-        for (int beat = 0; beat < 4 && first.leading() != null; beat++) {
-            first.repeatHeartbeat();
-            first.leading().heartbeat();
-            talk(nodes);
-        }
-        return first.commit() >= index;
-    }
-
-    private void deliver(int from, int to) {
-        var due = group.network.stream()
-                .filter(packet -> packet.from() == from && packet.to() == to)
-                .toList();
-        group.network.removeAll(due);
-        due.forEach(packet -> packet.delivery().accept(replica(to)));
-    }
-
-    private Phase phase(int node) {
-        return raft(node).configuration().getBench().getPhase();
     }
 }

@@ -2,6 +2,7 @@ package io.lhstore.raft;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Grant;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.RaftState;
@@ -35,6 +36,9 @@ final class RaftSimulation {
     boolean beatsAlways;
     boolean benches;
     boolean healing;
+    boolean namesRegistrar;
+    boolean hasTwin;
+    final SimulatedRegistrar registrar = new SimulatedRegistrar(this);
     private final boolean trustEveryDisk;
     final List<SimulatedReplica> replicas = new ArrayList<>();
     private final List<Consumer<SimulatedReplica>> actions = new ArrayList<>();
@@ -127,6 +131,45 @@ final class RaftSimulation {
         }
     }
 
+    /** Benches name a registrar, and those of a pair often miss each other. */
+    RaftSimulation withReleases() {
+        benches = true;
+        namesRegistrar = true;
+        often(40, leading(this::missAllThatCanBeSpared));
+        often(30, this::missPartner);
+        often(10, replica -> replica.away = List.of());
+        often(60, this::registerIfDue);
+        often(6, SimulatedReplica::giveUpClaims);
+        sometimes(20, this::makeHeadway);
+        if (random.nextInt(3) == 0) {
+            often(1, _ -> registrar.rebuild());
+        }
+        return this;
+    }
+
+    private void registerIfDue(SimulatedReplica replica) {
+        replica.knownRegistrar = registrar.number;
+        if (replica.isAwaited && replica.raft.registration().registrar() < registrar.number) {
+            registrar.register(replica);
+        }
+    }
+
+    /** It may get some way with the others, or all the way. */
+    private void missPartner(SimulatedReplica replica) {
+        List<Integer> pair = replica.raft.configuration().getBench().getPairList();
+        int partner = pair.isEmpty() ? replica.id : pair.get(random.nextInt(pair.size()));
+        if (partner != replica.id) {
+            replica.away = List.of(partner);
+            replica.clock += 3 * SimulatedReplica.TUNING.electionMillis();
+            tick(replica);
+            List<Integer> others = replicas.stream()
+                    .map(other -> other.id)
+                    .filter(id -> id != partner)
+                    .toList();
+            exchange(network, others, random.nextInt(EXCHANGE_ROUNDS));
+        }
+    }
+
     void run() {
         for (int step = 0; step < STEPS; step++) {
             Consumer<SimulatedReplica> action = actions.get(random.nextInt(actions.size()));
@@ -152,6 +195,10 @@ final class RaftSimulation {
                 trustBesideEmptied();
             }
             for (SimulatedReplica replica : replicas) {
+                if (namesRegistrar && round % 100 == 0) {
+                    replica.giveUpClaims();
+                    registerIfDue(replica);
+                }
                 tick(replica);
                 finishInstall(replica);
                 replica.sync(Integer.MAX_VALUE);
@@ -170,8 +217,19 @@ final class RaftSimulation {
                 return;
             }
         }
-        Invariant.PROGRESS_AFTER_HEALING.check(majorityLost, this::describe);
-        count("lost majorities that waited");
+        Invariant.PROGRESS_AFTER_HEALING.check(majorityLost || awaitsEmptiedHolders(), this::describe);
+        count(majorityLost ? "lost majorities that waited" : "unused grants that waited");
+    }
+
+    /** No log has the last grant's term, and several disks that could have shown that it was used are bad. */
+    private boolean awaitsEmptiedHolders() {
+        Grant grant = registrar.lastGrant();
+        return replicas.stream().allMatch(replica -> replica.raft.lastTerm() < grant.getTerm())
+                && replicas.stream()
+                                .filter(forgetful::contains)
+                                .filter(holder -> grant.getHoldersList().contains(holder.id))
+                                .count()
+                        > 1;
     }
 
     void settle() {
@@ -386,8 +444,9 @@ final class RaftSimulation {
 
     /** Random steps seldom prove two disks within one run, so the others get a calm spell with a leader. */
     private void makeHeadway(SimulatedReplica candidate) {
-        List<SimulatedReplica> others =
-                replicas.stream().filter(other -> other != straggler.replica).toList();
+        List<SimulatedReplica> others = replicas.stream()
+                .filter(other -> straggler == null || other != straggler.replica)
+                .toList();
         if (others.stream().allMatch(other -> other.raft.leading() == null)) {
             candidate.raft.takeOver();
         }
@@ -399,8 +458,12 @@ final class RaftSimulation {
 
     /** Delivers what these replicas send each other, and syncs their disks, for some round trips. */
     void exchange(List<Packet> packets, List<Integer> nodes) {
+        exchange(packets, nodes, EXCHANGE_ROUNDS);
+    }
+
+    void exchange(List<Packet> packets, List<Integer> nodes, int rounds) {
         Predicate<Packet> among = packet -> nodes.contains(packet.from) && nodes.contains(packet.to);
-        for (int round = 0; round < EXCHANGE_ROUNDS; round++) {
+        for (int round = 0; round < rounds; round++) {
             for (int node : nodes) {
                 SimulatedReplica replica = replicas.get(node - 1);
                 replica.finishInstall();
@@ -496,6 +559,9 @@ final class RaftSimulation {
                             raft.configuration().getLearnersList(),
                             ", " + raft.standing(),
                             replica.hollow ? ", hollow" : ""));
+            text.append(", last term %d, %s, %s"
+                    .formatted(raft.lastTerm(), raft.configuration().getBench(), raft.registration())
+                    .replace('\n', ' '));
         }
         return text.toString();
     }

@@ -45,6 +45,18 @@ class RaftSimulationTest {
     }
 
     @Test
+    void soTheyDoWithReleases() {
+        Map<String, Integer> counts = new TreeMap<>();
+        for (long seed = 0; seed < SEEDS / 5; seed++) {
+            RaftSimulation simulation = new RaftSimulation(seed, false).withReleases();
+            assertThat(catchThrowable(simulation::run)).as("seed %d", seed).isNull();
+            simulation.counts.forEach((event, count) -> counts.merge(event, count, Integer::sum));
+        }
+        assertThat(counts)
+                .containsKeys("releases GRANTED", "releases REFUSED", "undoings GRANTED", "registrars rebuilt");
+    }
+
+    @Test
     void plainRaftLosesCommittedEntriesToOldDisks() {
         assertThat(LongStream.range(0, SEEDS)
                         .mapToObj(seed -> catchThrowable(new RaftSimulation(seed, true)::run))

@@ -2,6 +2,7 @@ package io.lhstore.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.protocol.wire.Claim;
 import io.lhstore.protocol.wire.LogEntry;
 import io.lhstore.protocol.wire.LogPoint;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -43,6 +44,12 @@ final class SimulatedReplica implements RaftHost {
 
     int givenUp;
     long oldestConfiguration;
+    int start;
+    boolean isAwaited;
+    int knownRegistrar = 1;
+
+    /** For its claims that have no verdict yet. */
+    final List<Consumer<Verdict>> claims = new ArrayList<>();
 
     private final RaftSimulation simulation;
     private final Deque<Unsynced> unsynced = new ArrayDeque<>();
@@ -57,6 +64,9 @@ final class SimulatedReplica implements RaftHost {
     }
 
     void restart(Disk from) {
+        start++;
+        isAwaited = false;
+        claims.clear();
         disk = from;
         hollow = from.hollow;
         unsynced.clear();
@@ -261,6 +271,42 @@ final class SimulatedReplica implements RaftHost {
     @Override
     public boolean isAway(int node) {
         return away.contains(node);
+    }
+
+    @Override
+    public int registrar() {
+        return knownRegistrar;
+    }
+
+    @Override
+    public void registerSoon() {
+        isAwaited = true;
+    }
+
+    @Override
+    public boolean hasRegistrar() {
+        return simulation.namesRegistrar;
+    }
+
+    @Override
+    public void claim(Claim claim, Consumer<Verdict> verdict) {
+        claims.add(verdict);
+        simulation.registrar.claim(this, claim, given -> {
+            if (claims.remove(verdict)) {
+                verdict.accept(given);
+            }
+        });
+    }
+
+    void giveUpClaims() {
+        List<Consumer<Verdict>> open = List.copyOf(claims);
+        claims.clear();
+        open.forEach(verdict -> verdict.accept(Verdict.UNKNOWN));
+    }
+
+    @Override
+    public boolean knowsAlone(int node, int partner) {
+        return !simulation.hasTwin;
     }
 
     @Override

@@ -4,7 +4,6 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.core.settings.Setting;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -47,7 +46,6 @@ class BenchEvidenceTest extends BenchScript {
     /** The bucket is handed over just before the bench is due. */
     @Test
     void aNewLeaderDoesNotCountADeadNodesSilenceAnew() {
-        controlNodes = 3;
         start(3, 1);
         put("k/", "kept");
         Host leader = leader(0);
@@ -71,7 +69,7 @@ class BenchEvidenceTest extends BenchScript {
         assertAMajorityServesWithout(dead);
     }
 
-    @KnownIssue("they bench it")
+    @Test
     void aDeadNodeIsBenchedThoughTheControlGroupDiedWithIt() {
         start(4, 8);
         List<Integer> lost = List.copyOf(cluster.layout.replicas(Groups.CONTROL).subList(0, 2));

@@ -556,7 +556,7 @@ class BenchFaultsTest extends BenchScript {
         assertAMajorityServesWithout(dead);
     }
 
-    @KnownIssue("a majority serves")
+    @Test
     void aBenchedNodeThatReturnsMakesAMajorityWithOneOfThePair() {
         controlNodes = 3;
         start(3, 1);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.client.admin.Status;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Member;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ abstract class BenchScript extends Script {
     Host bench(Host host) {
         host.kill();
         eventually("its groups have benched it", () -> status().exposed() == 0);
+        eventually("the table has it down", () -> cluster.member(host).orElseThrow().getState() != Member.State.UP);
         return host;
     }
 

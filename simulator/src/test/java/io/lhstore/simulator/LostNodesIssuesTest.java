@@ -25,7 +25,7 @@ class LostNodesIssuesTest extends Script {
     private static final String KEY = "k/";
     private static final String UNANSWERED = "starts that nobody answered";
 
-    @KnownIssue("a majority serves")
+    @Test
     void aBucketServesAfterARestartBeforeASilentReplicaIsBenched() {
         controlNodes = 3;
         start(3, 1);

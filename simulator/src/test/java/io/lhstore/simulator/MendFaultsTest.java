@@ -146,6 +146,8 @@ class MendFaultsTest extends Script {
         writeAWhile();
         leader.disk().rows().rot(Span.of(Recorded.encode("a/")), 1);
         Runnable reconnect = isolate(sound.port());
+        // Released, the other two would serve.
+        hold(Request.class, request -> request.getAdmin().hasClaim());
         behind.start();
         seconds(10);
         assertThatThrownBy(() -> await(read(client(impatient(10_000)), "a/"))).isInstanceOf(UnavailableException.class);

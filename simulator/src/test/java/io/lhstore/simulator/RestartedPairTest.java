@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Response;
+import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.world.Disk;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -48,17 +50,20 @@ class RestartedPairTest extends Script {
         benched.start();
     }
 
+    /** One of them may have been released to go on with the benched node, and only the lost disks knew. */
     @Test
-    void trueDisksServeOnceItIsRecovered() {
+    void trueDisksServeOnceItIsRecoveredAndTheyAreTrusted() {
         List<Host> lost = List.of(control.get(0), control.get(1), benched);
         List<Integer> ids = lost.stream().map(this::id).toList();
         lost.forEach(Host::destroy);
         restartPairOn(pair.stream().map(Host::disk).toList());
         seconds(10);
 
+        world.after(15 * World.SECOND, () -> Advice.trust(cluster, cluster.running()));
         new Rescuer(cluster).recover(ids);
 
         assertThat(get(KEY)).isEqualTo("old");
+        assertThat(world.counts()).containsEntry("disks trusted as advised", 2L);
         cluster.add(Role.ANY);
     }
 

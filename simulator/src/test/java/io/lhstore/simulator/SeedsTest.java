@@ -92,6 +92,12 @@ class SeedsTest {
                         "node forwards_withheld", count -> assertThat(count).isPositive());
     }
 
+    @Test
+    void theFirstSeedsWithASecondFailurePass() {
+        assertThat(passing(AimedRuns.FIRST_SECOND_FAILURE_SEED, 24).totals())
+                .containsKeys("node releases", "survivors rolled back", "survivors emptied", "survivors twinned");
+    }
+
     private static Campaign passing(long first, int seeds) {
         List<String> failures = new ArrayList<>();
         Campaign campaign = new Campaign(seeds, failures::add);

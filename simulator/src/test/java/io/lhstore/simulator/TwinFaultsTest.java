@@ -124,6 +124,13 @@ class TwinFaultsTest extends Script {
                 .isFalse();
     }
 
+    /** No operator is asked then: the control group tells the empty disk of the newer. */
+    @Test
+    void norWithAnEmptiedPartnerThatHasRegistered() {
+        controlNodes = 3;
+        assertThat(leadsBesideAnEmptiedPartner(false, _ -> {})).isFalse();
+    }
+
     @Test
     void norOnAWordThatAnOperatorGaveBeforeTheNewerRan() {
         assertThat(leadsBesideAnEmptiedPartner(false, older -> {

@@ -215,13 +215,29 @@ class VettingFaultsTest extends CopyScript {
         cluster.add(Role.CONTROL);
     }
 
-    @ParameterizedTest(name = "beside a benched node: {0}")
-    @ValueSource(booleans = {false, true})
-    void oneRestartAtATimeNeedsNoControlGroup(boolean benched) {
+    /** It may have been released, and have forgotten that. */
+    @Test
+    void aRestartBesideABenchedNodeWaitsForTheControlGroupAndNoLonger() {
         open(3);
-        if (benched) {
-            bench(lagging);
-        }
+        bench(lagging);
+        long now = commitAndWait();
+        control.forEach(Host::crash);
+        restart(List.of(pair.getFirst()));
+        seconds(5);
+        assertThat(status().problems())
+                .anyMatch(problem -> problem.startsWith("bucket 0: waiting for the control group"));
+
+        control.forEach(Host::start);
+
+        seconds(5);
+        assertThat(await(ask(cluster.leader(0).orElseThrow(), getAt(KEY, now))).getCode())
+                .isEqualTo(Code.OK);
+        lagging.start();
+    }
+
+    @Test
+    void oneRestartAtATimeNeedsNoControlGroup() {
+        open(3);
         long now = commitAndWait();
         control.forEach(Host::crash);
 

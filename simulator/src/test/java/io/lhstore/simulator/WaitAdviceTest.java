@@ -32,9 +32,14 @@ class WaitAdviceTest extends LaggardScript {
 
     @ParameterizedTest
     @CsvSource({
-        "3, 1, false, false", "3, 1, false, true", "3, 5, true, false", "3, 5, true, true", "3, 20, true, true",
-        "5, 1, false, false", "5, 1, false, true", "5, 5, true, false", "5, 5, true, true", "5, 5, false, true",
-        "5, 20, true, true"
+        "3, 1, false, false",
+        "3, 1, false, true",
+        "3, 5, true, false",
+        "3, 5, true, true",
+        "3, 20, true, true",
+        "5, 1, true, false",
+        "5, 1, true, true",
+        "5, 0, false, true"
     })
     void twoCrashAndOneReturns(int nodes, int secondsApart, boolean silently, boolean firstReturns) {
         startWithRoles(nodes);

@@ -33,11 +33,14 @@ enum Priority {
             case READ -> operation == Operation.RECHECK ? LOCK : READ;
             case LOCK -> LOCK;
             case FINISH -> FINISH;
+            // The requests that fill the node may be waiting for the bucket that these would bring back.
             case OTHER ->
-                (operation == Operation.RECOVER || operation == Operation.RECOVERY_REPORT)
-                                && !Plants.isOn("recovery-is-shed")
+                operation == Operation.REGISTER || operation == Operation.CLAIM
                         ? RECOVERY
-                        : OTHER;
+                        : (operation == Operation.RECOVER || operation == Operation.RECOVERY_REPORT)
+                                        && !Plants.isOn("recovery-is-shed")
+                                ? RECOVERY
+                                : OTHER;
         };
     }
 }

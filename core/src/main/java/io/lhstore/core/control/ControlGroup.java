@@ -9,21 +9,26 @@ import io.lhstore.core.replica.Service;
 import io.lhstore.core.replica.Tenure;
 import io.lhstore.core.runtime.Messages;
 import io.lhstore.protocol.table.Layout;
+import io.lhstore.protocol.table.Registry;
 import io.lhstore.protocol.wire.Archive;
 import io.lhstore.protocol.wire.Footprint;
+import io.lhstore.protocol.wire.Grant;
 import io.lhstore.protocol.wire.LogEntry;
+import io.lhstore.protocol.wire.Marks;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.Parameters;
 import io.lhstore.protocol.wire.Table;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** The control group's replicated state: the table, its {@link Archives} and the {@link FolderMarks}. Each log entry is a
- * delta, or only marks. */
+/** The control group's replicated state: the table, its {@link Archives}, the {@link FolderMarks} and the {@link Registry}.
+ * Each log entry is a delta, or only marks, which hold the last two. */
 public final class ControlGroup implements Machine {
     private final Layout layout = new Layout();
     private final Archives archives = new Archives();
     private final FolderMarks marks = new FolderMarks();
+    private final Registry registry = new Registry();
 
     public ControlGroup(Table state) {
         apply(state);
@@ -53,6 +58,7 @@ public final class ControlGroup implements Machine {
     private boolean apply(Table table) {
         archives.add(table.getArchive());
         table.getMarks().getMarksList().forEach(marks::add);
+        registry.add(table.getMarks());
         return isOnlyMarks(table)
                 || layout.apply(table.toBuilder().clearArchive().clearMarks().build());
     }
@@ -63,6 +69,16 @@ public final class ControlGroup implements Machine {
 
     public List<Footprint> marksOf(int node) {
         return marks.of(node);
+    }
+
+    /** The grants if these entries were applied too. A bucket may be named twice. */
+    public List<Grant> grantsAfter(List<LogEntry> unapplied) {
+        Stream<Marks> later = unapplied.stream()
+                .filter(LogEntry::hasCommand)
+                .map(entry -> Messages.parse(Table.parser(), entry.getCommand()).getMarks());
+        return Stream.concat(Stream.of(registry.save(_ -> false)), later)
+                .flatMap(saved -> saved.getGrantsList().stream())
+                .toList();
     }
 
     public Optional<Table> changesSince(long version) {
@@ -96,8 +112,11 @@ public final class ControlGroup implements Machine {
         if (!archive.equals(Archive.getDefaultInstance())) {
             state.setArchive(archive);
         }
-        if (!marks.isEmpty()) {
-            state.setMarks(marks.save(this::isMember));
+        Marks all = marks.save(this::isMember).toBuilder()
+                .mergeFrom(registry.save(this::isMember))
+                .build();
+        if (!all.equals(Marks.getDefaultInstance())) {
+            state.setMarks(all);
         }
         return state.build();
     }
@@ -109,6 +128,6 @@ public final class ControlGroup implements Machine {
 
     @Override
     public Service serve(Tenure tenure) {
-        return new ControlService(layout, archives, marks, tenure);
+        return new ControlService(layout, archives, marks, registry, tenure);
     }
 }

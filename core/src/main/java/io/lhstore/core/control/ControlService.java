@@ -12,6 +12,7 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
+import io.lhstore.protocol.table.Registry;
 import io.lhstore.protocol.table.TablePages;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Archive;
@@ -19,6 +20,7 @@ import io.lhstore.protocol.wire.Enlist;
 import io.lhstore.protocol.wire.FeedLag;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Listing;
+import io.lhstore.protocol.wire.Marks;
 import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Report;
 import io.lhstore.protocol.wire.ReportReceipt;
@@ -44,6 +46,7 @@ public final class ControlService implements Service {
     private final long id;
     private final OrderDesk desk;
     private final MarkDesk marks;
+    private final RegistryDesk registry;
     /** Of the last report that was taken from each node. */
     private final Int2LongMap reportNumbers = new Int2LongOpenHashMap();
 
@@ -52,10 +55,11 @@ public final class ControlService implements Service {
     /** No job may end meanwhile: the recovery would neither list it as done, nor have it start over. */
     private boolean recordingRecovery;
 
-    ControlService(Layout layout, Archives archives, FolderMarks marks, Tenure tenure) {
+    ControlService(Layout layout, Archives archives, FolderMarks marks, Registry registry, Tenure tenure) {
         this.layout = layout;
         this.tenure = tenure;
         this.marks = new MarkDesk(marks, tenure);
+        this.registry = new RegistryDesk(layout, registry, tenure);
         context = tenure.context();
         controller = new Controller(layout, context.settings, context.random, context.now());
         crews = new Crews(context.now());
@@ -129,12 +133,14 @@ public final class ControlService implements Service {
             return;
         }
         if (call.request().hasFetchTable()) {
-            tenure.confirm(() -> call.reply(Response.newBuilder()
-                    .setTable(page(call.request().getFetchTable()))
-                    .setMoment(desk.moment())));
+            fetchTable(call);
             return;
         }
         AdminRequest order = call.request().getAdmin();
+        if (order.hasClaim()) {
+            registry.serveClaim(call);
+            return;
+        }
         if (order.hasRecover() || order.hasRecoveryReport() || order.hasSettleDoubts()) {
             recovery.serve(call);
             return;
@@ -142,12 +148,26 @@ public final class ControlService implements Service {
         desk.serve(call);
     }
 
-    private Table page(Request.FetchTable fetch) {
+    private void fetchTable(Call call) {
+        Request.FetchTable fetch = call.request().getFetchTable();
+        Consumer<Marks> answer = registered -> call.reply(
+                Response.newBuilder().setTable(page(fetch, registered)).setMoment(desk.moment()));
+        if (fetch.getRegisters() != 0) {
+            registry.register(fetch, answer);
+        } else {
+            tenure.confirm(() -> answer.accept(Marks.getDefaultInstance()));
+        }
+    }
+
+    private Table page(Request.FetchTable fetch, Marks registered) {
         int most = TablePages.placementsIn(context.settings.getInt(Setting.BATCH_BYTES));
         Table page = layout.page(fetch.getSince(), fetch.getPage(), most);
         return fetch.getMarksOf() == 0
                 ? page
-                : page.toBuilder().setMarks(marks.of(fetch.getMarksOf())).build();
+                : page.toBuilder()
+                        .setMarks(marks.of(fetch.getMarksOf()))
+                        .mergeMarks(registered)
+                        .build();
     }
 
     /** An import relies on a mere count, and a former leader's lacks those who have turned to its successor. */

@@ -160,6 +160,9 @@ final class Inspection {
             if (machine instanceof ControlGroup control && what.getAllReplicas() && !leads) {
                 info.setLastOrders(control.ordersAfter(replica.raft().unapplied()));
             }
+            if (machine instanceof ControlGroup control && what.getAllReplicas()) {
+                info.addAllGrants(control.grantsAfter(replica.raft().unapplied()));
+            }
             if (machine instanceof Bucket bucket) {
                 info.setReplicaCount(info.getReplicaCount() + 1).setBytes(info.getBytes() + replica.bytes());
                 if (leads) {

@@ -7,6 +7,7 @@ import io.lhstore.core.replica.Replicas;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Counter;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.FolderWord;
@@ -24,6 +25,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -74,6 +76,7 @@ final class OldCopies implements ConfirmedTable.Folder {
     private final Int2LongMap met = new Int2LongOpenHashMap();
 
     private Supplier<List<Start>> knownStarts = List::of;
+    private Consumer<Start> registeredStarts = _ -> {};
     private LongConsumer earlierStarts = _ -> {};
 
     /** Whether this start or an earlier one has logged the history. No batch of a folder is told of before that. */
@@ -124,6 +127,7 @@ final class OldCopies implements ConfirmedTable.Folder {
             start = starts.own().getNumber();
             knownStarts = starts::all;
             earlierStarts = starts::learnOwn;
+            registeredStarts = starts::learn;
             replicas.confirmedTable.vet(this);
             volunteerUntil = context.now() + VOLUNTEER_MILLIS;
             if (startedEmpty) {
@@ -150,6 +154,19 @@ final class OldCopies implements ConfirmedTable.Folder {
             countAsEmptied(marks.getKeeper());
         }
         return true;
+    }
+
+    @Override
+    public long start() {
+        return start;
+    }
+
+    @Override
+    public boolean learnStarts(List<Start> registered) {
+        if (!Plants.isOn("registrar-tells-no-starts")) {
+            registered.forEach(registeredStarts);
+        }
+        return registered.stream().noneMatch(other -> other.getNode() == context.self() && other.getNumber() > start);
     }
 
     @Override

@@ -40,6 +40,9 @@ final class Starts {
     private final Network network;
     private final Int2LongMap highest = new Int2LongOpenHashMap();
 
+    /** By node, as the control group told this start. One is logged and passed on only once its node is heard. */
+    private final Int2LongMap registered = new Int2LongOpenHashMap();
+
     /** By node: a refused number that its highest start has yet to be asked about, and the last that it repeated. */
     private final Int2LongMap refused = new Int2LongOpenHashMap();
 
@@ -67,6 +70,7 @@ final class Starts {
     void prepareFor(Lineage lineage) {
         for (Generation generation : Lineages.after(lineage, context.generation())) {
             highest.keySet().removeIf((int node) -> node > generation.getLastMember());
+            registered.keySet().removeIf((int node) -> node > generation.getLastMember());
         }
     }
 
@@ -141,7 +145,7 @@ final class Starts {
         }
         int from = frame.getFrom();
         if (frame.getStart() != 0 && !isOvertaken()) {
-            raise(from, frame.getStart());
+            raise(from, Math.max(frame.getStart(), registered.get(from)));
             if (frame.getStart() < highest.get(from)) {
                 refuse(connection, from, frame.getStart());
                 return false;
@@ -199,6 +203,14 @@ final class Starts {
             throw new MisconfiguredException(
                     "another process is running as " + Loops.name(context.self(), context.layout)
                             + ", with the same address, and has taken this one's place: give each node an address of its own");
+        }
+    }
+
+    /** From the control group. */
+    void learn(Start start) {
+        registered.mergeLong(start.getNode(), start.getNumber(), Math::max);
+        if (start.getNode() == context.self()) {
+            learnOwn(start.getNumber());
         }
     }
 

@@ -3,6 +3,8 @@ package io.lhstore.core.replica;
 import io.lhstore.core.runtime.Context;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
+import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Bench.Phase;
@@ -38,19 +40,37 @@ final class Absentees {
         startedAt = context.now();
     }
 
-    /** A voter's clean stop is the last chance for a bench, so it cuts the wait short. */
-    boolean isAway(int node, Configuration group) {
+    /** The control group and the oracle have five replicas instead, if there are nodes for that. */
+    boolean hasRegistrar(Replica replica) {
+        if (!Groups.isBucket(replica.group()) || context.layout.featureLevel() < FeatureLevel.RELEASES) {
+            return false;
+        }
+        List<Integer> own = Loops.nodesOf(replica.raft().configuration().getVotersList(), context.layout);
+        return !own.containsAll(Loops.nodesOf(context.layout.replicas(Groups.CONTROL), context.layout));
+    }
+
+    /** It returns unproven, so the bench costs nothing but its entries, and a second crash may come at any moment. */
+    boolean isBenchedAtOnce(int node, Replica replica) {
+        return !beats.isBeating(node) && context.peers.isKnownGone(node) && hasRegistrar(replica);
+    }
+
+    /** A voter's clean stop is the last chance for a bench, so it cuts the wait short. So does a release, which can undo it. */
+    boolean isAway(int node, Replica replica) {
         if (beats.isBeating(node)) {
             return false;
         }
+        Configuration group = replica.raft().configuration();
         boolean lastChance = group.getVotersList().stream().anyMatch(voter -> voter != node && isLeaving(voter));
         long silence = context.now() - Math.max(startedAt, beats.heardAt(node));
         long downMillis = context.settings.get(Setting.DOWN_MILLIS);
+        boolean isMissed = isDown(node) || context.peers.isMissedElsewhere(node, context.now());
+        if (silence >= downMillis && isMissed && hasRegistrar(replica)) {
+            return true;
+        }
         // If only this node's link to it is cut, it can still take this node's place. So somebody else must miss it
         // too.
         return context.peers.isKnownGone(node)
-                ? (lastChance || silence >= downMillis)
-                        && (isDown(node) || context.peers.isMissedElsewhere(node, context.now()))
+                ? (lastChance || silence >= downMillis) && isMissed
                 : silence >= (lastChance ? 1 : SILENCE) * downMillis && isDown(node);
     }
 

@@ -129,6 +129,11 @@ public final class Peers {
         return peer.state == State.SILENT && peer.since > time;
     }
 
+    /** Whether a frame of it may have been read since it was last suspected. */
+    public boolean mayHaveSpokenSince(int node) {
+        return heardAt(node) >= peer(node).since;
+    }
+
     /** As {@link #suspect}, for a node whose process seems to have ended. */
     public void suspectDead(int node, long now) {
         peer(node).enter(State.ENDED, now);

@@ -73,6 +73,8 @@ public enum Counter {
     CONFIGURATION_CHANGES,
     /** Times that a group which this node led benched the replicas that were away. */
     BENCHES,
+    /** Times that the control group let this node lead a benched bucket with another partner, or undid that. */
+    RELEASES,
     /** Times that another node has shown this one's folder to be an old copy. */
     OLD_COPIES_CAUGHT,
     SPLITS,

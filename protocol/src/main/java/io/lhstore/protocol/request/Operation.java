@@ -60,6 +60,8 @@ public enum Operation {
     RECONFIGURE(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::configure),
     USE_ZSTD(Target.CONTROL, Stage.OTHER, Access.ADMIN, FeatureLevel.ZSTD, Validation::configure),
     CONFIRM_TABLE(Target.CONTROL, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
+    REGISTER(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::fromNodesOnly),
+    CLAIM(Target.CONTROL, Stage.OTHER, Access.ADMIN, Validation::fromNodesOnly),
     /** Its answer confirms all that went before it on the connection. */
     PING(Target.NODE, Stage.FINISH, Access.CLIENT, Validation::none),
     FETCH_TABLE(Target.NODE, Stage.OTHER, Access.CLIENT, Validation::fetchTable),
@@ -149,7 +151,10 @@ public enum Operation {
             case ASK_ROOM -> ASK_ROOM;
             case TIMESTAMPS -> TIMESTAMPS;
             case TELL_TIME -> TELL_TIME;
-            case FETCH_TABLE -> request.getFetchTable().getConfirmed() ? CONFIRM_TABLE : FETCH_TABLE;
+            case FETCH_TABLE ->
+                request.getFetchTable().getRegisters() != 0
+                        ? REGISTER
+                        : request.getFetchTable().getConfirmed() ? CONFIRM_TABLE : FETCH_TABLE;
             case INSPECT -> request.getInspect().getLocksOf() == 0 ? INSPECT : FIND_TO_ABORT;
             case ASK_PERMITS -> ASK_PERMITS;
             case TAKE_WORK -> TAKE_WORK;
@@ -187,6 +192,7 @@ public enum Operation {
             case RECOVER -> RECOVER;
             case SETTLE_DOUBTS -> SETTLE_DOUBTS;
             case REBUILD_CONTROL -> REBUILD_CONTROL;
+            case CLAIM -> CLAIM;
             case RECOVERY_REPORT -> RECOVERY_REPORT;
             case ADVANCE_ORACLE -> ADVANCE_ORACLE;
             case HOLD ->

@@ -43,6 +43,9 @@ public final class FeatureLevel {
     /** From here on, a listing can have its keys' commits. */
     public static final int DATED_LISTINGS = 7;
 
+    /** From here on, starts register with the control group, which may release one of a bench's pair from the other. */
+    public static final int RELEASES = 7;
+
     private FeatureLevel() {}
 
     /** Why something of that level is refused. */

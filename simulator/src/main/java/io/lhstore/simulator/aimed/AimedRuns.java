@@ -8,6 +8,9 @@ import java.util.function.Consumer;
 public final class AimedRuns {
     public static final long FIRST_SEED = 3_000_000_000_000L;
 
+    /** From here on, all have the same. */
+    public static final long FIRST_SECOND_FAILURE_SEED = 4_000_000_000_000L;
+
     private static final List<Consumer<Stage>> SITUATIONS = List.of(
             ZoneLoss::play,
             LargeNodeLoss::play,
@@ -21,6 +24,9 @@ public final class AimedRuns {
     private AimedRuns() {}
 
     public static void play(World world, long seed) {
-        SITUATIONS.get((int) (seed % SITUATIONS.size())).accept(new Stage(world));
+        Consumer<Stage> situation = seed >= FIRST_SECOND_FAILURE_SEED
+                ? SecondFailure::play
+                : SITUATIONS.get((int) (seed % SITUATIONS.size()));
+        situation.accept(new Stage(world));
     }
 }

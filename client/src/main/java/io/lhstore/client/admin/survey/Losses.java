@@ -3,9 +3,11 @@ package io.lhstore.client.admin.survey;
 import io.lhstore.client.RefusedException;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Lh;
+import io.lhstore.protocol.Plants;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Grants;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
 import io.lhstore.protocol.table.Loops;
@@ -45,8 +47,7 @@ public final class Losses {
     private static final String LAGS = " has yet to get the newest table";
 
     private record Copy(int node, NodeInfo.Replica replica) {
-        /** Whether nothing can have been committed without it. No other leader can then have overruled the end of its log. */
-        boolean holdsEveryCommit() {
+        boolean isOfPair() {
             Configuration members = replica.getConfiguration();
             return replica.getProven()
                     && members.getBench().getPhase() == Bench.Phase.BENCHED
@@ -369,11 +370,34 @@ public final class Losses {
             loss.setSurvivor(survivor.node)
                     .setSince(replica.getFloor())
                     // A child goes on without a voter that has missed its split.
-                    .setWhole(best != null && best.holdsEveryCommit())
-                    .setIndex(survivor.holdsEveryCommit() ? replica.getLastIndex() : replica.getApplied())
-                    .setTerm(survivor.holdsEveryCommit() ? replica.getLastTerm() : replica.getAppliedTerm());
+                    .setWhole(best != null && holdsEveryCommit(best))
+                    .setIndex(holdsEveryCommit(survivor) ? replica.getLastIndex() : replica.getApplied())
+                    .setTerm(holdsEveryCommit(survivor) ? replica.getLastTerm() : replica.getAppliedTerm());
         }
         losses.add(loss.build());
+    }
+
+    /**
+     * Whether nothing can have been committed without it. No other leader can then have overruled the end of its log. Its
+     * partner may have been released from it, and only a replica of the control group that lacks nothing can rule that out.
+     */
+    private boolean holdsEveryCommit(Copy copy) {
+        NodeInfo.Replica replica = copy.replica;
+        int registrar = replica.getConfiguration().getBench().getRegistrar();
+        if (!copy.isOfPair() || registrar == 0 || Plants.isOn("recovery-overlooks-release")) {
+            return copy.isOfPair();
+        }
+        List<NodeInfo> witnesses = copies.getOrDefault(Groups.CONTROL, List.of()).stream()
+                .filter(control -> Grants.registrar(control.replica.getLastIndex()) == registrar)
+                .filter(control -> control.replica.getServing() || control.isOfPair())
+                .map(control -> Objects.requireNonNull(nodes.get(control.node)))
+                .toList();
+        return !witnesses.isEmpty()
+                && witnesses.stream()
+                        .flatMap(witness -> witness.getGrantsList().stream())
+                        .filter(grant -> grant.getGroup() == replica.getGroup())
+                        .noneMatch(grant ->
+                                Grants.overrules(grant, Generations.of(replica.getLastIndex()), replica.getLastTerm()));
     }
 
     /** The earliest that any clocks say: those of the group's nodes, the oracle's, and the caller's. */

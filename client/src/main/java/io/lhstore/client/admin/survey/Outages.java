@@ -2,10 +2,12 @@ package io.lhstore.client.admin.survey;
 
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Grants;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Votes;
 import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Grant;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import java.util.Collection;
@@ -120,9 +122,21 @@ public final class Outages {
                 .toList();
         if (!absent.isEmpty() && upWithout.applyAsInt(blank) >= majority) {
             absent.stream().filter(silent::contains).forEach(needed::add);
-            if (!lost.containsAll(absent)) {
+            if (!lost.containsAll(absent) && !mayBeReleased(group, configuration, down, unproven)) {
                 return awaitPair(absent);
             }
+        }
+        if (!absent.isEmpty() && !lost.containsAll(absent) && mayBeReleased(group, configuration, down, unproven)) {
+            return replicas.leaderOf(Groups.CONTROL) != 0
+                    ? awaitElection(group, voters)
+                    : "waiting for the control group, which must let it go on without " + replicas.nodes(absent) + ".";
+        }
+        Optional<String> unusedGrant = replicas.grantAbove(group, voters)
+                .filter(any -> absent.isEmpty() && hasRegistrar(configuration))
+                .flatMap(grant -> awaitHolders(grant, down, emptied, doubted));
+        if (unusedGrant.isPresent()) {
+            refillWaits |= !emptied.isEmpty();
+            return unusedGrant.get();
         }
         if (layout.areTooFew(group, voters.size())
                 && !doubted.isEmpty()
@@ -141,7 +155,7 @@ public final class Outages {
         List<Integer> pair = configuration.getBench().getPairList();
         boolean pairHasDisks = configuration.getBench().getPhase() == Bench.Phase.BENCHED
                 && Collections.disjoint(pair, down)
-                && pair.stream().filter(emptied::contains).allMatch(this::isCaught);
+                && pair.stream().filter(emptied::contains).allMatch(id -> countsEmptied(id, configuration));
         if (!survivors.isEmpty() && (pairHasDisks || upWithout.applyAsInt(blank) >= majority)) {
             refillWaits = true;
             return "waiting under the restart rule: " + replicas.nodes(emptied)
@@ -185,6 +199,54 @@ public final class Outages {
                 + ", and a restarted disk could be an old copy. "
                 + (givenUp ? "Only" : bringBack(down) + "; or, only")
                 + trust(doubted);
+    }
+
+    /** Whether the bench names the present control group. */
+    private boolean hasRegistrar(Configuration configuration) {
+        return configuration.getBench().getRegistrar() == Grants.registrar(layout.version());
+    }
+
+    private boolean isReleasable(Configuration configuration) {
+        return hasRegistrar(configuration) && configuration.getBench().getPhase() == Bench.Phase.BENCHED;
+    }
+
+    private boolean mayBeReleased(int group, Configuration configuration, List<Integer> down, List<Integer> unproven) {
+        return isReleasable(configuration)
+                && configuration.getBench().getPairList().stream()
+                        .filter(id -> !down.contains(id) && !unproven.contains(id))
+                        .filter(id -> replicas.replica(group, id) != null
+                                && Votes.sharersOf(id, configuration).size() == 1)
+                        .anyMatch(id -> replicas.grantAbove(group, List.of(id))
+                                .filter(grant -> grant.getNode() != id)
+                                .isEmpty());
+    }
+
+    /** No replica that answers has what may have been committed under the grant. All its holders can rule that out. */
+    private Optional<String> awaitHolders(
+            Grant grant, List<Integer> down, List<Integer> emptied, List<Integer> doubted) {
+        List<Integer> absent =
+                grant.getHoldersList().stream().filter(down::contains).toList();
+        List<Integer> blank =
+                grant.getHoldersList().stream().filter(emptied::contains).toList();
+        if (absent.isEmpty() && blank.isEmpty()) {
+            return Optional.empty();
+        }
+        String cause = "waiting under the restart rule: " + replicas.nodes(List.of(grant.getNode()))
+                + " was allowed to go on with another partner, and "
+                + (blank.isEmpty() ? "has restarted. " : replicas.nodes(blank) + " came back empty while it did. ");
+        if (doubted.contains(grant.getNode())) {
+            return Optional.of(cause + (absent.isEmpty() ? "Only" : bringBack(absent) + "; or, only") + trust(doubted));
+        }
+        if (absent.isEmpty() && blank.size() == 1) {
+            return Optional.of(cause + "Only if no second process has run in another's place, and"
+                    + trust(grant.getHoldersList().stream()
+                            .filter(id -> !blank.contains(id))
+                            .toList()));
+        }
+        return Optional.of(cause
+                + (absent.isEmpty()
+                        ? "Stop " + replicas.nodes(blank) + ", and look at `lhstore status` again."
+                        : bringBack(absent) + ", and keep that disk." + IF_GONE));
     }
 
     private String awaitElection(int group, List<Integer> voters) {
@@ -235,6 +297,7 @@ public final class Outages {
                 .filter(id -> !emptied.contains(id) && !down.contains(id))
                 .toList();
         return layout.featureLevel() >= FeatureLevel.TWIN_WORDS
+                        && !isReleasable(configuration)
                         && !Collections.disjoint(pair, emptied)
                         && Votes.count(configuration, left::contains) < 2
                 ? left
@@ -244,17 +307,24 @@ public final class Outages {
     private boolean awaitsVetting(int group, Configuration configuration, List<Integer> down, List<Integer> unproven) {
         Predicate<Integer> proven =
                 id -> !down.contains(id) && !unproven.contains(id) && !replicas.isEmptied(group, id);
+        List<Integer> pair = configuration.getBench().getPairList();
         return group != Groups.CONTROL
                 && replicas.leaderOf(Groups.CONTROL) == 0
                 && !controlMayElect()
-                && !(configuration.getBench().getPhase() == Bench.Phase.BENCHED
-                        ? configuration.getBench().getPairList().stream().anyMatch(proven)
-                        : Votes.areMajority(configuration, proven));
+                && ((configuration.getBench().getRegistrar() != 0
+                                && !pair.stream().allMatch(proven))
+                        || !(configuration.getBench().getPhase() == Bench.Phase.BENCHED
+                                ? pair.stream().anyMatch(proven)
+                                : Votes.areMajority(configuration, proven)));
     }
 
-    private boolean isCaught(int node) {
+    /** Whether that emptied replica completes its pair, beside a proven one. */
+    private boolean countsEmptied(int node, Configuration configuration) {
         NodeInfo info = survey.info(node);
-        return info != null && info.getCondition().getCaught();
+        return info != null
+                && (configuration.getBench().getRegistrar() == 0
+                        ? info.getCondition().getCaught()
+                        : hasRegistrar(configuration));
     }
 
     private boolean controlMayElect() {
@@ -283,7 +353,10 @@ public final class Outages {
                 .toList();
         List<Integer> pair = configuration.getBench().getPairList();
         boolean pairSuffices = configuration.getBench().getPhase() == Bench.Phase.BENCHED
-                && pair.stream().allMatch(id -> intact.contains(id) || isCaught(id))
+                && pair.stream().allMatch(id -> intact.contains(id) || countsEmptied(id, configuration))
+                && (configuration.getBench().getRegistrar() == 0
+                        || hasRegistrar(configuration)
+                        || proven.containsAll(pair))
                 && (intact.containsAll(pair)
                         || Votes.count(configuration, id -> pair.contains(id) && proven.contains(id)) > 0);
         int majority = Votes.of(configuration).size() / 2 + 1;

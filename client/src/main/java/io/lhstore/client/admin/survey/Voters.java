@@ -1,9 +1,12 @@
 package io.lhstore.client.admin.survey;
 
+import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.Generations;
+import io.lhstore.protocol.table.Grants;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Loops;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Grant;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Placement;
 import java.util.Collection;
@@ -12,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -23,6 +27,7 @@ public final class Voters {
 
     private final Survey survey;
     private final Layout layout;
+    private final Map<Integer, Grant> grants = new HashMap<>();
     private final Map<Integer, Integer> leaders = new HashMap<>();
     private final Map<ReplicaOf, NodeInfo.Replica> reported = new HashMap<>();
 
@@ -32,6 +37,9 @@ public final class Voters {
         for (NodeInfo info : survey.infos()) {
             int id = info.getMember().getId();
             info.getLeadsList().forEach(group -> leaders.put(group, id));
+            if (info.getLeadsList().contains(Groups.CONTROL)) {
+                info.getGrantsList().forEach(grant -> grants.put(grant.getGroup(), grant));
+            }
             info.getReplicasList().forEach(replica -> reported.put(new ReplicaOf(replica.getGroup(), id), replica));
         }
     }
@@ -78,6 +86,16 @@ public final class Voters {
                 .orElse(Configuration.newBuilder()
                         .addAllVoters(placement.getReplicasList())
                         .build());
+    }
+
+    /** The group's last grant, if none of these voters has a log that has got so far. */
+    Optional<Grant> grantAbove(int group, List<Integer> voters) {
+        return Optional.ofNullable(grants.get(group))
+                .filter(grant -> voters.stream()
+                        .map(id -> replica(group, id))
+                        .filter(Objects::nonNull)
+                        .allMatch(
+                                log -> Grants.overrules(grant, Generations.of(log.getLastIndex()), log.getLastTerm())));
     }
 
     public boolean isUnproven(int group, int node) {
