@@ -27,7 +27,9 @@ abstract class BenchScript extends Script {
     Host bench(Host host) {
         host.kill();
         eventually("its groups have benched it", () -> status().exposed() == 0);
-        eventually("the table has it down", () -> cluster.member(host).orElseThrow().getState() != Member.State.UP);
+        eventually(
+                "the table has it down",
+                () -> cluster.member(host).orElseThrow().getState() != Member.State.UP);
         return host;
     }
 

@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
             Growth.class,
             Steady.class,
             Failover.class,
+            DoubleFaults.class,
             OneBadNode.class,
             Copies.class,
             LargeRow.class,

@@ -35,9 +35,18 @@ final class SlowSyncs {
     }
 
     void afflict(ProcessHandle node, int seconds) {
+        mark(Long.toString(node.pid()), () -> Lab.sleep(seconds));
+    }
+
+    /** No sync of that node ends meanwhile. */
+    void hang(ProcessHandle node, Runnable meanwhile) {
+        mark(node.pid() + ".hangs", meanwhile);
+    }
+
+    private void mark(String name, Runnable meanwhile) {
         try {
-            Path mark = Files.createFile(folder.resolve(Long.toString(node.pid())));
-            Lab.sleep(seconds);
+            Path mark = Files.createFile(folder.resolve(name));
+            meanwhile.run();
             Files.delete(mark);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
