@@ -259,7 +259,7 @@ public final class ValueLog implements AutoCloseable {
             if (head != null) {
                 head.file.endAppending();
             }
-            head = new Head(fileWithRoom(shards.ranges().get(shard)));
+            head = new Head(fileWithRoom(shards.ranges().get(shard)), heads.length);
             heads[shard] = head;
         }
         return head;

@@ -43,9 +43,34 @@ class ValueLogTest {
         try (ValueLog values = open(NOTHING)) {
             for (int i = 0; i < 300; i++) {
                 append(values, 1024 + random.nextInt(2048));
-                assertThat(Files.size(values.path(1)) % Head.PIECE_BYTES).isZero();
+                assertThat(Files.size(values.path(1)) % Head.LEAST_PIECE_BYTES).isZero();
             }
             assertThat(Files.size(values.path(1))).isPositive();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 150_000})
+    void recordsStayWholeInTheLargerPiecesOfSixteenShards(int spread) throws IOException {
+        try (ValueLog values = open(NOTHING)) {
+            values.divide(new Shards(
+                    IntStream.range(0, 16)
+                            .mapToObj(i -> Range.of(i, 4))
+                            .sorted(Comparator.comparing(Range::first, Long::compareUnsigned))
+                            .toList(),
+                    1 << 30));
+            List<ValueFile.Entry> appended = new ArrayList<>();
+            for (int i = 0; i < 200; i++) {
+                appended.add(append(values, 1024 + random.nextInt(spread)));
+                assertThat(spread > 2000 || Files.size(values.path(1)) % (128 << 10) == 0)
+                        .isTrue();
+            }
+            for (ValueFile.Entry entry : appended) {
+                assertThat(values.read(entry.address(), KEY, entry.value().size()))
+                        .isEqualTo(entry.value());
+            }
+            values.save();
+            assertThat(recordsOf(values)).isEqualTo(appended);
         }
     }
 
