@@ -40,6 +40,17 @@ These are single runs, with means of the second half. No answer was wrong. The m
 **Half of 0.6.0's disk was missed: it is 0.71.** The live data itself is 0.71 of what it was, and 0.6.0 also gets by on 1.2 times, if it may refuse writes. By the manual's rules, 1.2 against 1.5, it is 0.57.
 Value files are at 0.56. The rest is in the tables: links don't shrink with zstd, and their footprints have made them larger.
 
+With the default retention time of 60 s, 30,000 pages and 200 commits a second for seven minutes, both on a tmpfs of 3,400 MiB and at the same time, at a load average of 64:
+
+| | moves | punching |
+|---|--:|--:|
+| Used, and the most, MiB, for 1,630 of live data | 3,197, 3,307 | 2,707, 2,896 |
+| Seconds with no commit, of 420 | 32 | 0 |
+| p99, ms | 9,437 | 32 |
+| The node's CPU for a commit, with refusals, ms | 4.8 | 3.7 |
+
+In 45 s of that, the thread that cleans took 0.55 ms a commit for punching, against 0.25 for moves, and compactions 0.64 against 1.75. So the manual asks for twice the writes of a retention time, where it asked for three times.
+
 ## What went wrong
 
 - **The first version punched one range's own files,** as a move does. A store that has grown has files of several widths over each shard. Each width got its own survey, and narrow files looked full, since the wide ones held their live values.

@@ -144,3 +144,18 @@ over 1 GB where 0.7 was free. It showed as stuck, and needed more space from out
 - That the hard part would be compaction. It was a few options; the cleaner's feedback loops took the time.
 - That a CPU priority would shield the large run from the machine's other work. The loop device's own thread has none.
 - That a test on a real disk with room says anything about one without.
+
+## Other cases
+
+Single runs with the small pages of `crawl`, on releases up to 0.6.0.
+
+| other cases | measured |
+|---|---|
+| The node of 32 GB is killed and started, with under a minute of log | It served after 8 or 9 s. |
+| A round of [erasure](../docs/internals/disk-format.md#erasure) on a node of 5.7 GB, a tenth of it garbage | 160 s of CPU, 8.5 GB read and 6 GB written, in 3.5 minutes. |
+| Buckets move away from the node of 32 GB | In 140 s its live data fell by 1.7 GiB, and the space used by as much. |
+| Half of a node of 3 GB moves away, with a retention time of 10 s | The disk was down from 3.7 to 1.9 GB half a minute after the last move. |
+| A row with 1,000 live and 500,000 deleted columns lists ten | 450 ms within the retention time. Ten seconds later, as fast as a row without deletions. |
+| One of three nodes is away for five minutes, at 750 commits a second | It caught up from the others' disks in 40 s, with no snapshot. |
+| 1.9 GiB of small rows are imported four times over on 5,300 MiB, with a retention time of 10 s | The disk held 4,160 MiB at most. |
+| A row of 5 GB on nodes of `--memory 512MiB` is imported, listed and moved, with a crash between | No node held over 391 MiB. |

@@ -18,6 +18,6 @@ One node on a tmpfs, with 30,000 pages that take 1,275 MiB, was offered 200 comm
 - **A dead value's space returns only one retention time after its neighbours were moved,** and the moves take room meanwhile. That was most of it: with the short timeout, each round of about 10 s freed some 100 MiB, which moves and writers used up in two seconds.
   The manual counted only the writes. It now asks for three times those, which was enough here. On a node of a terabyte that is small beside the rest of the rule.
 
-**Not fixed.** A node could have an old commit start again, but that would end only the first cause, and turn "the disk is full" into a conflict. Punching holes would end the second.
+**Not fixed.** A node could have an old commit start again, but that would end only the first cause, and turn "the disk is full" into a conflict. [Punching](../punching.md) has since ended the second, for long values on ext4 and XFS.
 
 **Test.** `ReserveTest.aCommitThatWaitsForRoomLetsOldVersionsGo` is expected to fail. With a timeout of 2 s its assertion holds.

@@ -120,11 +120,11 @@ class PunchingTest {
         for (int call = 0; call < 10; call++) {
             rows.collect(held);
         }
-        assertThat(takenBytes()).isGreaterThan(ROWS * PAGE_BYTES * 3L / 2);
+        assertThat(takenBytes()).isGreaterThan(3L * ROWS * PAGE_BYTES / 2);
         assertThat(rows.isFreeingSpace()).isTrue();
 
         collectUntil(() -> !rows.isFreeingSpace());
-        assertThat(takenBytes()).isLessThan(ROWS * PAGE_BYTES * 11L / 10);
+        assertThat(takenBytes()).isLessThan(11L * ROWS * PAGE_BYTES / 10);
         assertThat(metric("rows_value_moved_bytes_total")).isZero();
         checkAfterRestart();
     }
@@ -169,7 +169,7 @@ class PunchingTest {
             assertThat(drain(export)).containsExactlyInAnyOrderElementsOf(sent);
         }
         collectUntil(() -> !rows.isFreeingSpace());
-        assertThat(takenBytes()).isLessThan(newest.size() * PAGE_BYTES * 23L / 20);
+        assertThat(takenBytes()).isLessThan(23L * newest.size() * PAGE_BYTES / 20);
         checkAfterRestart();
     }
 

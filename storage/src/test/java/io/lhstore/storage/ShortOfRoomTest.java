@@ -42,7 +42,7 @@ class ShortOfRoomTest {
                 return free;
             }
 
-            /** {@link PunchingTest} has the other kind. */
+            // PunchingTest has the other kind.
             @Override
             public boolean freesPunchedPages() {
                 return false;

@@ -24,7 +24,7 @@ final class ValueSyncs implements AutoCloseable {
     /** They stay open, and a drain has to wait for them all. */
     private static final int MOST_UNSYNCED = OpenFiles.MOST / 2;
 
-    /** Syncs that run together share the file system's commits and the disk's flushes. */
+    /** Syncs that run together share the file system's commits and the disk's flushes. See journal/large-nodes.md. */
     private static final int MOST_HELPERS = 15;
 
     private static final int FILES_PER_HELPER = 32;
