@@ -28,7 +28,7 @@ final class Notes implements AutoCloseable {
     static final Topic<Timetable> TIMETABLE = new Topic<>("timetable", Timetable.class);
     static final Topic<String> ORACLE_LEADER = new Topic<>("oracle-leader", String.class);
     static final Topic<Rota> ROTA = new Topic<>("rota", Rota.class);
-    static final Topic<Rota.Record> TURNS = new Topic<>("turns", Rota.Record.class);
+    static final Topic<Rota.Seen> TURNS = new Topic<>("turns", Rota.Seen.class);
     static final Topic<Stretch> CALM = new Topic<>("calm", Stretch.class);
     static final Topic<Workers.Awake> AWAKE = new Topic<>("awake", Workers.Awake.class);
     static final Topic<Workers.Audited> AUDITED = new Topic<>("audited", Workers.Audited.class);

@@ -19,14 +19,14 @@ record Rota(long beginMillis, int seconds, List<Turn> turns) {
     private static final int DRAIN = 1;
 
     /** What one machine saw in each turn that was no rest. */
-    record Record(List<Stretch> stretches) {}
+    record Seen(List<Stretch> stretches) {}
 
     interface Taker {
         /** Is called as the turn begins. */
         Stretch take(Turn turn, Window counted) throws IOException, InterruptedException;
     }
 
-    Record follow(Taker taker) throws IOException, InterruptedException {
+    Seen follow(Taker taker) throws IOException, InterruptedException {
         List<Stretch> stretches = new ArrayList<>();
         for (int index = 0; index < turns.size(); index++) {
             if (turns.get(index).who() != Turn.Who.REST) {
@@ -35,7 +35,7 @@ record Rota(long beginMillis, int seconds, List<Turn> turns) {
                 stretches.add(taker.take(turns.get(index), Window.of(begin.plusSeconds(WARM_UP), seconds)));
             }
         }
-        return new Record(stretches);
+        return new Seen(stretches);
     }
 
     Instant begin(int index) {
@@ -43,14 +43,14 @@ record Rota(long beginMillis, int seconds, List<Turn> turns) {
     }
 
     /** Each turn that was no rest, as all machines saw it. */
-    List<Outcome> outcomes(List<Record> records) {
+    List<Outcome> outcomes(List<Seen> machines) {
         List<Outcome> outcomes = new ArrayList<>();
         for (Turn turn : turns) {
             if (turn.who() != Turn.Who.REST) {
                 int index = outcomes.size();
                 outcomes.add(Outcome.of(
                         turn,
-                        records.stream().map(one -> one.stretches.get(index)).toList()));
+                        machines.stream().map(one -> one.stretches.get(index)).toList()));
             }
         }
         return outcomes;

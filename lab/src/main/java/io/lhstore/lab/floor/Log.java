@@ -1,14 +1,14 @@
 package io.lhstore.lab.floor;
 
-import com.sun.nio.file.ExtendedOpenOption;
+import io.lhstore.storage.os.Disk;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
@@ -24,13 +24,8 @@ final class Log {
     private ByteBuffer syncing = aligned(1 << 20);
     private long offset;
 
-    Log(Path path) throws IOException {
-        file = FileChannel.open(
-                path,
-                StandardOpenOption.CREATE_NEW,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE,
-                ExtendedOpenOption.DIRECT);
+    Log(Path folder) throws IOException {
+        file = new Disk(folder).openForBlocks(Files.createTempFile(folder, "floor-", ".log"));
         while (file.position() < RING) {
             file.write(batch.clear());
         }

@@ -75,7 +75,7 @@ final class Storage extends Peer {
 
     Storage(Floor.Layout layout, int me, Path folder) throws IOException {
         super(layout, me);
-        log = new Log(folder.resolve("floor-" + me));
+        log = new Log(folder);
         received = new int[layout.firstWorker() * GROUPS];
         told = received.clone();
     }
