@@ -142,6 +142,7 @@ class OrderedScanFaultsTest extends LostSweepsScript {
         world.run(20 * MILLI);
         Hold<RaftMessage> unheard = hold(RaftMessage.class, message -> message.getGroup() == other);
 
+        System.out.println("DBG " + other + " " + await(answer).toBuilder().clearEntries() + " at " + world.now() + " leader " + cluster.leader(other) + host);
         // Neither a refusal nor a page without that bucket covers it.
         assertThat(Positions.decode(await(answer).getCoverage().getRangesList()))
                 .noneMatch(Range.of(other, 3)::overlaps);

@@ -168,6 +168,8 @@ class NameIndexTest {
 
         tendUntil(() -> !names().contains("gone"));
         assertThat(names()).containsExactly("half", "held");
+        write("gone", "a", "back");
+        assertThat(names()).containsExactly("gone", "half", "held");
     }
 
     @Test

@@ -185,9 +185,7 @@ public final class NameTidying {
             return null;
         }
         List<ByteString> doubted = some.stream().map(NameKeys::body).toList();
-        names.watch(doubted);
-        // This waits for a write that began too early to be watched.
-        writer.stamp();
+        names.watch(doubted, writer::stamp);
         names.write();
         HoleLedger.Moment began = ledger.now();
         List<ByteString> judged = new ArrayList<>();
@@ -228,6 +226,7 @@ public final class NameTidying {
     private void rebuild() throws RocksDBException {
         long state = lost.state();
         if (rebuildingFrom != state) {
+            names.distrust();
             writer.drain();
             rebuildingFrom = state;
             nextKey = Keys.startOf(0);

@@ -1,5 +1,7 @@
 package io.lhstore.storage.names;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
@@ -56,12 +58,27 @@ public final class NameIndex implements AutoCloseable {
     /** The rows, by the keys of their empty columns, that have been neither written nor doubted since {@link #watch}. */
     private final Set<ByteString> untouched = ConcurrentHashMap.newKeySet();
 
+    /** Made for the first row, since most nodes may never have one. */
+    private final AtomicReference<@Nullable KnownNames> known = new AtomicReference<>();
+
     private volatile boolean isInUse;
 
     public NameIndex(Database database) throws RocksDBException {
         this.database = database;
         isInUse = database.salvaging(
                 () -> !stored(NameKeys.start(), NameKeys.end(), 1).isEmpty());
+    }
+
+    private KnownNames known() {
+        if (known.get() == null) {
+            known.compareAndSet(null, new KnownNames(database.tuning.memoryBytes));
+        }
+        return Objects.requireNonNull(known.get());
+    }
+
+    /** From now on every write adds its name again, since damage may have taken any. */
+    public void distrust() {
+        known().forgetAll();
     }
 
     /** Whether this node has, or has lately had, a row of an ordered table. */
@@ -72,14 +89,19 @@ public final class NameIndex implements AutoCloseable {
     /** Under the writer's lock, before it stages a version of any key. */
     public void add(ByteString key) throws RocksDBException {
         if (Keys.isInOrderedTable(key)) {
-            touch(key, NameKeys.name(key));
+            touch(key);
+            byte[] name = NameKeys.name(key);
+            if (known().add(key, name)) {
+                holdOrWrite(name);
+            }
         }
     }
 
     /** The same before it stages a key's removal. */
     public void doubt(ByteString key) throws RocksDBException {
         if (Keys.isInOrderedTable(key)) {
-            touch(key, NameKeys.DOUBTED_ROW.of(RowSpan.rowOf(key)));
+            touch(key);
+            holdOrWrite(NameKeys.DOUBTED_ROW.of(RowSpan.rowOf(key)));
             doubts.incrementAndGet();
         }
     }
@@ -97,13 +119,16 @@ public final class NameIndex implements AutoCloseable {
         return doubts.get();
     }
 
-    private void touch(ByteString key, byte[] entry) throws RocksDBException {
+    private void touch(ByteString key) {
         if (!isInUse) {
             isInUse = true;
         }
         if (!untouched.isEmpty()) {
             untouched.remove(RowSpan.rowOf(key));
         }
+    }
+
+    private void holdOrWrite(byte[] entry) throws RocksDBException {
         if (hold(entry) > MOST_PENDING_BYTES) {
             write();
         }
@@ -158,9 +183,15 @@ public final class NameIndex implements AutoCloseable {
         }
     }
 
-    /** From now on it notes which of these rows the writer touches. */
-    public void watch(Collection<ByteString> rows) {
+    /**
+     * From now on it notes which of these rows the writer touches, and the next write of each adds its name.
+     *
+     * @param awaitWriter waits for a write that began too early to be watched
+     */
+    public void watch(Collection<ByteString> rows, Runnable awaitWriter) {
         untouched.addAll(rows);
+        awaitWriter.run();
+        rows.forEach(known()::forget);
     }
 
     /**
