@@ -1,5 +1,6 @@
 package io.lhstore.simulator;
 
+import io.lhstore.core.io.Workers.Lane;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -18,7 +19,6 @@ import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Member;
-import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.ScanFilter;
@@ -127,27 +127,24 @@ class OrderedScanFaultsTest extends LostSweepsScript {
     }
 
     @Test
-    void aBucketThatLeavesDuringTheReadIsAskedAgain() {
-        controlNodes = 3;
-        settings = settings.with(Setting.WAIT_MILLIS, 10_000);
-        startOrdered(3, 8);
-        insert(rows("site", 40));
+    void aBucketWhoseTenureEndsDuringTheReadIsNotCovered() {
+        replicas = 1;
+        settings = settings.with(Setting.WAIT_MILLIS, 60_000);
+        startOrdered(1, 2);
+        Range kept = Range.of(1, 1);
+        Request.Builder request = everything().setKey(Keys.startOf(kept.first()));
         Host host = leader(0);
-        Runnable repair = host.slowReads(6000 * MILLI);
-        CompletableFuture<Response> answer = ask(host, everything());
-        int other = IntStream.range(1, 8)
-                .filter(bucket -> leader(bucket).equals(host))
-                .findFirst()
-                .orElseThrow();
-        world.run(20 * MILLI);
-        Hold<RaftMessage> unheard = hold(RaftMessage.class, message -> message.getGroup() == other);
+        host.hang(List.of(Lane.READ));
+        CompletableFuture<Response> answer = ask(host, request);
+        world.run(200 * MILLI);
+        host.hangNoMore();
 
-        System.out.println("DBG " + other + " " + await(answer).toBuilder().clearEntries() + " at " + world.now() + " leader " + cluster.leader(other) + host);
-        // Neither a refusal nor a page without that bucket covers it.
+        growTo(3);
+        assertThat(answer).isNotDone();
+        host.hang(List.of());
+
         assertThat(Positions.decode(await(answer).getCoverage().getRangesList()))
-                .noneMatch(Range.of(other, 3)::overlaps);
-        unheard.release();
-        repair.run();
+                .containsExactly(kept);
     }
 
     @Test
