@@ -7,7 +7,7 @@ A model that tried 0.6.0 as a crawl database needed 3.6 core-seconds to list one
 | option | why not, or why |
 |---|---|
 | Store such tables by range | A site that is being crawled is one hot bucket, and LH* can't address it. |
-| An index that transactions keep, as the recipe `Index` does | Each insert takes another lock, and no transaction knows whether it deletes a row's last column. |
+| An index that transactions keep, as the recipe `Index` does | [Slower](#the-two-indexes-side-by-side). Each insert takes another lock, and no transaction knows whether it deletes a row's last column. |
 | A sorted index for each bucket | A split would have to copy it, where now it copies nothing. A scan would seek once for each bucket. |
 | **A sorted index for each node** | It follows from the rows. So splits, moves, restores, standbys and recoveries know nothing of it, and it is in no log, snapshot or backup. |
 
@@ -17,6 +17,7 @@ It may have too many names, but never too few. A scan then reads the real rows, 
 
 - **Where.** In RocksDB's family of notes, above every position. A family of its own would have changed the folder of every node, also of those with no ordered table. Damage in the state's family costs a whole folder.
 - **Adding.** A name goes into a small sorted set before its version is staged, and into RocksDB before that stage is drained. To derive names in the drain alone would be cheaper, but each scan would then force a drain of up to 192 MiB. Keys of other tables cost a look at one or two bytes.
+- **Rows that are written again** would add their names each time, which cost a crawl 13% of its rate. `KnownNames` remembers the latest by a seeded hash.
 - **Removing.** Whatever may take a row's last key leaves a durable *doubt*: the collection of a deletion, a clear, a mend. `NameTidying` searches only doubted rows. A search for every name would take a disk read for each row, every day.
 - **Erasing.** After a removal the index is compacted within half of the time for erasure, or sooner if a quarter of it is dead.
 - **Damage.** The first plan made all of a node's rows a hole, so that mending would write them again. But with one replica that would give up sound data for the sake of derived data. So the index is rebuilt from the rows.
@@ -36,6 +37,50 @@ A page that ends inside a row is followed by one for that row alone. Otherwise 6
 
 A sweep goes through a bucket by position, and the index by name. So a leader gathers the positions under the prefix once for each sweep and bucket, and reads only those.
 That passes the prefix's names of all the node's replicas, so it gives up once it has done as much work as a pass over the bucket would be. A deletion thus costs the less of the two, at most twice.
+
+Deleting 40 pages then still took 1.4 s, nearly all in seven waits for a report. While such a sweep runs, a node now reports at once when it has stored a table or done its part, which brought that to 0.8 s.
+The three waits that are left are for the next table. To push that would save about 0.5 s more, and was not tried.
+
+## The two indexes side by side
+
+`ordered-rows.sh indexes` inserted 80,000 new rows of five columns, one in each commit, three times in turn. The servers were three nodes on six cores of an otherwise idle AMD EPYC. This was before `KnownNames`, which new rows don't gain from.
+
+| | seconds | server CPU for a commit, µs | list a site: median, p99 |
+|---|---|---|---|
+| No index | 3.8, 3.4, 3.4 | 204, 162, 159 | |
+| Kept by the nodes | 3.8, 3.7, 3.7 | 208, 201, 204 | 1.9, 7.5 ms |
+| Kept by transactions: `Index`, and then a get for each key | 4.4, 4.3, 4.2 | 239, 227, 302 | 1.9, 5.8 ms |
+
+They list alike, and the nodes' index takes about a third as much time from inserts. But it won mainly by what the other can't do:
+
+- A transaction can't remove a name without conflicting with every writer of the row. So it needs an entry for each column, or leaves names behind, as the tried `Index` did after a sweep.
+- Sweeps, rewinds, imports, refills and a recovery's lost writes would each have to keep it right.
+- A site's names are in a few rows, which are hot while it is crawled. A range across sites has no row at all.
+
+The other keeps one advantage: its lookup asks a fixed number of buckets, and not every node. So the recipe stays.
+
+## Measurements
+
+`ordered-rows.sh sizes`, on the same machine, with three replicas and data that fits in memory. A site is 40 rows of five columns, and every answer was checked.
+
+| | 1 million keys | 10 million |
+|---|---|---|
+| List a site, with a new snapshot: median, p99 of 1,000 | 2.1, 5.9 ms | 2.0, 6.1 ms |
+| The same beside 128 threads that insert | | 2.4, 5.1 ms |
+| Delete it by a sweep: median, most of 6 | 820, 962 ms | 804, 899 ms |
+| Delete it in one transaction that scans | 30, 131 ms | 17, 95 ms |
+| Scan a table of 200 keys beside those, once, from a new JVM | | 23 ms, and 3.6 s in hash order |
+
+100 million keys were not tried. To scan all of a table of 595,000 keys took 2.8 s in order and 0.9 s in hash order, once, on a busy machine.
+
+`ordered-rows.sh crawl` gave 18,105 and 17,285 commits a second in the default table, at 293 and 309 µs of server CPU. In an ordered one it gave 15,420 at 363 µs, in one run and before `KnownNames`. The goal was within 10%.
+With `KnownNames` it has run only on a busy machine, where runs differed too much to show a cost or its absence.
+
+## Checks
+
+With 600 simulated nodes and 2,400 buckets, a scan took 600 requests: `OrderedScanFaultsTest` with `-Dnodes=600`.
+150 random runs with ordered tables passed, in which the history checker judged 70,000 scanned keys. Each of the planted bugs `ordered-*` has a scripted test.
+Of 30 runs with a standby, 29 passed. In seed 1750000000009 the standby had rot and a recovery, and was left with keys that no replica has. The read that failed was in hash order, but the cause was not established.
 
 ## Limits
 

@@ -26,7 +26,7 @@ class Rows(Part, total=False):
     start: Name | None
     #: In an ordered table: only the rows below this one.
     stop: Name | None
-    #: Reads an ordered table like any other, which is quicker for more than about a twentieth of the cluster's rows.
+    #: Reads an ordered table like any other, which is quicker for more than about a fifth of the cluster's rows.
     hash_order: bool
 
 

@@ -202,7 +202,7 @@ public final class Scan {
 
     /**
      * An ordered table's rows come as any other's. The nodes then pass over the keys of all tables, but need no search
-     * for each row. That is quicker for more than about a twentieth of the cluster's rows.
+     * for each row. That is quicker for more than about a fifth of the cluster's rows.
      */
     public Scan inHashOrder() {
         return new Scan(start, filter, gaps, keysOnly, true);

@@ -1,6 +1,5 @@
 package io.lhstore.simulator;
 
-import io.lhstore.core.io.Workers.Lane;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.lhstore.client.engine.CommitStage;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.core.io.Span;
+import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Positions;

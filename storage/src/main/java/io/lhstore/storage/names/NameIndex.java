@@ -1,7 +1,5 @@
 package io.lhstore.storage.names;
 
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.Objects;
 import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
@@ -14,12 +12,14 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
