@@ -220,6 +220,9 @@ class OrderedTablesTest {
                         .out())
                 .isEqualTo("b\tscore\nb\ttitle\nc\tscore\nc\ttitle\n");
         assertThat(run("count --table pages --rows --from b").out()).isEqualTo("3\n");
+        String resumed = "scan --table pages --after-row b --skip-unavailable";
+        assertThat(run(resumed).err()).contains("can't go on after a key of a scan in order");
+        assertThat(run(resumed + " --hash-order").code()).isZero();
     }
 
     private byte[] name(int longest) {

@@ -223,12 +223,26 @@ public final class Scan {
      * it leaves out is added to {@code gaps}. It is {@linkplain #inHashOrder in hash order}.
      */
     public Scan skipUnavailable(Gaps gaps) {
-        return new Scan(start, filter.toBuilder().setSkipUndecided(true).build(), gaps, keysOnly, true);
+        return new Scan(start, filter.toBuilder().setSkipUndecided(true).build(), gaps, keysOnly, byHash);
     }
 
     /** Whether its rows come in byte order. */
     public boolean isInOrder() {
-        return !byHash && TableIds.isOrdered(filter.getTable());
+        return !byHash && gaps == null && TableIds.isOrdered(filter.getTable());
+    }
+
+    /**
+     * For tools that read in hash order whatever the table.
+     *
+     * @throws IllegalArgumentException if it goes on after a key that may have come in the order of rows. Other keys follow
+     *     that in hash order, so some would be left out
+     */
+    public void checkResumesByHash() {
+        if (!byHash && !start.inOrder.isEmpty() && TableIds.isOrdered(filter.getTable())) {
+            throw new IllegalArgumentException(
+                    "this reads in hash order, so it can't go on after a key of a scan in order:"
+                            + " give that row as --from or fromRow. If the key came in hash order, add --hash-order or inHashOrder()");
+        }
     }
 
     public boolean isKeysOnly() {

@@ -177,6 +177,21 @@ class OrderedScanFaultsTest extends LostSweepsScript {
     }
 
     @Test
+    void aNodeThatRebuildsItsNamesLeavesScansToTheOtherReplicas() {
+        startOrdered(3, 6);
+        insert(rows("site", 40));
+        Host damaged = leader(0);
+        damaged.disk().rows().loseNames(true);
+
+        assertThat(unrecorded("", "z")).hasSize(40);
+        damaged.disk().rows().loseNames(false);
+        until(
+                "it leads again",
+                () -> IntStream.range(0, 6).mapToObj(this::leader).anyMatch(damaged::equals));
+        assertThat(unrecorded("", "z")).hasSize(40);
+    }
+
+    @Test
     void aDeletionOfAPrefixReadsOnlyItsRowsThroughACrash() {
         startOrdered(3, 4);
         store("value", rows("other", 600));

@@ -326,6 +326,11 @@ final class RocksRows implements Rows, AutoCloseable {
     }
 
     @Override
+    public boolean hasLostNames() {
+        return !LostNames.isWhole(tables.names.state());
+    }
+
+    @Override
     public Holes holes() {
         return ledger.holes();
     }
@@ -552,7 +557,7 @@ final class RocksRows implements Rows, AutoCloseable {
         metrics.put("rows_value_excess_bytes", cleaner.excessGarbageBytes());
         metrics.put("rows_value_reads_untried_total", values.untriedReads());
         metrics.put("rows_value_erased_bytes_total", values.bytesErased());
-        metrics.put("rows_names_rebuilding", LostNames.isWhole(tables.names.state()) ? 0L : 1L);
+        metrics.put("rows_names_rebuilding", hasLostNames() ? 1L : 0L);
         metrics.put("erasure_running", eraser.isAtWork() ? 1L : 0L);
         metrics.put("erasure_compacting", eraser.isCompacting() ? 1L : 0L);
         metrics.put("erasure_pace_bytes", eraser.bytesPerCall());

@@ -2,8 +2,10 @@ package io.lhstore.storage;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.core.io.DamagedException;
 import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.Version;
 import io.lhstore.core.io.Span;
@@ -16,9 +18,11 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
@@ -234,11 +238,7 @@ class NameIndexTest {
         open();
         assertThat(rows.isErasureLate(now + DAY + 1, DAY)).isTrue();
 
-        for (int hour = 0; hour < 23; hour++) {
-            now += DAY / 24;
-            rows.erase(now, DAY);
-            tendUntil(() -> rows.metrics().get("erasure_running") == 0);
-        }
+        passHours(23);
         assertThat(filesWith(secret)).isEmpty();
         assertThat(names()).isEqualTo(all.subList(0, 2));
     }
@@ -247,15 +247,7 @@ class NameIndexTest {
     void damagedNamesAreRefusedUntilTheyAreFoundAgainAndCostNoRow() throws Exception {
         List<String> all = writeNoisyRows(2000);
         rows.flush();
-        close();
-        Path table = filesWith("notes").stream()
-                .filter(file -> file.toString().endsWith(".sst"))
-                .findAny()
-                .orElseThrow();
-        byte[] bytes = Files.readAllBytes(table);
-        bytes[bytes.length / 2] ^= 1;
-        Files.write(table, bytes);
-        open();
+        damageNames();
 
         assertThat(rows.names(TABLE, ByteString.EMPTY, null, Integer.MAX_VALUE)).isNull();
         assertThat(rows.holes().list()).isEmpty();
@@ -266,5 +258,80 @@ class NameIndexTest {
         close();
         open();
         assertThat(names()).isEqualTo(all);
+    }
+
+    private void damageNames() throws IOException {
+        close();
+        Path table = filesWith("notes").stream()
+                .filter(file -> file.toString().endsWith(".sst"))
+                .findAny()
+                .orElseThrow();
+        byte[] bytes = Files.readAllBytes(table);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(table, bytes);
+        open();
+    }
+
+    @Test
+    void aManifestThatLosesItsEndDoesNotForgetThatNamesWereLost() throws Exception {
+        writeNoisyRows(2000);
+        rows.flush();
+        damageNames();
+        assertThat(rows.names(TABLE, ByteString.EMPTY, null, Integer.MAX_VALUE)).isNull();
+        rows.collect(safePoint);
+        Map<Path, byte[]> before = new HashMap<>();
+        for (Path file : Disk.list(path.resolve("rows"))) {
+            before.put(file, Files.readAllBytes(file));
+        }
+        tendUntil(() -> rows.metrics().get("rows_names_rebuilding") == 0);
+        close();
+        for (Path file : Disk.list(path.resolve("rows"))) {
+            Files.delete(file);
+        }
+        for (Map.Entry<Path, byte[]> file : before.entrySet()) {
+            Files.write(file.getKey(), file.getValue());
+        }
+        assertThatThrownBy(this::open).isInstanceOf(DamagedException.class);
+    }
+
+    @Test
+    void aRebuildingThatFindsNoRowIsErasedLikeAnyOther() throws Exception {
+        close();
+        Files.createFile(path.resolve("lost_names"));
+        open();
+        tendUntil(() -> rows.metrics().get("rows_names_rebuilding") == 0);
+
+        passHours(30);
+        assertThat(rows.isErasureLate(now, DAY)).isFalse();
+    }
+
+    @Test
+    void erasureIsLateWhileDoubtsHaveWaitedTooLong() throws Exception {
+        List<String> all = writeNoisyRows(40_000);
+        rows.write(0, List.of(new RowChange.Clear(Range.ALL)));
+        all.forEach(row -> write(row, "", "again"));
+        rows.flush();
+        rows.erase(now, DAY);
+        now += DAY + 1;
+        // A round of erasure in few calls, which judge only some of the rows.
+        for (int step = 0; step < 4; step++) {
+            do {
+                rows.erase(now, DAY);
+                while (rows.metrics().get("erasure_compacting") == 1) {
+                    Thread.sleep(1);
+                }
+            } while (rows.metrics().get("erasure_running") == 1);
+        }
+
+        assertThat(rows.isErasureLate(now, DAY)).isTrue();
+        tendUntil(() -> !rows.isErasureLate(now, DAY));
+    }
+
+    private void passHours(int hours) throws Exception {
+        for (int hour = 0; hour < hours; hour++) {
+            now += DAY / 24;
+            rows.erase(now, DAY);
+            tendUntil(() -> rows.metrics().get("erasure_running") == 0);
+        }
     }
 }

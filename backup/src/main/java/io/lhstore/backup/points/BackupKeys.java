@@ -31,6 +31,7 @@ public final class BackupKeys {
 
     /** Gives what that scan would have given at the chain's snapshot. */
     public static void scan(Chain chain, Scan scan, Taker taker) throws IOException {
+        scan.checkResumesByHash();
         Range range = new Range(Keys.position(scan.from()), scan.filter().getLast());
         if (Long.compareUnsigned(range.first(), range.last()) > 0) {
             return;

@@ -254,6 +254,9 @@ public final class BlockingTransaction implements Transaction {
     @Override
     public Stream<Entry> scan(Scan scan) {
         checkMayScan();
+        if (!scan.isInOrder()) {
+            scan.checkResumesByHash();
+        }
         UnaryOperator<Pager.Pages> notingAge =
                 pages -> (from, limit) -> pages.fetch(from, limit).whenComplete((page, failure) -> {
                     if (failure != null && Engine.cause(failure) instanceof SnapshotTooOldException) {

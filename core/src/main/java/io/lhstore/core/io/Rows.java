@@ -311,6 +311,11 @@ public interface Rows {
     @Nullable
     List<ByteString> names(long table, ByteString from, @Nullable ByteString to, int limit);
 
+    /** Whether {@link #names} gives null for now. It never waits. */
+    default boolean hasLostNames() {
+        return false;
+    }
+
     Export export(Span span);
 
     default Export export(Range range) {

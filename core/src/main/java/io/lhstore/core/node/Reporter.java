@@ -345,7 +345,10 @@ final class Reporter {
                 .setTablePage(membership.tables.wantedPage())
                 .setOldestView(router.oldestView())
                 .setDiskFull(context.disk.isFull())
-                .setVitals(probes.report().setDiskStuck(context.disk.isStuck()).setDiskTight(context.disk.isTight()));
+                .setVitals(probes.report()
+                        .setDiskStuck(context.disk.isStuck())
+                        .setDiskTight(context.disk.isTight())
+                        .setNamesLost(context.disk.hasLostNames()));
         for (Replica replica : replicas.all()) {
             report.setBytes(report.getBytes() + replica.bytes());
             Machine machine = replica.machine();

@@ -171,6 +171,10 @@ public final class DiskWatch implements Workers {
                 || rows.isErasureLate(clock.wall(), eraseMillis);
     }
 
+    public boolean hasLostNames() {
+        return rows.hasLostNames();
+    }
+
     public ScrubProgress scrub() {
         return rows.scrub(clock.wall(), eraseMillis);
     }

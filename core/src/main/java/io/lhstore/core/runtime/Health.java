@@ -15,7 +15,7 @@ public enum Health {
     OVERLOADED,
     /** It answers late. That may be no fault at all, so its buckets leave it by the table. */
     SLOW,
-    /** Its disk is full or stuck, or it keeps falling silent. It gives up its groups without being told. */
+    /** Its disk is full or stuck, it has lost its row names, or it keeps falling silent. It gives up its groups without being told. */
     UNFIT,
     /** Its process has ended, is about to, or is not heard from. */
     DOWN;
@@ -24,7 +24,7 @@ public enum Health {
         return switch (impairment) {
             case UNIMPAIRED -> SOUND;
             case SLOW_CPU, SLOW_DISK, SLOW_NETWORK -> SLOW;
-            case DISK_FULL, DISK_STUCK, FLAPPING, UNRECOGNIZED -> UNFIT;
+            case DISK_FULL, DISK_STUCK, FLAPPING, NAMES_LOST, UNRECOGNIZED -> UNFIT;
         };
     }
 

@@ -55,6 +55,7 @@ public final class MemoryRows implements Rows {
     private long collected;
     private int openExports;
     private long pagesRead;
+    private boolean hasLostNames;
     private Holes holes = Holes.NONE;
     private @Nullable Span unreadable;
     private final Rot rot = new Rot();
@@ -340,7 +341,10 @@ public final class MemoryRows implements Rows {
 
     /** Exactly those of the rows that it has, which is the fewest that are allowed. */
     @Override
-    public List<ByteString> names(long table, ByteString from, @Nullable ByteString to, int limit) {
+    public @Nullable List<ByteString> names(long table, ByteString from, @Nullable ByteString to, int limit) {
+        if (hasLostNames) {
+            return null;
+        }
         return keys.entrySet().stream()
                 .filter(key -> Keys.table(key.getKey()) == table
                         && !key.getValue().versions().isEmpty())
@@ -350,6 +354,15 @@ public final class MemoryRows implements Rows {
                 .sorted(Keys.ORDER)
                 .limit(limit)
                 .toList();
+    }
+
+    public void loseNames(boolean areLost) {
+        hasLostNames = areLost;
+    }
+
+    @Override
+    public boolean hasLostNames() {
+        return hasLostNames;
     }
 
     public long pagesRead() {

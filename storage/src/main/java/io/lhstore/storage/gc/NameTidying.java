@@ -66,6 +66,7 @@ public final class NameTidying {
     private long nowMillis;
     private long removedBytes;
     private volatile long unerasedSinceMillis;
+    private volatile long roundBeganMillis = Long.MAX_VALUE;
     private @Nullable CompletableFuture<Boolean> compaction;
 
     public NameTidying(
@@ -91,22 +92,20 @@ public final class NameTidying {
         nowMillis = now;
         if (!LostNames.isWhole(lost.state())) {
             rebuild();
-        } else if (!names.isInUse()) {
-            return;
         } else if (compaction != null) {
             finishCompaction(compaction);
         } else if (unerasedSinceMillis != Long.MAX_VALUE
                 && (Math.abs(now - unerasedSinceMillis) >= withinMillis / 2 || areManyRemoved())) {
             writer.flush();
             compaction = compactor.eraseNotes(NameKeys.start(), NameKeys.end());
-        } else {
+        } else if (names.isInUse()) {
             tidy();
         }
     }
 
-    /** The Unix time since which the files may have a name that was removed, or else one in the far future. */
+    /** The Unix time since which the files may have a name that was removed or doubted, or else one in the far future. */
     public long unerasedSinceMillis() {
-        return unerasedSinceMillis;
+        return Math.min(unerasedSinceMillis, roundBeganMillis);
     }
 
     private boolean areManyRemoved() {
@@ -144,6 +143,7 @@ public final class NameTidying {
         if (nextName == null && nextDoubt != null) {
             nextDoubt = judge(nextDoubt);
         }
+        roundBeganMillis = nextDoubt == null ? Long.MAX_VALUE : Math.min(roundBeganMillis, nowMillis);
     }
 
     private void beginRound() throws RocksDBException {
@@ -238,7 +238,10 @@ public final class NameTidying {
         }
         names.doubt(Range.ALL, writer.skipStamp());
         noteUnerased();
+        names.write();
+        // No flush has this stamp without the names.
+        long stamp = writer.skipStamp();
         writer.flush();
-        lost.rebuilt(state);
+        lost.rebuilt(state, stamp);
     }
 }

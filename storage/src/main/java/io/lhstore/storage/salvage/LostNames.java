@@ -37,10 +37,11 @@ public final class LostNames {
         Disk.sync(folder);
     }
 
-    /** A rebuilding that began in that state is durable. */
-    public synchronized void rebuilt(long began) {
+    /** A rebuilding that began in that state is durable, by a flush that was the first to reach the stamp. */
+    public synchronized void rebuilt(long began, long stamp) {
         try {
             if (state == began) {
+                SavedHoles.mark(folder, stamp, disk);
                 Files.deleteIfExists(file);
                 state = began + 1;
             }

@@ -13,6 +13,7 @@ public final class NodeTrouble {
     private static final String ERASURE_LATE = "erasure late";
     private static final String MENDING = "mending";
     private static final String KEYS_LOST = "keys lost";
+    private static final String NAMES_LOST = "indexing";
     private static final String FLAPPING = "flapping";
     private static final String SLOW_CPU = "slow (cpu)";
     private static final String SLOW_DISK = "slow (disk)";
@@ -36,6 +37,7 @@ public final class NodeTrouble {
         }
         return switch (member.getImpairment()) {
             case FLAPPING -> FLAPPING;
+            case NAMES_LOST -> NAMES_LOST;
             case SLOW_CPU -> SLOW_CPU;
             case SLOW_DISK -> SLOW_DISK;
             case SLOW_NETWORK -> SLOW_NETWORK;
@@ -74,6 +76,9 @@ public final class NodeTrouble {
             case ERASURE_LATE ->
                 "has missed the deadline of erasure, so deleted values may still be in its files. Check its free"
                         + " space and its disk's load, or raise erase-millis.";
+            case NAMES_LOST ->
+                "has had damage to the row names of ordered tables, so it leads nothing until it has found them again"
+                        + " in its rows. Check its disk.";
             case FLAPPING ->
                 "keeps falling silent, so it leads nothing, and its replicas move to other nodes if that lasts."
                         + " Check its log and its network.";

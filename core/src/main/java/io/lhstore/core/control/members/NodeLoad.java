@@ -53,6 +53,8 @@ public final class NodeLoad {
 
     /** By its own word. */
     Impairment diskTrouble = Impairment.UNIMPAIRED;
+
+    boolean namesLost;
     /** By the word of its peers. */
     Impairment slowness = Impairment.UNIMPAIRED;
 
@@ -110,6 +112,7 @@ public final class NodeLoad {
         switch (member.getImpairment()) {
             case DISK_FULL, DISK_STUCK -> diskTrouble = member.getImpairment();
             case SLOW_CPU, SLOW_DISK, SLOW_NETWORK -> slowness = member.getImpairment();
+            case NAMES_LOST -> namesLost = true;
             case UNIMPAIRED, FLAPPING, UNRECOGNIZED -> {}
         }
         staysSlow = isSlow() && member.getLost();
@@ -125,7 +128,7 @@ public final class NodeLoad {
         if (diskTrouble != Impairment.UNIMPAIRED) {
             return diskTrouble;
         }
-        return absences.isFlapping() ? Impairment.FLAPPING : slowness;
+        return absences.isFlapping() ? Impairment.FLAPPING : namesLost ? Impairment.NAMES_LOST : slowness;
     }
 
     /** From its own word, its {@link Absences} and what {@link SlowNodes} has found. */
