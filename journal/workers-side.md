@@ -33,7 +33,7 @@ A commit allocates 56 KB there: about 22 for frames and their builders, and 18 f
 | A sweep looks only at the nodes that owe an answer. | It was 9% of a profile before 600 stand-in nodes that were late, and 1.5 to 2% before 24. |
 | Lingering commits of secondaries that are due within 100 ms leave together. | At most 10 wake-ups a second. Not timed. |
 | [`begin()` waits for a permit before its snapshot.](bugs/begin-waits-with-its-snapshot.md) The new workload `mixed` found that. | Simulated, in a flood: 793 commits a second, and not 432 |
-| The generator runs with ZGC. | With G1, 2,000 stores paused for up to 34 ms on crowded cores. |
+| The generator runs with ZGC. | With G1, 2,000 stores paused for up to 34 ms on crowded cores. Its p99 and CPU were not compared. |
 
 ## Measured together
 
@@ -48,7 +48,7 @@ One run of the full load on separate machines had the first two changes, with 67
 
 So both legs took 1.8 times their floor, and **the agent's CPU did not fall there.** It was busy enough for more than one thread, and a twentieth of its time went into their lock. The sweeps were still 8% of the stores' profile.
 
-[A script](workers-side.sh) times old and new workers and generators on one quiet machine of 32 cores.
+[A script](workers-side.sh) times old and new workers and generators on one quiet machine of 32 cores. It has had only a small trial, so there are no quiet figures yet.
 
 ## What lost, or was not built
 
