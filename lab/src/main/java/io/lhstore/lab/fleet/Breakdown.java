@@ -2,6 +2,7 @@ package io.lhstore.lab.fleet;
 
 import static java.util.stream.Collectors.averagingDouble;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.summingDouble;
 
 import io.lhstore.lab.floor.Leg;
@@ -53,6 +54,7 @@ final class Breakdown {
         if (!breakdown.samples.isEmpty()) {
             breakdown.legs();
             breakdown.legsByMachine();
+            breakdown.wholesByMachine();
             breakdown.slowest();
         }
         breakdown.machines();
@@ -103,6 +105,14 @@ final class Breakdown {
         }
     }
 
+    private void wholesByMachine() {
+        Map<Integer, Double> p99 = new TreeMap<>();
+        samples.stream()
+                .collect(groupingBy(Sample::asker))
+                .forEach((asker, own) -> p99.put(asker, at(sorted(own, Trace::millis), 0.99)));
+        lines.add(row("together, a machine's own p99", p99));
+    }
+
     private void slowest() {
         double p99 = at(sorted(Trace::millis), 0.99);
         Map<Leg, Double> medians = new EnumMap<>(Leg.class);
@@ -130,12 +140,11 @@ final class Breakdown {
 
     private void blame(String how, Map.Entry<Integer, Double> share) {
         Map<String, Double> figures = figuresOf(share.getKey());
-        List<String> state = Stream.of(Usage.STOLEN, Usage.BUSY, NodeMetrics.LEADERS)
-                .filter(figures::containsKey)
-                .map(name -> number(figures.getOrDefault(name, 0.0)) + " " + name)
-                .toList();
-        lines.add("    %3.0f%% %s machine %d: %s"
-                .formatted(share.getValue(), how, share.getKey(), String.join(", ", state)));
+        lines.add("    %3.0f%% %s machine %d".formatted(share.getValue(), how, share.getKey())
+                + Stream.of(Usage.STOLEN, Usage.BUSY, NodeMetrics.LEADERS)
+                        .filter(figures::containsKey)
+                        .map(name -> ", " + number(figures.getOrDefault(name, 0.0)) + " " + name)
+                        .collect(joining()));
     }
 
     private static <T> Stream<Map.Entry<T, Double>> most(Map<T, Double> shares) {
@@ -171,6 +180,10 @@ final class Breakdown {
     }
 
     private double[] sorted(ToDoubleFunction<Trace> millis) {
+        return sorted(samples, millis);
+    }
+
+    private static double[] sorted(List<Sample> samples, ToDoubleFunction<Trace> millis) {
         return samples.stream().map(Sample::trace).mapToDouble(millis).sorted().toArray();
     }
 

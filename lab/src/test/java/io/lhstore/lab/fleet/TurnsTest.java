@@ -92,7 +92,7 @@ class TurnsTest {
                 })
                 .toList();
         assertThat(Breakdown.of("calm", outcome("store:1000", 40, traces), _ -> "workers'"))
-                .contains("    100% in lock", "    100% waiting for machine 7: ");
+                .contains("    100% in lock", "    100% waiting for machine 7");
     }
 
     private static Trace traceOf(int attempts, Step... steps) {
