@@ -2,7 +2,7 @@
 
 ## The problem
 
-Twice the commits for each core leaves 50 µs of a `crawl` commit to the log, the rows and their clean-up, for three replicas together. **That is missed.** The rows now take a quarter less in a steady state, and all of it is still about 80 µs.
+Twice the commits for each core leaves 50 µs of a `crawl` commit to the log, the rows and their clean-up, for three replicas together. **That is missed.** The rows now take a quarter less in a steady state, and with the log at a high rate we estimate 80 to 90 µs.
 A commit beyond memory was to be halved. It was profiled, and is unchanged.
 
 The machine ran other work throughout, at a load of 30 to 130 on 32 cores. So CPU times are compared only side by side, and no tail was measured.
@@ -45,10 +45,12 @@ All together, with `RowsBenchmark 7000 50000 600 10`, which is like 14,000 a sec
 | Flushes | 10.6, 10.9, 11.5 | 7.8, 7.5, 8.2 |
 | Clean-up | 9.4, 9.2, 9.5 | 6.5, 6.7, 6.8 |
 
+One real node with a single replica then took 9,000 a second for four minutes, with no wrong answer. Times three, its threads took 73 µs without the log, where the first table has 97. Its log took 39, since a node with cores to spare now syncs sooner.
+
 In proportion to 28,000 a second, compactions took 26 over 19 minutes, of which about 4 are the small scale's. **A run of under two minutes now has no large merge in it, and so looks better than it is.**
 
 **The price.** Under heavy writes, or while a hold keeps the floor, a listing passes up to 32 tables of level 0 and not 8. [That took](own-lookups.md#compactions) 66 µs with 24, against 27. Level 0 may take 24 stages of the disk, or 2.3 GB on a node of 4 GiB.
-Merges are rarer and longer: about 8 s of one core, on all replicas at nearly the same time.
+Merges are rarer and longer: about 10 s of one core, on all replicas at nearly the same time.
 
 ## What lost
 
@@ -60,7 +62,7 @@ Merges are rarer and longer: about 8 s of one core, on all replicas at nearly th
 | [The cache's sets and keys compared without branches, and the sample without its lock](beneath-the-loop-loads.patch) | The writer took 15.7, 20.0 and 16.0 against 16.6, 20.7 and 15.4. It waits for memory. |
 | All filters of level 0 loaded together, and indexes searched from a guess, in the same patch | Locating keys took 31 against 30 |
 | The log's copy as a direct write | 7 to 25 µs more CPU for a batch, and 100 µs longer |
-| [A pace for the merge](beneath-the-loop-pace.patch) | On one node it took about 0.4 of a core for 20 s. It stays out, since no tail was measured, and [the last pace](storage-regulators.md#the-pace-of-compactions) showed no gain. |
+| [A pace for the merge](beneath-the-loop-pace.patch) | On one node the merge took 0.4 of a core, but on those crowded cores it got only 0.5 without. It stays out, since no tail was measured, and [the last pace](storage-regulators.md#the-pace-of-compactions) showed no gain. |
 
 The patches are against commits of this work, and may need fitting.
 
