@@ -45,8 +45,8 @@ The rows for commits and machines are from the 145 s before the first fault. The
 The floor's columns are of its turn with no gap, and include the idle store. The 90% machine was within 5 points of the median one in each share, but for what its host took: 10% and 15%.
 A commit cost the nodes 920 µs, the agents 143 and the workers 412. Threads also waited for a core, 2.2 at a time on a storage machine and 3.7 on a workers', although cores were idle.
 
-**Commits mostly wait, and for the network.** A lock spends 25 ms in its node, of which a sync is 1.4 and a loop's turn 0.6. The rest is the way to a follower and back, with a gap at each end.
-An idle round trip takes 2 to 3 ms, but the floor's takes 14 once a machine sends 90,000 segments a second. So here a packet that is saved is worth more than a wait that is saved.
+**Commits mostly wait, for gaps between writes and for threads to wake.** A TCP handshake took 3.1 ms under the load. A lock spends 25 ms in its node, of which a sync is 1.4 and a loop's turn 0.6.
+We did not time the rest apart: it is the way to a follower and back, with a gap of up to about 10 ms at each end. The gaps can't just go. With none, the floor sent 90,000 segments a second from each machine, and its start took 14 ms and not 7.7.
 
 ### Why the last were last
 
@@ -62,11 +62,12 @@ Between 3 and 13 storage machines were set aside at a time, in about 165 spells,
 
 ### The hottest rows
 
-A probe's row under that load committed 12.5 times a second. A round was 18 ms of reads, 38 of locks and 24 from the decision to the next holder. Its urgent requests skip the gaps, and a single read took about 10 ms, which is the tunnel's own round trip.
-One holder in thirty is on the starved machine, which by calculation brings the rate to the 9 that the score made. **So only a round with fewer legs would help.**
+A probe's row under that load committed 12.5 times a second. A round was 18 ms of reads, 38 of locks and 24 from the decision to the next holder. Its urgent requests skip the gaps. Even so a single read took about 10 ms and a single lock 20 to 30, where the handshake took 3.
+We first took those 10 ms for the tunnel's. They are more likely the six hand-overs between threads on a read's way, which we did not time.
+One holder in thirty is on the starved machine, which by calculation brings the rate to the 9 that the score made.
 
 At a million a second the hottest row needs 21. In the simulator, with a round trip of 3 ms and no gaps (`bin/simulate scale --nodes 20 --rate 50 --round-trip 3 --hot X`, one seed, 12 s), 21 a second kept up, with 0.6 s at most.
-At 40 and 76 the queue grew by about half a second in each second. So a million needs a network on which a loaded round trip stays under about 4 ms. These machines don't have one.
+At 40 and 76 the queue grew by about half a second in each second. The simulator has no hand-overs between threads, and real machines with that round trip made 12.5. **So the hottest row would not keep up with a million on them.**
 
 ### The gap
 
@@ -103,6 +104,7 @@ A bug in the lab let it trace only the transactions that first loops answered, a
 
 ## What stands in the way
 
-1. **Legs.** A commit has about twelve one-way trips, and the floor itself takes 89 ms for them at full size. Only fewer legs or fewer packets change that, or the hottest row's rate.
-2. **The workers' CPU.** They use nine times the floor's for computing, so a machine that loses half of its cores falls behind, and one in thirty decides p99.
-3. **Copies still show,** by a third of a lock's time during a repair. [Four ways to pace them](copies-for-a-process.md) had gained nothing, and we tried no fifth.
+1. **Legs.** A commit has about twelve one-way trips, and the floor itself takes 89 ms for them at full size. Only fewer legs or fewer packets change that.
+2. **The workers' CPU.** They use ten times the floor's for computing, so a machine that loses half of its cores falls behind, and one in thirty decides p99.
+3. **The hottest row,** whose urgent requests take three times as long as the network needs.
+4. **Copies still show,** by a third of a lock's time during a repair. [Four ways to pace them](copies-for-a-process.md) had gained nothing, and we tried no fifth.
