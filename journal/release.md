@@ -71,3 +71,37 @@ A bucket on just the control group's nodes names no registrar, since that would 
 | B fails in the round trip in which the bench ends | A and B may have opened the group, and committed without C. |
 | The survivor shares its vote, in a move | See above. |
 | The survivor crashes between its grant and its first sync | It needs all three, or `node trust`. |
+
+## Measured
+
+`bin/lab double-faults`: five real nodes, 20 buckets, 100 transactions a second, on crowded cores, one run of each row. The time is from when the returning node listens until a transaction on 256 rows has committed. All 120,669 checks of the load held.
+
+| event | serves after | before, by the tester's runs |
+|---|---|---|
+| Crashes 1 s apart, the first or the second returns | 0.4 s, 0.9 s | An operator |
+| 5 s apart | 0.8 s, 1.0 s | An operator if the first returns |
+| 20 s apart | 0.6 s, 0.7 s | The same |
+| Silent 5 s apart | 0.9 s, 0.8 s | An operator |
+| A crash while ten groups are being repaired, in a run of its own | 0.8 s | Served |
+| Both die, and one returns empty | 1.7 s | Not run |
+| An empty or old disk returns as another node restarts, 1 s after it died | 0.05 s, 0.04 s | An operator |
+| A restart 4 s after a disk hung | 0.9 s | An operator at 0.6.0 |
+| All lose power and return | 1.9 s | Served |
+
+The tester's rows with zones, cut links and a slow link are not in that experiment. TLS, several loops and an upgrade were not run.
+
+The model is clean in 30 million random runs and four complete searches of 75 million states. The simulator ran 1,500 seeds that are aimed at a second failure, on an earlier form.
+One failed: the survivor came back as an old copy just after its grant, and `node trust` did not end the wait. It does now.
+
+A later run of ordinary seeds was cut short. In it, 20082 made no progress. An open group had two restarted replicas, and an emptied one on a disk with syncs of 8 s. `status` named `node trust`, in words that the simulated operator does not heed.
+
+## Five seeds of 0.6.0 that are still open
+
+All five fail again at 2877d852. **None is scripted or fixed,** and only two were looked into.
+
+| seed | seen |
+|---|---|
+| 9023423 | After a recovery, a bucket with two running replicas elects nobody, while `status` lists no problem. |
+| 9016752 | Two disks are emptied, so three buckets wait. One client is still waiting 60 s later. |
+| 9005021, 9021522 | A replica stays unproven or behind. |
+| 9026664 | A bucket never stops changing. |

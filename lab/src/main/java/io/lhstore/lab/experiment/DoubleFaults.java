@@ -125,7 +125,8 @@ public final class DoubleFaults extends Experiment {
                 case CRASH_DURING_REPAIR -> {
                     cluster.kill(first);
                     Lab.sleep(SECONDS_UNTIL_REPAIR);
-                    lab.score.note("groups that are moving: " + lab.admin.status().moving());
+                    lab.score.note(
+                            "groups that are moving: " + lab.admin.status().moving());
                     restart(second);
                 }
                 case BOTH_DIE_AND_ONE_RETURNS_EMPTY -> {
