@@ -19,7 +19,7 @@ Only the winner was built. The figures for the others are arithmetic, for values
 Moves stay for values under 8 KiB, for ranges that are half dead on a disk with room, and for files that are three quarters dead. So the plain `crawl` runs as before.
 Only ext4, XFS and tmpfs are punched. btrfs is known to keep a whole extent while a page of it is used, and the cleaner would count space that it had not won.
 
-The value files have no parity, so none has to be renewed. The scrub rests between calls in the middle of a file, so no record is joined across that place.
+The value files have no parity, so none has to be renewed. The scrub rests between calls in the middle of a file, and [finds its place again](bugs/salvaged-value-file-ends-node.md) if records were joined across it.
 
 ## Results
 

@@ -35,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Dead values are freed where they lie, on a disk that says that it has little room. */
 @NullMarked
@@ -152,6 +154,40 @@ class PunchingTest {
         checkAfterRestart();
     }
 
+    /** While writes are refused, nothing else would ever make room. */
+    @ParameterizedTest
+    @ValueSource(ints = {2000, 5000})
+    void aFullDiskGetsBackWhatPunchingCannotFree(int bytes) throws IOException {
+        int count = 40_000_000 / bytes;
+        write(IntStream.range(0, count), _ -> bytes);
+        long live = takenBytes();
+        write(IntStream.range(0, count).filter(row -> row % 11 == 0 || row % 11 == 4), _ -> bytes);
+        checkAfterRestart();
+        free = RESERVE - MIB;
+        collectUntil(() -> !rows.isFreeingSpace());
+        assertThat(takenBytes()).isLessThan(live * 9 / 8 + MIB);
+        checkAfterRestart();
+    }
+
+    @Test
+    void passesEndWhileThereIsNoRoomToMoveAndTheMovesComeWithIt() throws IOException {
+        int count = 10 * ROWS;
+        write(IntStream.range(0, count), _ -> 2000);
+        checkAfterRestart();
+        long before = takenBytes();
+        free = 3 * MIB;
+        write(IntStream.range(0, count).filter(row -> row % 4 == 0), _ -> 0);
+        collect(30);
+        long read = bytesReadByThisThread();
+        collect(30);
+        assertThat(bytesReadByThisThread() - read).isLessThan(MIB);
+
+        free = RESERVE - MIB;
+        collectUntil(() -> !rows.isFreeingSpace());
+        assertThat(takenBytes()).isLessThan(before * 4 / 5);
+        checkAfterRestart();
+    }
+
     @Test
     void anExportKeepsTheValuesOfARangeThatWasCleared() throws IOException {
         write(IntStream.range(0, ROWS), _ -> PAGE_BYTES);
@@ -206,10 +242,21 @@ class PunchingTest {
         });
     }
 
-    private void collectUntil(BooleanSupplier done) {
-        for (int calls = 0; calls < 3 || !done.getAsBoolean(); calls++) {
+    private static long bytesReadByThisThread() throws IOException {
+        String line = Files.readAllLines(Path.of("/proc/thread-self/io")).getFirst();
+        return Long.parseLong(line.replace("rchar: ", ""));
+    }
+
+    private void collect(int calls) {
+        for (int call = 0; call < calls; call++) {
             time += 1L << 40;
             rows.collect(time);
+        }
+    }
+
+    private void collectUntil(BooleanSupplier done) {
+        for (int calls = 0; calls < 3 || !done.getAsBoolean(); calls++) {
+            collect(1);
             LockSupport.parkNanos(1_000_000);
         }
     }

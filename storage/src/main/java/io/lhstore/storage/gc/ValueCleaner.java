@@ -9,10 +9,8 @@ import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.values.ValueFile;
 import io.lhstore.storage.values.ValueLog;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -67,7 +65,7 @@ public final class ValueCleaner {
     /** The same on a tight disk, which has no room for the emptied files to wait in. */
     private static final double WORTH_MOVING_IF_TIGHT = 8;
 
-    /** A punched file is emptied if it still takes so many times what is needed. */
+    /** A punched file is emptied if it still takes so many times what is needed, and sooner if writes are refused. */
     private static final double WASTEFUL = 1.25;
 
     private final Database database;
@@ -97,8 +95,8 @@ public final class ValueCleaner {
     /** Those that have been punched since the last removal, and since the floor last freed more. */
     private final Set<ValueFile> punched = new HashSet<>();
 
-    /** What the last punching has left to be emptied, by range. */
-    private final Deque<List<Punching.Left>> wasteful = new ArrayDeque<>();
+    /** Punched files that are to be emptied once there is room, with the bytes that are needed in each. */
+    private final Map<ValueFile, Long> wasteful = new LinkedHashMap<>();
 
     /** 0, or a stamp that the floor must pass for what a punching had to leave. */
     private long leftBelow;
@@ -136,7 +134,7 @@ public final class ValueCleaner {
 
     /** Whether files are being cleaned, or space waits for the floor. */
     public boolean isAtWork() {
-        return running != null || !wasteful.isEmpty() || retiredBytes() > 0 || leftBelow != 0;
+        return running != null || !wastefulThatFit().isEmpty() || retiredBytes() > 0 || leftBelow != 0;
     }
 
     public void leaveRoom(long bytes) {
@@ -200,13 +198,9 @@ public final class ValueCleaner {
 
     private @Nullable Cleaning begin() {
         isPressed = sample.removedLargeBytes() > SLACK_BYTES && (isPressed ? disk.isTight() : disk.isShortOfRoom());
-        while (!wasteful.isEmpty()) {
-            List<Punching.Left> left = wasteful.removeFirst();
-            long bytes = left.stream().mapToLong(Punching.Left::neededBytes).sum();
-            List<ValueFile> files = left.stream().map(Punching.Left::file).toList();
-            if (hasRoomToMove(bytes)) {
-                return evacuate(batchesOf(files, OLDEST_FIRST, FILES_AT_ONCE), bytes);
-            }
+        List<ValueFile> toEmpty = wastefulThatFit();
+        if (!toEmpty.isEmpty()) {
+            return evacuate(List.of(toEmpty), neededBytesOf(toEmpty));
         }
         List<ValueFile> files = isPressed ? filesWithRemovals() : values.filesInUse();
         double worth = isPressed ? 0 : leastRatioToClean();
@@ -240,6 +234,22 @@ public final class ValueCleaner {
         return null;
     }
 
+    /** A batch from the range of the most wasteful file, or none if there is no room to move it. */
+    private List<ValueFile> wastefulThatFit() {
+        return wasteful.entrySet().stream()
+                .min(Comparator.comparingDouble(left -> (double) left.getValue() / Census.weightOf(left.getKey())))
+                .map(worst -> wasteful.keySet().stream()
+                        .filter(file -> file.range.equals(worst.getKey().range))
+                        .toList())
+                .map(files -> batchesOf(files, OLDEST_FIRST, FILES_AT_ONCE).getFirst())
+                .filter(batch -> hasRoomToMove(neededBytesOf(batch)))
+                .orElse(List.of());
+    }
+
+    private long neededBytesOf(List<ValueFile> files) {
+        return files.stream().mapToLong(file -> wasteful.getOrDefault(file, 0L)).sum();
+    }
+
     private boolean canPunch() {
         return disk.freesPunchedPages() && disk.freeBytes() >= ROOM_TO_PUNCH_BYTES;
     }
@@ -258,12 +268,14 @@ public final class ValueCleaner {
     private boolean isWorthMoving(Punching.Left left) {
         long taken = left.file().takenBytes();
         boolean hasShortRecords = left.neededBytes() < (long) left.neededRecords() * ValueLog.LONG_RECORD_BYTES;
+        double worth = disk.isShortOfRoom() ? WORTH_CLEANING : WASTEFUL;
         return left.file().length > Census.SPARSEST * left.neededBytes()
-                || taken > (isPressed && hasShortRecords ? 1 : WASTEFUL) * left.neededBytes();
+                || taken > (isPressed && hasShortRecords ? 1 : worth) * left.neededBytes();
     }
 
     private Evacuation evacuate(List<List<ValueFile>> batches, long liveBytes) {
         isPartial = batches.size() > 1;
+        batches.getFirst().forEach(wasteful::remove);
         return new Evacuation(database, values, reader, writer, batches.getFirst(), liveBytes, bytesMoved);
     }
 
@@ -325,16 +337,16 @@ public final class ValueCleaner {
         if (punching.hasLeftSome() && leftBelow == 0) {
             leftBelow = writer.skipStamp();
         }
-        Map<Range, List<Punching.Left>> toMove = new LinkedHashMap<>();
         for (Punching.Left left : punching.left()) {
             if (isWorthMoving(left)) {
-                toMove.computeIfAbsent(left.file().range, _ -> new ArrayList<>())
-                        .add(left);
-            } else if (isPressed) {
+                wasteful.put(left.file(), left.neededBytes());
+            } else {
+                wasteful.remove(left.file());
+            }
+            if (isPressed) {
                 punched.add(left.file());
             }
         }
-        wasteful.addAll(toMove.values());
     }
 
     private double leastRatioToClean() {

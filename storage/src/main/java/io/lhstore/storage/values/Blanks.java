@@ -54,8 +54,9 @@ public final class Blanks {
         return (offset + ValueFile.HEADER_BYTES + PAGE_BYTES - 1) & -PAGE_BYTES;
     }
 
+    /** Before a record's last byte, which is written: a punch does not make a file that was cut short any longer. */
     static int endOfWholePages(int end) {
-        return end & -PAGE_BYTES;
+        return (end - 1) & -PAGE_BYTES;
     }
 
     public boolean isEmpty() {

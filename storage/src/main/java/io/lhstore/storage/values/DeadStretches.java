@@ -1,6 +1,5 @@
 package io.lhstore.storage.values;
 
-import io.lhstore.protocol.Plants;
 import io.lhstore.storage.os.SparseFile;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
@@ -52,15 +51,11 @@ public final class DeadStretches {
     /** As {@link ValueLog#erase}. Returns the bytes that the disk has got back. */
     public long punch() throws IOException {
         Blanks blanks = new Blanks(file.id);
-        // A check goes on at that offset, so a record must still begin there.
-        int checked = Plants.isOn("punch-joins-under-scrub") ? 0 : values.checkedUpTo(file);
         for (int i = 0; i < bounds.size(); i += 2) {
             int from = bounds.getInt(i);
             int to = bounds.getInt(i + 1);
             if (isWorthPunching(from, to)) {
-                int cut = Math.clamp(checked, from, to);
-                blanks.addStretch(from, cut);
-                blanks.addStretch(cut, to);
+                blanks.addStretch(from, to);
             }
         }
         long before = file.punchedBytes;

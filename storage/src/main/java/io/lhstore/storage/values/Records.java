@@ -1,6 +1,7 @@
 package io.lhstore.storage.values;
 
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Plants;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -52,15 +53,34 @@ public final class Records {
 
     /** The next few that end by {@code end}, less the erased ones. Their bytes last until the next call. */
     public List<ValueFile.Entry> next(int end) throws IOException {
-        List<ValueFile.Entry> records = nextUnlessSpared(end);
+        List<ValueFile.Entry> records = nextUnlessJoined(end);
         if (records == null) {
             values.salvage(file);
-            records = nextUnlessSpared(end);
+            records = nextUnlessJoined(end);
         }
         if (records == null) {
             throw new IOException(values.path(file.id) + " does not keep what is written at byte " + offset);
         }
         return records;
+    }
+
+    /** Since the last call, a punch or a salvage may have made one erased record of those on both sides of the offset. */
+    private @Nullable List<ValueFile.Entry> nextUnlessJoined(int end) throws IOException {
+        List<ValueFile.Entry> records = nextUnlessSpared(end);
+        if (records != null || Plants.isOn("reader-lost-in-joined-record")) {
+            return records;
+        }
+        Records fromStart = new Records(values, file);
+        while (fromStart.offset < offset) {
+            if (fromStart.nextUnlessSpared(offset) == null) {
+                return null;
+            }
+        }
+        if (fromStart.offset == offset) {
+            return null;
+        }
+        offset = fromStart.offset;
+        return List.of();
     }
 
     private @Nullable List<ValueFile.Entry> nextUnlessSpared(int end) throws IOException {

@@ -63,9 +63,6 @@ public final class ValueLog implements AutoCloseable {
     /** By the index of their shard. */
     private @Nullable Head[] heads = new Head[1];
 
-    /** The last of {@link #recordsOnDisk}, of which only one is in use at a time. */
-    private @Nullable Records check;
-
     private int recentBytes;
     private int recentLongBytes;
     private int lastId;
@@ -161,13 +158,7 @@ public final class ValueLog implements AutoCloseable {
     /** The file as the disk has it, for a check. */
     public Records recordsOnDisk(ValueFile file) {
         disk.dropCached(path(file.id));
-        check = new Records(this, file);
-        return check;
-    }
-
-    /** Where the check of the file goes on, or 0. */
-    int checkedUpTo(ValueFile file) {
-        return check != null && check.file.equals(file) ? check.offset() : 0;
+        return new Records(this, file);
     }
 
     /** Whether half of the bytes that were appended of late are in long records. That holds until some are appended. */

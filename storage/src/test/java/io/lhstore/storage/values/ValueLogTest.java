@@ -9,6 +9,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.FaultyDisk;
 import io.lhstore.storage.os.SparseFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -180,6 +181,40 @@ class ValueLogTest {
             }
             assertThat(check.next(file.length)).isEmpty();
             assertThat(check.next(file.length)).containsExactly(kept);
+            assertThat(values.hasMetDamage()).isFalse();
+        }
+    }
+
+    @Test
+    void aFileThatIsCutShortGetsItsLengthBackThoughThatEndsAPage() throws IOException {
+        try (ValueLog values = open(NOTHING)) {
+            ByteString key = Keys.startOf(0);
+            values.append(key, ByteString.copyFrom(new byte[(64 << 10) - ValueFile.HEADER_BYTES - key.size()]));
+            values.save();
+            ValueFile file = values.files().getFirst();
+            Files.write(values.path(file.id), new byte[0]);
+
+            values.erase(new DamagedStretches(values, file).blanks());
+            assertThat(new Records(values, file).next(file.length)).isEmpty();
+        }
+    }
+
+    @Test
+    void aReaderGoesOnWhereDamagedRecordsHaveBeenJoined() throws IOException {
+        try (ValueLog values = open(NOTHING)) {
+            IntStream.range(0, 4).forEach(_ -> append(values, 100_000));
+            ValueFile.Entry kept = append(values, 100_000);
+            ValueFile file = values.files().getFirst();
+            Records reader = new Records(values, file);
+            assertThat(reader.next(file.length)).hasSize(2);
+
+            FaultyDisk.overwrite(values.path(file.id), reader.offset() - 100, new byte[200]);
+            values.erase(new DamagedStretches(values, file).blanks());
+            List<Long> found = new ArrayList<>();
+            while (reader.offset() < file.length) {
+                reader.next(file.length).forEach(record -> found.add(record.address()));
+            }
+            assertThat(found).hasSize(2).endsWith(kept.address());
         }
     }
 
