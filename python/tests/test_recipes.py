@@ -202,6 +202,16 @@ def test_a_merge_function_meets_every_addition_also_in_folds_that_shrink(store, 
             combiner.add(tx, {(row, "0"): "text"})
 
 
+def test_a_version_conflicts_with_a_concurrent_deletion(store, row):
+    versions = Versions(3)
+    store.transact(lambda tx: versions.put(tx, row, "body", b"first"))
+    with store.begin() as early:
+        versions.put(early, row, "body", b"early")
+        store.transact(lambda tx: versions.delete(tx, row, "body"))
+        with pytest.raises(lhstore.ConflictError):
+            early.commit()
+
+
 def test_versions_are_the_last_few_with_their_commits(store, row):
     versions, commits = Versions(3), []
     store.transact(lambda tx: tx.put(row, "body@example.org", b"another column"))

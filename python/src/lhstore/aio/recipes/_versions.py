@@ -26,9 +26,8 @@ class Versions:
         attempt = tx._attempt
         table = await attempt.tables.of(table)
         stored = await _newest_first(attempt, row, column, table)
-        number = int(stored[0][-_DIGITS:]) + 1 if stored else 1
         with attempt.all_or_none():
-            attempt.put(row, encode(column) + b"@%0*d" % (_DIGITS, number), value, table)
+            attempt.put(row, _next(stored, column), value, table)
             for old in stored[self._keep - 1 :]:
                 attempt.delete(row, old, table)
 
@@ -45,7 +44,8 @@ class Versions:
         table = await attempt.tables.of(table)
         stored = await _newest_first(attempt, row, column, table)
         with attempt.all_or_none():
-            for version in stored:
+            # The numbers begin anew, so a concurrent put would hide later ones if it didn't conflict.
+            for version in [*stored, _next(stored, column)]:
                 attempt.delete(row, version, table)
 
     async def list(
@@ -58,6 +58,10 @@ class Versions:
         table = await attempt.tables.of(table)
         stored = (await _newest_first(attempt, row, column, table))[: min(limit, self._keep)]
         return [entry for version in stored if (entry := await attempt.get_entry(row, version, table))]
+
+
+def _next(stored: list[bytes], column: Name) -> bytes:
+    return encode(column) + b"@%0*d" % (_DIGITS, int(stored[0][-_DIGITS:]) + 1 if stored else 1)
 
 
 async def _newest_first(attempt: Attempt, row: Name, column: Name, table: In) -> list[bytes]:

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * The last few values of a key, however old they are. Each has a column of its own: the key's, {@code @}, and a number of
  * 12 digits. Nothing fetches a value that it does not return. Thread-safe.
  *
- * <p>Concurrent puts of one key choose the same number, and so conflict, as plain ones do.
+ * <p>Concurrent puts and deletions of one key write the same number, and so conflict, as plain ones do.
  *
  * <pre>{@code
  * Versions bodies = new Versions(3);
@@ -45,10 +45,8 @@ public final class Versions {
     /** Adds the newest, and deletes those that are then too many. */
     public void put(Transaction transaction, Key key, byte[] value) {
         List<Key> stored = newestFirst(transaction, key);
-        long number = stored.isEmpty() ? 1 : Long.parseLong(suffix(stored.get(0), key)) + 1;
-        Key next = key.withColumn((prefix(key) + String.format(Locale.ROOT, "%012d", number)).getBytes(ISO_8859_1));
         transaction.allOrNone(() -> {
-            transaction.put(next, value);
+            transaction.put(next(stored, key), value);
             stored.stream().skip(keep - 1L).forEach(transaction::delete);
         });
     }
@@ -69,7 +67,16 @@ public final class Versions {
     /** Deletes them all. */
     public void delete(Transaction transaction, Key key) {
         List<Key> stored = newestFirst(transaction, key);
-        transaction.allOrNone(() -> stored.forEach(transaction::delete));
+        transaction.allOrNone(() -> {
+            stored.forEach(transaction::delete);
+            // The numbers begin anew, so a concurrent put would hide later ones if it didn't conflict.
+            transaction.delete(next(stored, key));
+        });
+    }
+
+    private static Key next(List<Key> stored, Key key) {
+        long number = stored.isEmpty() ? 1 : Long.parseLong(suffix(stored.get(0), key)) + 1;
+        return key.withColumn((prefix(key) + String.format(Locale.ROOT, "%012d", number)).getBytes(ISO_8859_1));
     }
 
     private static List<Key> newestFirst(Snapshot snapshot, Key key) {

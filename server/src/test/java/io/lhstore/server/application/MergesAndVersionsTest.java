@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.client.ConflictException;
 import io.lhstore.client.DatedEntry;
 import io.lhstore.client.Key;
 import io.lhstore.client.LimitExceededException;
@@ -174,6 +175,21 @@ class MergesAndVersionsTest {
             bodies.delete(tx, key);
             assertThat(bodies.get(tx, key)).isEmpty();
             assertThat(bodies.get(tx, neighbour)).contains(bytes("other"));
+        }
+    }
+
+    /** A deletion begins the numbers anew, so a put from before it would hide later ones. */
+    @Test
+    void aPutConflictsWithAConcurrentDeletion() {
+        Versions bodies = new Versions(3);
+        Key key = pages.key("example.net/", "content");
+        together(1, tx -> bodies.put(tx, key, bytes("first")));
+
+        try (Transaction early = store.begin()) {
+            bodies.put(early, key, bytes("early"));
+            together(1, tx -> bodies.delete(tx, key));
+
+            assertThatThrownBy(early::commit).isInstanceOf(ConflictException.class);
         }
     }
 
