@@ -681,3 +681,12 @@ A model that had written none of them read every test that had lost a line since
 `SlowClusterFaultsTest.aSweepEnds` is stricter: it has its old form again, with no wait for the hand-overs. By its author's count one seed of 16 still fails it, so its fixed seed may come to fail after any change in timing.
 
 A model that changed neither read two late changes, and found both as strict as before. `PointChoiceTest`'s hand-made plan now says that its backup has zstd, as the command's does. `SocketThreadsTest`'s loads follow the thresholds that f0345794 lowered.
+
+## A second reading of the tests around a recovery's survivor
+
+A model that did not change them read these.
+
+| test | verdict |
+|---|---|
+| The simulator's `Client.isStranded` | Slightly weaker, and rightly: a client can't know of a node that no table that it could have seen names. It excuses a client only if all the others are destroyed. |
+| `LostRowsTest`'s three recoveries, now in `DamagedSurvivorTest` | Stricter: they read the values, where the old ones looked for holes, and an expected failure passes. The old ones had the damage found before the recovery, and the new ones leave that to it. |

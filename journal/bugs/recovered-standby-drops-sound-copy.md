@@ -17,7 +17,7 @@ Even that reading skipped the values, and did not wait until its mends were on t
 | was named as lost, and runs with its old data set aside | It is not waited for. |
 
 **It also stood still at a lock whose primary lay in a lost stretch,** since that check is only ever told to retry. Such a transaction is now searched for like any other whose record is lost, and its keys are `undecided` if nothing is found.
-A recovery that rebuilds no bucket has no rule of doubt for that, and still waits. That case was only read.
+A recovery that rebuilds no bucket has no rule of doubt for that, and [leaves the lock](recovery-waits-for-damaged-primary.md).
 
 Not chosen: to call the stretch lost, which drops keys that never changed, and to use only the doubt, which refuses hundreds of sound keys for one late entry.
 

@@ -9,6 +9,7 @@ import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
 import io.lhstore.client.testing.Crashes;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
@@ -106,6 +107,18 @@ class MovingInTest {
 
         importing.join().ok();
         assertThat(contents(table)).isEqualTo(expected);
+    }
+
+    @KnownIssue("the rows that were deleted")
+    void rowsThatWereDeletedWholeStayDeleted() {
+        Table table = held("whole");
+        store.transact(tx -> tx.deleteRow(table, "row"));
+        cli.run("delete", "--row-prefix=site/", "--table=whole", tls).ok();
+
+        importInto(table, line("row", "", "dumped") + line("site/page", "", "dumped"))
+                .ok();
+
+        assertThat(contents(table)).as("the rows that were deleted").isEmpty();
     }
 
     @Test

@@ -9,9 +9,12 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.table.Doubts;
 import io.lhstore.protocol.wire.Member;
+import io.lhstore.protocol.wire.NodeInfo;
+import io.lhstore.protocol.wire.RecoveryPlan.Stage;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.load.Recorded;
 import io.lhstore.simulator.world.Host;
+import io.lhstore.simulator.world.World;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +31,7 @@ class DamagedSurvivorTest extends SweepScript {
     private Host survivor;
     private Rescuer rescuer;
     private long lastTimestamp;
+    private int missedBuckets;
 
     /** Each has another key with damage that nobody has read yet. */
     @Test
@@ -76,6 +80,23 @@ class DamagedSurvivorTest extends SweepScript {
                 .containsExactly("old", "old", "new");
     }
 
+    /** The other replica has only the bucket's ancestor, and the doubt must outlast further splits. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 8})
+    void soTheyAreFromOneThatHasMissedSplits(int buckets) {
+        missedBuckets = buckets;
+        leaveOneBeyondTheLog();
+        loseTheRowButFor(ADDED);
+        recover();
+        growTo(2 * buckets);
+
+        List<String> keys = List.of(KEPT, CHANGED, ADDED);
+        assertThat(keys).map(key -> answer(key).getReason()).containsOnly(Doubts.REASON);
+        rescuer.keepAll();
+        seconds(1);
+        assertThat(keys).map(key -> answer(key).getValue().toStringUtf8()).containsExactly("old", "old", "new");
+    }
+
     @Test
     void aValueThatOnlyTheSurvivorHadIsRefused() {
         leaveOneBeyondTheLog();
@@ -92,14 +113,7 @@ class DamagedSurvivorTest extends SweepScript {
     void aRecoveryEndsThoughATransactionsPrimaryIsLost() {
         start(3, 1);
         survivor = leader(0);
-        long start = timestamp();
-        send(prewrite(KEPT, start, KEPT, "new"));
-        send(prewrite(ELSEWHERE, start, KEPT, "new"));
-        long commit = timestamp();
-        send(commit(KEPT, start, commit));
-        // So that the commit is not among the bucket's last entries.
-        send(prewrite("third/", timestamp(), "third/", "x"));
-        send(prewrite("fourth/", timestamp(), "fourth/", "x"));
+        long commit = commitOnlyThePrimary();
         followers(0).forEach(Host::destroy);
         survivor.crash();
         survivor.start();
@@ -109,6 +123,51 @@ class DamagedSurvivorTest extends SweepScript {
 
         assertThat(answer(ELSEWHERE).getReason()).isEqualTo(Doubts.REASON);
         cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(Range.ALL))));
+    }
+
+    /** Only the control group and the oracle are rebuilt, so the lock can go on waiting as it did before. */
+    @Test
+    void soDoesOneThatRebuildsNoBucket() {
+        controlNodes = 3;
+        start(3, 1);
+        List<Host> holders = List.copyOf(cluster.hosts().subList(3, 6));
+        long commit = commitOnlyThePrimary();
+        world.run(50 * World.MILLI);
+        List<Runnable> reconnections =
+                holders.stream().map(host -> isolate(host.port())).toList();
+        holders.forEach(Host::terminate);
+        holders.forEach(Host::start);
+        seconds(10);
+        RowChange loss = new RowChange.Mend(ROW, List.of(new RowChange.Hole(ROW, commit)));
+        holders.forEach(host -> host.disk().rows().write(0, List.of(loss)));
+        reconnections.forEach(Runnable::run);
+        seconds(5);
+        List.copyOf(cluster.hosts().subList(0, 2)).forEach(Host::destroy);
+        seconds(10);
+        rescuer = new Rescuer(cluster);
+        rescuer.begin(rescuer.recovery.plan(List.of(1, 2)).orElseThrow());
+        seconds(20);
+        Stage stage = cluster.layout.recovery().getStage();
+        List<NodeInfo.Lock> locks = leader(0).inspect().getLocksList();
+        cluster.hosts().forEach(host -> host.disk().rows().write(0, List.of(new RowChange.Clear(Range.ALL))));
+
+        assertThat(stage).isEqualTo(Stage.DONE);
+        assertThat(locks)
+                .as("the committed write is not rolled back")
+                .map(NodeInfo.Lock::getKey)
+                .containsExactly(Recorded.encode(ELSEWHERE));
+    }
+
+    private long commitOnlyThePrimary() {
+        long start = timestamp();
+        send(prewrite(KEPT, start, KEPT, "new"));
+        send(prewrite(ELSEWHERE, start, KEPT, "new"));
+        long commit = timestamp();
+        send(commit(KEPT, start, commit));
+        // So that the commit is not among the bucket's last entries.
+        send(prewrite("third/", timestamp(), "third/", "x"));
+        send(prewrite("fourth/", timestamp(), "fourth/", "x"));
+        return commit;
     }
 
     private void loseTheRowButFor(String key) {
@@ -137,6 +196,7 @@ class DamagedSurvivorTest extends SweepScript {
         Runnable reconnect = isolate(behind.port());
         store("new", List.of(CHANGED, ADDED));
         store("x".repeat(200), keys("later", 40));
+        growTo(missedBuckets);
         lastTimestamp = timestamp();
         seconds(5);
         lost.forEach(Host::destroy);

@@ -8,6 +8,7 @@ import io.lhstore.client.engine.calls.Options;
 import io.lhstore.client.standby.StandbyStatus;
 import io.lhstore.core.io.Span;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.StandbyPlans;
@@ -86,6 +87,23 @@ class RecoveredStandbyTest extends Script {
     /** Two of five replicas are left, and each has another key with damage that nobody has read yet. */
     @Test
     void itKeepsTheValuesThatEitherSurvivorHas() {
+        recoverBesideRot(LOW, HIGH);
+
+        assertThat(List.of(refusal(LOW), refusal(HIGH))).containsOnly("");
+    }
+
+    @KnownIssue("the refusal")
+    void itFetchesFromItsSourceWhatNeitherHas() {
+        recoverBesideRot(LOW, LOW);
+        String refusal = refusal(LOW);
+        await(write(someone, "again", LOW));
+        sites.awaitCaughtUp();
+
+        assertThat(value(LOW)).isEqualTo("again");
+        assertThat(refusal).as("the refusal").isEmpty();
+    }
+
+    private void recoverBesideRot(String onFirst, String onSecond) {
         start(3, 1);
         standby = new Cluster(world, settings, () -> Hardware.STEADY, 1, 1);
         IntStream.range(0, 5).forEach(_ -> standby.add(Member.Role.ANY));
@@ -98,20 +116,18 @@ class RecoveredStandbyTest extends Script {
         seconds(2);
         lost = List.copyOf(standby.hosts().subList(2, 5));
         loseTheOthers(List.of());
-        standby.hosts().get(0).disk().rows().rot(Span.of(Recorded.encode(LOW)), 2);
-        standby.hosts().get(1).disk().rows().rot(Span.of(Recorded.encode(HIGH)), 2);
+        standby.hosts().get(0).disk().rows().rot(Span.of(Recorded.encode(onFirst)), 2);
+        standby.hosts().get(1).disk().rows().rot(Span.of(Recorded.encode(onSecond)), 2);
 
         recover();
         sites.awaitCaughtUp();
         seconds(10);
+    }
 
-        List<String> refusals = new ArrayList<>();
-        for (String key : List.of(LOW, HIGH)) {
-            CompletableFuture<Response> answer = new CompletableFuture<>();
-            standby.probe.ask(standby.leader(0).orElseThrow(), getAt(key, present()), answer::complete);
-            refusals.add(await(answer).getDetail());
-        }
-        assertThat(refusals).as("the refusals").containsOnly("");
+    private String refusal(String key) {
+        CompletableFuture<Response> answer = new CompletableFuture<>();
+        standby.probe.ask(standby.leader(0).orElseThrow(), getAt(key, present()), answer::complete);
+        return await(answer).getDetail();
     }
 
     @Test

@@ -47,6 +47,9 @@ final class OldLocks {
     /** Their primaries can't tell. */
     private final LongSet stranded = new LongOpenHashSet();
 
+    /** Their primaries are damaged, and no rule could put their keys in doubt. So they wait, as they did before. */
+    private final LongSet spared = new LongOpenHashSet();
+
     /** From start to commit timestamp, or to 0 for a rollback. */
     private final Long2LongMap outcomes = new Long2LongOpenHashMap();
 
@@ -67,7 +70,7 @@ final class OldLocks {
         return bucket.fence() >= timestamp && primaries.isEmpty();
     }
 
-    /** Returns whether all that are left are stranded, and so among the findings, or wait behind such a lock. */
+    /** Returns whether all that are left are spared, or stranded and so among the findings, or wait behind such a lock. */
     boolean settle(Bucket bucket, BucketService service, Findings findings) {
         List<HeldLock> locks = old(bucket);
         for (HeldLock lock : locks) {
@@ -79,7 +82,9 @@ final class OldLocks {
         }
         List<HeldLock> left =
                 locks.stream().filter(lock -> stranded.contains(lock.start())).toList();
-        Map<ByteString, Long> blockedFrom = left.stream().collect(toMap(HeldLock::key, HeldLock::start, Math::min));
+        Map<ByteString, Long> blockedFrom = locks.stream()
+                .filter(lock -> stranded.contains(lock.start()) || spared.contains(lock.start()))
+                .collect(toMap(HeldLock::key, HeldLock::start, Math::min));
         if (!seal(bucket, service)
                 || locks.stream().anyMatch(lock -> lock.start() < blockedFrom.getOrDefault(lock.key(), timestamp))) {
             return false;
@@ -147,10 +152,10 @@ final class OldLocks {
         context.questions.add(new PeerContext.Question(check.build(), answer -> {
             if (answer.getCode() == Code.OK || answer.getCode() == Code.ROLLED_BACK) {
                 outcomes.put(start, answer.getTimestamp());
-            } else if (answer.getCode() == Code.TOO_OLD
-                    // Without a rule, its keys could not be put in doubt.
-                    || (rule != null && answer.getReason().equals(Doubts.OUTCOME_LOST))) {
+            } else if (answer.getCode() == Code.TOO_OLD) {
                 stranded.add(start);
+            } else if (answer.getReason().equals(Doubts.OUTCOME_LOST)) {
+                (rule == null ? spared : stranded).add(start);
             } else {
                 asked.remove(start);
             }
