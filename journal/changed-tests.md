@@ -690,3 +690,5 @@ A model that did not change them read these.
 |---|---|
 | The simulator's `Client.isStranded` | Slightly weaker, and rightly: a client can't know of a node that no table that it could have seen names. It excuses a client only if all the others are destroyed. |
 | `LostRowsTest`'s three recoveries, now in `DamagedSurvivorTest` | Stricter: they read the values, where the old ones looked for holes, and an expected failure passes. The old ones had the damage found before the recovery, and the new ones leave that to it. |
+
+`TableKeysTest.aKeyWithNoTablesIdIsMalformed` had an id of kind 2, which now means an ordered table, and has one of kind 4 instead. A model that did not change it found it as strict: it still tries four ids that no table can have.

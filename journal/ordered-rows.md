@@ -82,8 +82,13 @@ With 600 simulated nodes and 2,400 buckets, a scan took 600 requests: `OrderedSc
 150 random runs with ordered tables passed, in which the history checker judged 70,000 scanned keys. Each of the planted bugs `ordered-*` has a scripted test.
 Of 30 runs with a standby, 29 passed. In seed 1750000000009 the standby had rot and a recovery, and was left with keys that no replica has. The read that failed was in hash order, but the cause was not established.
 
+A model that had not written it tested it on real nodes with TLS. Python's scans and counts agreed with a sorted list in 304 random queries over odd names, of up to 8 KiB. Scans in order agreed with those in hash order at 834 snapshots, beside writes, splits, sweeps, pauses, a new node and ten kills.
+A restore and the gateway's pages gave the same rows too. It found bugs in [leading](bugs/lost-names-stop-ordered-scans.md) and [restarting](bugs/rebuilt-names-forgotten.md) after damage, in [erasure's deadline](bugs/erasure-of-names-misreported.md), and in [resuming](bugs/ordered-scan-resumed-by-hash.md). It did not fill a disk.
+
 ## Limits
 
+- A scan reads each deleted row until its name is removed. On a crowded machine the first key behind 100,000 of them took 2.4 to 3.8 s, and 0.1 s a minute later.
+- A sweep counts its work in names, whatever their length. With 6,000 names of 8 KiB and 750 tiny buckets, a deletion took 47 s on that machine, probably since each bucket passed them all.
 - Each page does a little for every bucket: a mark and a confirmation on its leader, and a step in the client's or the coordinator's plan. It has not been timed with hundreds of thousands of buckets.
 - With values of megabytes on hundreds of nodes, each node sends one for each page, and the client lets most go.
 - The simulator's rows compute their names, so it tests the protocol. `NameIndexTest` tests the index on RocksDB.
