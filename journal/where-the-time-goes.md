@@ -108,3 +108,19 @@ A bug in the lab let it trace only the transactions that first loops answered, a
 2. **The workers' CPU.** They use ten times the floor's for computing, so a machine that loses half of its cores falls behind, and one in thirty decides p99.
 3. **The hottest row,** whose urgent requests take three times as long as the network needs.
 4. **Copies still show,** by a third of a lock's time during a repair. [Four ways to pace them](copies-for-a-process.md) had gained nothing, and we tried no fifth.
+
+## One machine
+
+*With cores that no other program uses, does p99 stay within twice its calm value beside a paused node, a slow disk, a crash and a node that is being filled?* Our own machine is too crowded to say, so this is one virtual machine of 32 cores.
+
+**Three targets on p99 were missed, and the machine was not as quiet as the question needs:** its host took up to seven cores. That also misled the search for the peak, so the rates were far under half of the 15,000 that it carried.
+One run each of `bin/lab one-bad-node` and `copies`, with seven nodes of three cores and 200 clients. Nothing failed or was wrong.
+
+| | a second | calm p99 | back after, s | p99 from then on | |
+|---|--:|--:|--:|--:|---|
+| One node is paused for 40 ms in 100 | 2,850 | 14 | 1 | **70** | One slow second, in which the host took six cores |
+| Its syncs take 50 ms | 2,850 | 22 | 0 | 18 | |
+| It is killed | 2,850 | 9.5 | 1 | 18 | |
+| The oracle's leader is killed | 2,850 | 10 | 2 | **48** | One slow second, 9 s later, that we can't explain |
+| A new node is filled | 790 | 20 | | **49** | The host took 3 to 5 cores then |
+| A lost one is repaired | 790 | 20 | | 31 | |
