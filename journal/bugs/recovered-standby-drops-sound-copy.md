@@ -26,3 +26,5 @@ Not chosen: to call the stretch lost, which drops keys that never changed, and t
 **Random runs.** For a trial, the seeds were changed to have five replicas and mostly a disaster, and to rot rows on a node that is left. Of 120 runs 32 had such rot, and all passed. Of 60 with a standby 22 had it, and one failed: its reader met a stretch that was rightly in doubt.
 
 **Limits.** A standby does not fetch from its source a key of which none of its own replicas has a sound copy, or only an older one. Random runs can show that refusal, since `Rotting` counts copies on nodes that a disaster is about to give up.
+
+**On real processes,** a model tester killed three of five nodes, and overwrote 160 KiB of a RocksDB table and its parity. With a different stretch lost on each survivor, all 60,000 keys were right. With one survivor damaged and the other beyond the log, having been down while the data doubled, 55,931 were right and 4,069 were refused as in doubt. Each ran once.

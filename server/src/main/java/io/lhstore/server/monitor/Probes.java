@@ -35,9 +35,6 @@ public final class Probes {
     private static final int CONNECTION_SECONDS = 5;
     private static final int LOOK_SECONDS = 1;
 
-    /** A look may hang with the disk. */
-    private static final long READY_NANOS = Duration.ofSeconds(15).toNanos();
-
     private final ScheduledExecutorService looks =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("lhstore-readiness", true));
 
@@ -97,7 +94,7 @@ public final class Probes {
         Watch now = watch;
         return switch (path) {
             case "/live" -> verdict(now == null || now.answers);
-            case "/ready" -> verdict(now != null && now.isBack && System.nanoTime() - now.lookedAt < READY_NANOS);
+            case "/ready" -> verdict(now != null && now.readiness.isReady());
             default -> Answer.text(NOT_FOUND, "the pages here are /live and /ready");
         };
     }
@@ -109,10 +106,9 @@ public final class Probes {
     private final class Watch {
         private final Supplier<ProcessReadings> readings;
         private final Supplier<Store> client;
+        private final Readiness readiness = new Readiness(System::nanoTime);
         private final Future<?> looking;
         private volatile boolean answers = true;
-        private volatile boolean isBack;
-        private volatile long lookedAt;
 
         Watch(Supplier<ProcessReadings> readings, Supplier<Store> client) {
             this.readings = readings;
@@ -125,18 +121,16 @@ public final class Probes {
             try {
                 ProcessReadings now = readings.get();
                 answered = now.silent() == 0;
-                isBack = answered
-                        && now.loops().stream().allMatch(Readings::doesItsShare)
-                        && (isBack || othersAgree(now));
+                readiness.looked(
+                        answered && now.loops().stream().allMatch(Readings::doesItsShare), () -> othersAgree(now));
             } catch (RuntimeException e) {
                 LoggerFactory.getLogger(Probes.class).debug("cannot tell whether the node is ready", e);
-                isBack = false;
+                readiness.looked(false, () -> false);
             }
             answers = answered;
-            lookedAt = System.nanoTime();
         }
 
-        /** Only its leaders know whether it is benched or behind. This asks every node, so it is done once for each return. */
+        /** Only its leaders know whether it is benched or behind. */
         private boolean othersAgree(ProcessReadings now) {
             try (Store store = client.get()) {
                 int id = now.loops().getFirst().node().getMember().getId();
