@@ -301,7 +301,7 @@ public final class Permits {
     private @Nullable Peer busiestForMost() {
         rationers.removeIf(node -> rank(node) <= CALM);
         long copies = (long) rationers.size()
-                * Math.max(1, router.layout().parameters().getReplicas());
+                * Math.max(1, router.layout().replicaCount());
         if (rationers.isEmpty() || copies * WIDESPREAD_ONE_IN < router.storageNodes()) {
             return null;
         }
