@@ -144,7 +144,8 @@ class ExtremeRequestsTest extends Script {
             case STRING -> Stream.of("", "\0", "é".repeat(70_000));
             case BYTE_STRING -> Stream.of(0, 1, 8, 9, 70_000).map(size -> ByteString.copyFromUtf8("\177".repeat(size)));
             case ENUM -> Stream.of(field.getEnumType().findValueByNumberCreatingIfUnknown(99));
-            case FLOAT, DOUBLE, MESSAGE -> throw new IllegalArgumentException(field.getFullName());
+            case DOUBLE -> Stream.of(0.0, -1.0, Double.MIN_VALUE, Double.NaN, Double.POSITIVE_INFINITY);
+            case FLOAT, MESSAGE -> throw new IllegalArgumentException(field.getFullName());
         };
     }
 }
