@@ -300,8 +300,7 @@ public final class Permits {
     /** Null unless so many nodes ration that any transaction is likely to need one. Equally busy ones take turns. */
     private @Nullable Peer busiestForMost() {
         rationers.removeIf(node -> rank(node) <= CALM);
-        long copies = (long) rationers.size()
-                * Math.max(1, router.layout().replicaCount());
+        long copies = (long) rationers.size() * Math.max(1, router.layout().replicaCount());
         if (rationers.isEmpty() || copies * WIDESPREAD_ONE_IN < router.storageNodes()) {
             return null;
         }
