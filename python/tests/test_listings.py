@@ -20,12 +20,12 @@ def fill(store, row):
 def fail_every_other_page(monkeypatch, error):
     call, pages = Cluster.call, []
 
-    async def failing(self, request, *arguments):
+    async def failing(self, request, *arguments, **named):
         if request.coordinate.HasField("page"):
             pages.append(request)
             if len(pages) % 2 == 1:
                 raise error
-        return await call(self, request, *arguments)
+        return await call(self, request, *arguments, **named)
 
     monkeypatch.setattr(Cluster, "call", failing)
     return pages

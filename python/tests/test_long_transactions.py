@@ -38,14 +38,14 @@ def test_a_commit_on_a_snapshot_that_is_too_old_fails_for_certain(store, row):
 
 
 def lost_commit(tx, monkeypatch, arrives=False):
-    async def unanswered(self, request, generation, deadline=None, doubt=None):
+    async def unanswered(self, request, generation, deadline=None, doubt=None, timeline=None):
         if doubt:
             if arrives:
-                await call(self, request, generation, deadline)
+                await call(self, request, generation, deadline, timeline=timeline)
             doubt.raised = True
         if doubt or request.coordinate.HasField("outcome"):
             raise lhstore.UnavailableError("no answer")
-        return await call(self, request, generation, deadline)
+        return await call(self, request, generation, deadline, timeline=timeline)
 
     call = Cluster.call
     with monkeypatch.context() as patch, pytest.raises(lhstore.UnknownOutcomeError) as unknown:

@@ -75,8 +75,8 @@ def test_the_rows_of_an_index_share_a_budget_of_bytes(store, row, monkeypatch):
     store.transact(lambda tx: [index.put(tx, f"{i:03}", random.randbytes(1000)) for i in range(400)])
     call, sizes = Cluster.call, []
 
-    async def measured(self, *arguments):
-        response = await call(self, *arguments)
+    async def measured(self, *arguments, **named):
+        response = await call(self, *arguments, **named)
         sizes.append(response.ByteSize())
         return response
 
