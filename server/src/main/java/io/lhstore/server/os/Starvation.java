@@ -17,6 +17,9 @@ final class Starvation {
     /** Threads that compete for cores, and still get less than this, would starve at once if they stopped. */
     private static final double AMPLE_SHARE = 0.5;
 
+    /** Of those shares, for threads that have minutes for their work. With more, a merge would take what the commits need. */
+    private static final double PATIENT_PART = 0.3;
+
     /** A short burst of other work is what they should wait out, so they may fall behind their share by this much. */
     private static final double MOST_OWED_MILLIS = 150;
 
@@ -42,8 +45,9 @@ final class Starvation {
         calmLooks = 0;
     }
 
-    boolean threatens(List<Look> looks) {
-        double dueMillis = LOOK_MILLIS * (calmLooks < CALM_LOOKS ? AMPLE_SHARE : LEAST_SHARE);
+    boolean threatens(List<Look> looks, boolean patient) {
+        double share = (calmLooks < CALM_LOOKS ? AMPLE_SHARE : LEAST_SHARE) * (patient ? PATIENT_PART : 1);
+        double dueMillis = LOOK_MILLIS * share;
         calmLooks = Math.min(calmLooks + 1, CALM_LOOKS);
         for (Look look : looks) {
             Look last = lastLooks.put(look.thread, look);

@@ -33,7 +33,7 @@ class SpareCoresTest {
             group.recall();
             for (int look = 0; look < Starvation.CALM_LOOKS; look++) {
                 assertThat(isIdleClass(thread)).isFalse();
-                group.review(List.of(thread));
+                group.review(List.of(thread), false);
             }
             assertThat(isIdleClass(thread)).isTrue();
 

@@ -11,13 +11,15 @@ class StarvationTest {
 
     private final Starvation starvation = new Starvation();
     private long ranMillis;
+    private boolean patient;
 
     /** The last verdict on one thread with this share of a core, beside one that sleeps. */
     private boolean after(int looks, boolean wantsCore, double share) {
         boolean threatens = false;
         for (int i = 0; i < looks; i++) {
             ranMillis += Math.round(share * Starvation.LOOK_MILLIS);
-            threatens = starvation.threatens(List.of(new Look(1, wantsCore, ranMillis), new Look(2, false, 0)));
+            threatens =
+                    starvation.threatens(List.of(new Look(1, wantsCore, ranMillis), new Look(2, false, 0)), patient);
         }
         return threatens;
     }
@@ -27,6 +29,14 @@ class StarvationTest {
         assertThat(after(LONG, true, 0.3)).isFalse();
         assertThat(after(LONG, false, 0)).isFalse();
         assertThat(after(LONG, true, 0.2)).isTrue();
+    }
+
+    @Test
+    void aPatientThreadMakesDoWithLessButNotWithNothing() {
+        patient = true;
+        assertThat(after(LONG, true, 0.1)).isFalse();
+        assertThat(after(LONG, true, 0.01)).isTrue();
+        assertThat(after(LONG, true, 0.3)).isFalse();
     }
 
     @Test
