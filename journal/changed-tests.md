@@ -692,3 +692,13 @@ A model that did not change them read these.
 | `LostRowsTest`'s three recoveries, now in `DamagedSurvivorTest` | Stricter: they read the values, where the old ones looked for holes, and an expected failure passes. The old ones had the damage found before the recovery, and the new ones leave that to it. |
 
 `TableKeysTest.aKeyWithNoTablesIdIsMalformed` had an id of kind 2, which now means an ordered table, and has one of kind 4 instead. A model that did not change it found it as strict: it still tries four ids that no table can have.
+
+## A second reading of the value files' changed tests
+
+By a model that changed none of them.
+
+| test | verdict |
+|---|---|
+| `ShortOfRoomTest` | As strict for moves. But ext4 and XFS punch, and `PunchingTest` had no case of a full disk whose garbage only moves can free, [where a bug was](bugs/punching-leaves-full-disk.md). It has now. |
+| `FreedFilesTest`, deleted | Its successor in `ValueLogTest` is stricter: the file is also read after its deletion. |
+| `BlanksTest`, `ValueCleanerTest` | As strict: the same faults, stopping point and assertions. |

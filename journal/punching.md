@@ -58,6 +58,19 @@ In 45 s of that, the thread that cleans took 0.55 ms a commit for punching, agai
 - **Moves need no second look, and punching does.** A retired file is freed when the floor passes. A pass must leave what snapshots still read, and once writes are refused, nothing would start another. So the floor starts it.
 - A first draft tracked each file's durable length, so that no joined record would reach beyond it. But a record is punched only once what replaced it is flushed, so it is durable itself.
 
+## Tested by another model
+
+It found [two ways in which a full disk stayed full or busy](bugs/punching-leaves-full-disk.md), and [two in which a salvage ended the node](bugs/salvaged-value-file-ends-node.md), but no loss.
+`PunchingModelTest` passed 100 seeds. [punching-power-cuts.sh](punching-power-cuts.sh) cut the power of one node with one replica, 12,000 real pages and a disk of 1,250 MiB, at a load average of 45 to 80:
+
+| | cuts | of those with a list of blanks on the disk | checks | wrong, or damage |
+|---|--:|--:|--:|--:|
+| XFS, with a backup, before those fixes | 3 | 2 | 920,031 | 0 |
+| XFS | 10 | 1 | 620,856 | 0 |
+| ext4 | 15 | 9 | 1,080,313 | 0 |
+
+Erasure ran with a deadline of a minute, so some of those lists were its own. A cut is a shutdown of the file system, which tears no sector. The disk filled under the backup, and on ext4 while the node was restarted every 13 s. There it had room again once it stayed up.
+
 ## Not measured
 
-Fragmentation over weeks, power cuts, XFS under load, and a disk that is mounted with `discard`, where many small holes might slow the log's syncs.
+Fragmentation over weeks, the space that it needs on XFS, and a disk that is mounted with `discard`, where many small holes might slow the log's syncs.
