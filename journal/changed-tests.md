@@ -676,6 +676,17 @@ A model that had written none of them read every test that had lost a line since
 
 `Fallbacks` and `Stalls` had no tests of their own. The plant `doubt-floor-is-not-kept` became a switch, with the same test.
 
+## A second reading of the tests that `PacingTest` replaced
+
+A model that did not change them read these.
+
+| test | verdict |
+|---|---|
+| `FlushPolicyTest`'s four assertions about rests, and `OwnSyncWaitTest` | As strict: each is in `PacingTest`. |
+| `ThriftTest` | As strict, but for two cases. A busy loop that has a core now spaces its syncs, by design, and the new case demands the exact wait. The case of a clock that steps back went with the use of the time of day. |
+
+No test, old or new, shows that a leader's own entry does not wait beside a crowd.
+
 ## A second reading of the commit path's changed test
 
 `SlowClusterFaultsTest.aSweepEnds` is stricter: it has its old form again, with no wait for the hand-overs. By its author's count one seed of 16 still fails it, so its fixed seed may come to fail after any change in timing.

@@ -1,0 +1,20 @@
+# A starved writer of rows holds the whole JVM
+
+**Open. Found by** a model that did not write the code.
+
+While a loop has a core to itself, the Java threads that write the rows are in Linux's [idle class](../spare-cores.md). The argument was that the loop's core is free at a safepoint.
+It is not free if another program has just begun to use it. And the thread that would take the writers out of that class is a Java thread, which the safepoint stops too. [This has happened before.](idle-class-thread-holds-jvm.md)
+
+One node of 2 GiB with one replica ran `crawl` in a closed loop, on four cores of a crowded machine. Eight busy shell loops then began on those cores.
+
+| | trials | longest waits for a safepoint |
+|---|--:|---|
+| The node had put the writers in that class. They left it after 0.6 to 2.3 s. | 6 | 462 and 101 ms, both in one trial |
+| `chrt` kept them there for 4 s, which the node would not | 10 | 3.3, 2.4 and 2.1 s |
+| The same for 2.5 s, with one shell loop for a core, in another session than the node's, and at a third of the load | 8 | under 1 ms |
+
+No writer stayed in that class, and no answer was wrong. One replica shows nothing about elections.
+
+The last row differs since Linux's autogroups, like cgroups, divide a core between groups first. The idle class counts only within the node's own group.
+
+An earlier recall would make this rarer, and no shorter. Only keeping Java threads out of that class ends it. There is no test, since the wait depends on the kernel's scheduler.
