@@ -1,6 +1,7 @@
 package io.lhstore.raft;
 
 import io.lhstore.protocol.Plants;
+import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Configuration;
 import io.lhstore.protocol.wire.RaftMessage;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ final class Candidate {
     /** Whether its requests have been sent. Those of a vote wait for the disk. */
     boolean asked;
 
-    /** Whether it waits for the control group, to undo a grant. */
+    /** Whether it waits for the control group to record its term. */
     boolean isClaiming;
 
     private final int self;
@@ -57,6 +58,25 @@ final class Candidate {
     /** Whether they are one without the unproven votes of starts that may be younger than the campaign. */
     boolean isWon() {
         return isElectedBy(this::timelyStanding);
+    }
+
+    /**
+     * Whether it has won without one of the pair, which was given up, and which the control group could yet release. Were that
+     * one only cut off, it would still take itself for one that has every commit.
+     */
+    boolean leavesPartnerBehind() {
+        Bench bench = configuration.getBench();
+        return bench.getRegistrar() != 0
+                && bench.getRegistrar() >= host.registrar()
+                && bench.getPairList().stream()
+                        .anyMatch(voter -> objects(voter) || timelyStanding(voter) == Standing.VOID)
+                && !Plants.isOn("giving-up-is-not-recorded");
+    }
+
+    /** The pair, and all who have voted. */
+    List<Integer> pairAndVoters() {
+        return Stream.concat(configuration.getBench().getPairList().stream(), votes.keySet().stream())
+                .toList();
     }
 
     /** If only a grant is in the way, and the votes show that it was never used: the backers, as a claim names them. */

@@ -177,6 +177,34 @@ class ReleaseFaultsTest extends BenchScript {
         assertThat(cluster.layout.recovery().getGroupsList()).isNotEmpty().noneMatch(LostGroup::getWhole);
     }
 
+    /** The operator was wrong: it was only cut off. The control group was down then, so it can't catch that process. */
+    @ParameterizedTest(name = "the first's: {0}")
+    @ValueSource(booleans = {true, false})
+    void aPartnerThatWasGivenUpDoesNotGoOnBesideAnEmptiedDisk(boolean firstIsEmptied) {
+        benchFirst();
+        Runnable reconnect = isolate(second.port());
+        List<Host> control = cluster.hosts().subList(0, 3);
+        control.forEach(Host::kill);
+        restart(List.of(survivor));
+        first.start();
+        seconds(8);
+        Advice.trust(cluster, List.of(first, survivor));
+        seconds(3);
+        control.forEach(Host::start);
+        put(KEY, "later");
+        seconds(3);
+        Runnable reconnectWhole = isolate((firstIsEmptied ? survivor : first).port());
+        restartEmpty(firstIsEmptied ? first : survivor);
+
+        reconnect.run();
+
+        CompletableFuture<String> read = read(client(), KEY);
+        seconds(10);
+        assertThat(read).isNotDone();
+        reconnectWhole.run();
+        assertThat(await(read)).isEqualTo("later");
+    }
+
     @Test
     void aClientCanNeitherRegisterAStartNorClaimATerm() {
         open();
