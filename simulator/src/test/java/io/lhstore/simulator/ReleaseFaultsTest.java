@@ -4,9 +4,11 @@ import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.lhstore.core.settings.Setting;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.LostGroup;
 import io.lhstore.protocol.wire.Member.Role;
+import io.lhstore.protocol.wire.RaftMessage;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.simulator.cluster.Advice;
@@ -78,6 +80,26 @@ class ReleaseFaultsTest extends BenchScript {
 
         assertServes(KEY);
         later.run();
+    }
+
+    @Test
+    void aSecondMachineFallsSilentJustBeforeTheRepairEnds() {
+        settings = settings.with(Setting.REPAIR_MILLIS, 5000);
+        open();
+        second = followers(0).getLast();
+        first = bench(followers(0).getFirst());
+        Host spare = cluster.add(Role.ANY);
+        Hold<RaftMessage> filled = hold(RaftMessage.class, answer -> answer.getGroup() == 0 && answer.getProven())
+                .from(spare.port());
+        until("the new replica has caught up", filled::hasCaught);
+
+        second.crash();
+        filled.release();
+        seconds(2);
+        first.start();
+
+        assertServes(KEY);
+        second.start();
     }
 
     @Test
