@@ -713,3 +713,16 @@ By a model that changed none of them.
 | `ShortOfRoomTest` | As strict for moves. But ext4 and XFS punch, and `PunchingTest` had no case of a full disk whose garbage only moves can free, [where a bug was](bugs/punching-leaves-full-disk.md). It has now. |
 | `FreedFilesTest`, deleted | Its successor in `ValueLogTest` is stricter: the file is also read after its deletion. |
 | `BlanksTest`, `ValueCleanerTest` | As strict: the same faults, stopping point and assertions. |
+
+## The release
+
+A model that had not written [the release](release.md) read the tests that it changed.
+
+| test | verdict |
+|---|---|
+| `VettingFaultsTest`, beside a benched node | **Reversed with the design,** as the promises say. The new case bounds the wait, and checks the advice. |
+| `RestartedPairTest` | **It asks for less:** `node trust`, where nothing was needed. Without that wait the model loses commits. |
+| `WaitAdviceTest` | As strict. `ReleaseFaultsTest` demands service where it had advice, and the shorter gaps still need it. |
+| `BenchEvidenceTest` | As strict, for the groups that still bench after 3 s. |
+| `MendFaultsTest` | The same assertions, but only of a bucket that gets no release. In a trial without the hold, the value was right, and neither replica kept a hole. |
+| `BenchScript.bench` | It only waits longer, as it did before. |
