@@ -34,6 +34,29 @@ With 768 at once, nearly all gave 24,101, none 24,664, and half 27,553.
 
 **The cost:** a lightly loaded node spends more CPU on a commit, and syncs about three times as often. Seven nodes that used 70% of their ten cores took a quarter more CPU for a direct commit than in 0.6.0, in two pairs of three. `Thrift` brings the waits back only once the loops wait for cores.
 
-## What is left
+## One policy
 
-There is still no single policy. `FlushPolicy`, `Thrift` and `OwnSyncWait` each have a signal of their own, and the simulator runs only the first.
+`Thrift`, `OwnSyncWait`, the rests of `FlushPolicy` and the socket threads' pace then became `Pacing`. It has one pressure: a crowd raises that to a half by keeping a thread busy, and to the full by leaving it short of a core.
+Turns are then up to 1 ms apart, and syncs up to 5. The simulator runs it for every process that has a `Processor`.
+
+| gone | why |
+|---|---|
+| The socket threads' own pace, with the wake-up that undid it | Their CPU was 33 to 37 µs a commit at 0.5, 1 and 2 ms. |
+| Bars of 8 ms for loops that share a thread, from 35% busy on | On separate machines [a prewrite spent 11 to 18 ms in a node](where-the-time-goes.md) whose sync took 0.8, with a third of the cores idle. |
+| Bars that go by the time of day, and outlast their cause | They were never timed against plain spacing. |
+
+Each wait by itself, switched within runs on an idle machine as in [the entry on full cores](full-cores.md#what-was-tried):
+
+| | a second | µs a commit: loops and sockets; log |
+|---|--:|--:|
+| 800 at once, as built | 27,100 | 120; 14 |
+| No spacing of syncs | 26,400 | 123; 16 |
+| Urgent frames wait too | 24,500 | 126; 14 |
+| An earlier run, as built | 19,200 | 163; 21 |
+| No rests in it | 16,700 | 192; 26 |
+| No spacing of syncs in it | 21,000 | 155; 23 |
+
+Only the rests show a gain beyond the noise there. The spacing saved a quarter of the log's CPU at 15,000 a second on a crowded machine, and [thin loops need it](thrift.md).
+At 3,000 a second, p50 and p99 were 3.1 and 5.4 ms with or without the waits, for 1,100 µs of CPU a commit. A lone commit took 2.1 ms. Each is one run.
+
+The gap between writes to other machines stays in `FlushPolicy`, with its own signal. A fixed one was as good with 8 links on a machine, but [worse with 70](where-the-time-goes.md).
