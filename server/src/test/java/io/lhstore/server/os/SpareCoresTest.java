@@ -17,6 +17,11 @@ class SpareCoresTest {
         return LinuxThread.fieldsAfterName(thread.read("stat").orElseThrow())[POLICY].equals("5");
     }
 
+    private static boolean yields(LinuxThread thread) {
+        assertThat(isIdleClass(thread)).as("it would hold up safepoints").isFalse();
+        return SpareCores.niceOf(thread) > SpareCores.niceOf(LinuxThread.FIRST);
+    }
+
     private static ExecutorService named(String name) {
         return Executors.newSingleThreadExecutor(ThreadPriority.ORDINARY.threads(name));
     }
@@ -24,7 +29,7 @@ class SpareCoresTest {
     @Test
     void aWriterYieldsOnlyAfterACalmSpellAndNoThreadThatItStartsDoes() throws Exception {
         assumeTrue(SpareCores.mayReturn(), "needs ulimit -e 20");
-        SpareCores.Group group = new SpareCores.Group();
+        SpareCores.Group group = new SpareCores.Group(SpareCores::makeNicer);
         try (ExecutorService writer = named("lhstore-write");
                 ExecutorService helper = named("rows-sync")) {
             LinuxThread thread = writer.submit(LinuxThread::current).get();
@@ -32,19 +37,19 @@ class SpareCoresTest {
 
             group.recall();
             for (int look = 0; look < Starvation.CALM_LOOKS; look++) {
-                assertThat(isIdleClass(thread)).isFalse();
+                assertThat(yields(thread)).isFalse();
                 group.review(List.of(thread), false);
             }
-            assertThat(isIdleClass(thread)).isTrue();
+            assertThat(yields(thread)).isTrue();
 
             LinuxThread started = writer.submit(
                             () -> helper.submit(LinuxThread::current).get())
                     .get();
             assertThat(started.writesRows()).isFalse();
-            assertThat(isIdleClass(started)).isFalse();
+            assertThat(yields(started)).isFalse();
 
             group.recall();
-            assertThat(isIdleClass(thread)).isFalse();
+            assertThat(yields(thread)).isFalse();
         }
     }
 }

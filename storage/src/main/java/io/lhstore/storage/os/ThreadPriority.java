@@ -32,9 +32,10 @@ public enum ThreadPriority {
 
     // The fields of a sched_attr that are not zero.
     private static final int ATTRIBUTE_BYTES = 48;
-    private static final int POLICY_AT = 4;
+    private static final int FLAGS_AT = 8;
     private static final int NICE_AT = 16;
     private static final int SLICE_AT = 24;
+    private static final long KEEP_POLICY = 8;
 
     private static final MethodHandle SYSCALL = Libc.function(
             "syscall",
@@ -63,18 +64,17 @@ public enum ThreadPriority {
         });
     }
 
-    /** For the calling thread, and the native threads that it starts. It goes by the process's own priority and class, since its maker's may be the idle one. */
+    /** For the calling thread, and the native threads that it starts. It is relative to the process's own priority. */
     private void adopt() {
         if (SCHED_SETATTR == null) {
             return;
         }
         try (Arena arena = Arena.ofConfined()) {
-            int process = (int) ProcessHandle.current().pid();
-            int nice = (int) NICE_OF.invokeExact(0, process);
+            int nice =
+                    (int) NICE_OF.invokeExact(0, (int) ProcessHandle.current().pid());
             MemorySegment attributes = arena.allocate(ATTRIBUTE_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, ATTRIBUTE_BYTES);
-            MethodHandle policyOf = Libc.function("sched_getscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
-            attributes.set(JAVA_INT, POLICY_AT, (int) policyOf.invokeExact(process));
+            attributes.set(JAVA_LONG, FLAGS_AT, KEEP_POLICY);
             attributes.set(JAVA_INT, NICE_AT, nice + nicer);
             attributes.set(JAVA_LONG, SLICE_AT, sliceNanos);
             SYSCALL.invokeExact((long) SCHED_SETATTR, 0L, attributes, 0L);
