@@ -24,15 +24,17 @@ The variants were switched every 2 s in a random order, within one run on that m
 | the writers, drains and compilers are | a second | p99 of the median second, ms |
 |---|--:|--:|
 | On the shared cores, as they were | 21,100 | 66 |
-| On any core, at nice 10 | 25,400 | 56 |
-| **On any core, in the idle class** | 27,400 | 58 |
+| **On any core, at nice 10** | 25,400 | 56 |
+| On any core, in the idle class | 27,400 | 58 |
 | The same, with all clients on socket threads | 26,400 | 53 |
 | The same, with half of them | 26,500 | 48 |
 
 The first row includes a stalled second. A switched run on a crowded machine gave 20,200, 21,900 (nice 10, shared cores) and 22,500, and another there showed no difference.
 
-[Java threads had been kept out of that class](spare-cores.md), since a starved one holds all others at a safepoint. They now join it only once a loop has kept a core for 3 s. That shows that no other program is there, and at a safepoint that core is free.
-The compilers stay out, since a cold node needs them most.
+[Java threads had been kept out of the idle class](spare-cores.md), since a starved one holds all others at a safepoint. We put the writers there all the same, once a loop had kept a core for 3 s, and reasoned that this core is free at a safepoint.
+It is not if another program arrives, and [a tester froze a node that way](bugs/idle-writers-hold-jvm.md). **So they get nice 10,** under the same condition, which gives up about a twentieth of the peak. The compilers stay as they were, since a cold node needs them most.
+
+The figures below are from before that change, with the writers in the idle class.
 
 | other tries | result | kept |
 |---|---|---|
@@ -81,6 +83,7 @@ A cold process takes about 30 s, and 15 s of CPU in its compilers, to reach its 
 
 ## Wrong guesses
 
+- That a watchdog in Java could end a stall of the JVM.
 - That the loops were the limit. They were 70% busy.
 - That longer turns would pay. Most of the cost is for each key, and not for each turn.
 - **That two JVM options had been tried.** `cluster up` does not pass `LHSTORE_JAVA_OPTS` to its nodes, so three runs "with" more inlining or the parallel collector were plain ones. We had already read a gain of 7% into one, and a loss into another. They show only that equal runs differ by a tenth or more.
