@@ -1,8 +1,8 @@
-# A starved writer of rows holds the whole JVM
+# A starved writer of rows held the whole JVM
 
-**Open. Found by** a model that did not write the code.
+**Found by** a model that did not write the code, before any release had it.
 
-While a loop has a core to itself, the Java threads that write the rows are in Linux's [idle class](../spare-cores.md). The argument was that the loop's core is free at a safepoint.
+While a loop had a core to itself, the Java threads that write the rows were in Linux's [idle class](../spare-cores.md). The argument was that the loop's core is free at a safepoint.
 It is not free if another program has just begun to use it. And the thread that would take the writers out of that class is a Java thread, which the safepoint stops too. [This has happened before.](idle-class-thread-holds-jvm.md)
 
 One node of 2 GiB with one replica ran `crawl` in a closed loop, on four cores of a crowded machine. Eight busy shell loops then began on those cores.
@@ -17,4 +17,7 @@ No writer stayed in that class, and no answer was wrong. One replica shows nothi
 
 The last row differs since Linux's autogroups, like cgroups, divide a core between groups first. The idle class counts only within the node's own group.
 
-An earlier recall would make this rarer, and no shorter. Only keeping Java threads out of that class ends it. There is no test, since the wait depends on the kernel's scheduler.
+**Fix.** An earlier recall would make this rarer, and no shorter. So no Java thread enters that class any more, and the writers get nice 10 instead.
+Linux weighs that 110 against an ordinary thread's 1,024, and the idle class 3. By those weights the waits above would be under a tenth of a second. **That is an estimate: the trials were not repeated with the fix.**
+
+**Test.** `SpareCoresTest` demands that a writer which gives way is not in the idle class. No test times a safepoint.
