@@ -88,3 +88,9 @@ A cold process takes about 30 s, and 15 s of CPU in its compilers, to reach its 
 - That longer turns would pay. Most of the cost is for each key, and not for each turn.
 - **That two JVM options had been tried.** `cluster up` does not pass `LHSTORE_JAVA_OPTS` to its nodes, so three runs "with" more inlining or the parallel collector were plain ones. We had already read a gain of 7% into one, and a loss into another. They show only that equal runs differ by a tenth or more.
 - That a machine with cores set aside would do for timing. Beside other work each commit cost up to half as much again, and no variant could be told from another.
+
+## Observers
+
+In [three short pairs](costs-0.7.0.md), `index` was a sixth slower than in 0.6.0, with twice the p99. It ran last, on a cluster that five other workloads had just written to.
+Side by side on new clusters of 2 GiB on a crowded machine, the two did 1,708 and 1,628 a second, with a p99 of 148 and 145 ms, in one run. So that did not reproduce it. The new code wrote 1.8 times the bytes to its log and its tables there.
+We suspect the late merges of level 0, which a listing has to pass, but have not shown that.
