@@ -26,3 +26,6 @@ Simulated: ten nodes, 1,000 transactions a second, and one node whose queue is 4
 
 In `bin/simulate scale` with 20 unequal nodes, one seed each, the first 4 s of a flood committed 110 a second and node, against 92 before, and the next 4 s 211, against 198.
 Beside one weak node that may not be set aside, the worst round's p99 fell from 4.0 to 3.0 s.
+
+On real machines it was run only together with other changes. In [the full load](where-the-time-goes.md#the-full-load), 99% of the transactions waited under 60 ms for a permit.
+On [8 + 8](where-the-time-goes.md#after-the-changes), offered 90,000 a second, p99 was 0.46 s twice, against 2.2 and 3.5 s.

@@ -102,12 +102,27 @@ The design study had proposed one fixed gap, from runs on eight machines. It los
 With six turns of 5 s each and no permits, the gap as it is had a p50 of 112, one of 1 ms 107, one of 2 ms 116, and none 171. Three of the last one's turns followed a backlog. The median start, reads, locks and decision took 16, 18, 44 and 30 ms, and the floor's 4, 7, 18 and 10.
 A bug in the lab let it trace only the transactions that first loops answered, and made it print an error for each of the others, in both runs and for both releases.
 
-## What stands in the way
+### After the changes
 
-1. **Legs.** A commit has about twelve one-way trips, and the floor itself takes 89 ms for them at full size. Only fewer legs or fewer packets change that.
-2. **The workers' CPU.** They use ten times the floor's for computing, so a machine that loses half of its cores falls behind, and one in thirty decides p99.
-3. **The hottest row,** whose urgent requests take three times as long as the network needs.
-4. **Copies still show,** by a third of a lock's time during a repair. [Four ways to pace them](copies-for-a-process.md) had gained nothing, and we tried no fifth.
+*Have the shorter waits for syncs, the new link agent and lone rations shortened a lock's time in its node, ended the spells, and brought a commit nearer to the floor?* The same shape, in turn with 9668958a.
+
+**Only the start and the spells are shorter.** At 8240691b9, with six turns of 7 s each, on hosts that took over a core from the mean machine. No answer was wrong in 96 million checks.
+
+| at 60,000 a second | the floor | 8240691b9 | 9668958a |
+|---|--:|--:|--:|
+| A commit | 60/200 | **96/754** | 101/2,867 |
+| Each turn's p99 | 209, 202, 187 | 502, 326, 401, 1,139, 385, 664 | 481, 277, 3,768, 317, 385, 533 |
+| The median start, reads, locks and decision | 5, 9, 27, 12 | 9, 16, 37, 25 | 14, 15, 36, 26 |
+| A lock in the median node | | 18 | 17 |
+| Busy cores of the mean storage machine, and workers' | | 3.8, 3.3 | 3.8, 3.3 |
+| With one machine paused | 74/520, 139/455, 103/324 | 118/713, 1,925/11,010, 332/2,376 | 3,047/10,682, 1,360/3,605, 116/342 |
+| Offered 90,000 | | 147/457, 154/453 | 247/2,245, 1,491/3,457 |
+| Committed of 120,000, and of 150,000 | all of 120,000 | 83,000; 122,000 | 95,000; 80,000 |
+
+So the median is 1.6 times the floor's and p99 3.8 times, where the aim is 1.5. The better p99 at 60,000 rests on one bad turn of the old build; the gain at 90,000 showed in both turns.
+Half of the slowest 1%'s extra time is still spent before the start, where transactions wait for permits. In the one such turn that we traced, a starved machine rationed for a real queue until it was set aside, within 2 s.
+
+In the worst turn, two machines were starved beside the paused one. With three of eight set aside, about ten buckets stayed led by a starved one. Its queue was 80 to 270 ms, and its permits took up to 7 s. The floor had 139/455 in the next turn. **That is not mended.**
 
 ## One machine
 
@@ -124,3 +139,16 @@ One run each of `bin/lab one-bad-node` and `copies`, with seven nodes of three c
 | The oracle's leader is killed | 2,850 | 10 | 2 | **48** | One slow second, 9 s later, that we can't explain |
 | A new node is filled | 790 | 20 | | **49** | The host took 3 to 5 cores then |
 | A lost one is repaired | 790 | 20 | | 31 | |
+
+## 3,000 nodes
+
+They still work with 10,000 clients, in the simulator. With [the earlier options](relay-tree.md#measured) and `--rate 50 --seconds 0.2 --rounds 2`, the second round committed 153,000 a second. Nothing failed, none of 218,039 reads was wrong, and the oracle's leader was 25% busy.
+At `--rate 250` two rounds of 0.1 s ran with no failure, and then the simulator's heap of 36 GiB was full, so their reads were not checked. That run used to fit in 25 GiB. We did not look for what has grown.
+
+## What stands in the way
+
+1. **Legs.** A commit has about twelve one-way trips, and the floor itself takes 89 ms for them at full size. Only fewer legs or fewer packets change that.
+2. **The workers' CPU.** They use ten times the floor's for computing, so a machine that loses half of its cores falls behind, and one in thirty decides p99.
+3. **The hottest row,** whose urgent requests take three times as long as the network needs.
+4. **Several slow machines at once** in a small cluster, which leave some buckets no prompt majority.
+5. **Copies still show,** by a third of a lock's time during a repair. [Four ways to pace them](copies-for-a-process.md) had gained nothing, and we tried no fifth.
