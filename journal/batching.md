@@ -42,7 +42,7 @@ Turns are then up to 1 ms apart, and syncs up to 5. The simulator runs it for ev
 | gone | why |
 |---|---|
 | The socket threads' own pace, with the wake-up that undid it | Their CPU was 33 to 37 µs a commit at 0.5, 1 and 2 ms. |
-| Bars of 8 ms for loops that share a thread, from 35% busy on | On separate machines [a prewrite spent 11 to 18 ms in a node](where-the-time-goes.md) whose sync took 0.8, with a third of the cores idle. |
+| Bars of 8 ms for loops that share a thread, from 35% busy on | On separate machines [a prewrite spent 11 to 18 ms in a node](where-the-time-goes.md) whose sync took 0.8, with a third of the cores idle. **We were wrong to blame the bars:** without them it took 18 ms against 17. |
 | Bars that go by the time of day, and outlast their cause | They were never timed against plain spacing. |
 
 Each wait by itself, switched within runs on an idle machine as in [the entry on full cores](full-cores.md#what-was-tried):
