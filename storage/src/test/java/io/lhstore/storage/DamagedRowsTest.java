@@ -27,6 +27,7 @@ import io.lhstore.storage.lookup.BlockReader;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
 import io.lhstore.storage.os.ReopenException;
+import io.lhstore.storage.rocks.Tuning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -56,6 +57,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
 
 /** Damage to real tables and value files costs only some keys, gives no wrong answer, and can be mended. */
 @Timeout(300)
@@ -352,11 +356,16 @@ class DamagedRowsTest {
         assertWhole();
     }
 
-    @Test
-    void aLongBlockThatCannotBeBlankedCostsARestart() throws IOException {
+    /** The first table's long keys give the second blocks of 128 KiB. */
+    private Path writeLongBlocks() throws IOException {
         IntFunction<RowChange> longKey = i -> version(key(noise(6000) + "x".repeat(i), ""), 10, "v");
         writeTable(longKey);
-        Path table = writeTable(longKey);
+        return writeTable(longKey);
+    }
+
+    @Test
+    void aLongBlockThatCannotBeBlankedCostsARestart() throws IOException {
+        Path table = writeLongBlocks();
         restart();
         for (long at = 0; at < Files.size(table) / 2; at += 50_000) {
             FaultyDisk.flipBit(table, at, 0);
@@ -368,6 +377,17 @@ class DamagedRowsTest {
         assertWhole();
     }
 
+    @KnownIssue("the keys that are refused")
+    void aLongBadBlockCostsOnlyItsKeys() throws IOException {
+        Path table = writeLongBlocks();
+        restart();
+        FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
+        if (catchThrowable(this::refusedKeys) instanceof ReopenException) {
+            restart();
+        }
+        assertThat(refusedKeys().size()).as("the keys that are refused").isBetween(1, KEYS / 5);
+    }
+
     /** Gives each blank whose length allows it the form that 0.6.0 wrote, which RocksDB no longer reads. */
     private void blankAsBefore() throws IOException {
         Path table = writeTwoTables();
@@ -377,22 +397,67 @@ class DamagedRowsTest {
         }
         refusedKeys();
         folder.close();
-        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(table)).order(ByteOrder.LITTLE_ENDIAN);
-        int context = bytes.getInt(bytes.limit() - 44);
         int old = 0;
         Matcher blank = Pattern.compile("(?s)\\x00{4}\\xff++..\\x01\\x00\\x00\\x80\\x00....")
                 .matcher(Files.readString(table, ISO_8859_1));
         while (blank.find()) {
             int size = blank.group().length() - BlockReader.TRAILER_BYTES;
             if (size % 4 == 0) {
-                ByteBuffer block = ByteBuffer.allocate(blank.group().length()).order(ByteOrder.LITTLE_ENDIAN);
-                block.putInt(size - 4, size / 4 - 1);
-                block.putInt(size + 1, BlockReader.checksum(block.array(), size, context, blank.start()));
-                FaultyDisk.overwrite(table, blank.start(), block.array());
+                writeOldBlank(table, blank.start(), size);
                 old++;
             }
         }
         assertThat(old).isPositive();
+    }
+
+    private static void writeOldBlank(Path table, long offset, int size) throws IOException {
+        ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(table)).order(ByteOrder.LITTLE_ENDIAN);
+        int context = bytes.getInt(bytes.limit() - 44);
+        ByteBuffer block = ByteBuffer.allocate(size + BlockReader.TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+        block.putInt(size - 4, size / 4 - 1);
+        block.putInt(size + 1, BlockReader.checksum(block.array(), size, context, offset));
+        FaultyDisk.overwrite(table, offset, block.array());
+    }
+
+    /** Blanks the first block whose length divides by four. RocksDB says where a block lies if it is bad. */
+    private static void blankOneAsBefore(Path table) throws IOException, RocksDBException {
+        for (long at = 0; ; ) {
+            FaultyDisk.flipBit(table, at, 0);
+            Matcher report;
+            try (Options options = Tuning.forOneTable(true);
+                    SstFileReader reader = new SstFileReader(options)) {
+                reader.open(table.toString());
+                report = Pattern.compile("offset \\d+ size (\\d+)")
+                        .matcher(catchThrowable(reader::verifyChecksum).getMessage());
+            }
+            assertThat(report.find()).isTrue();
+            int size = Integer.parseInt(report.group(1));
+            if (size % 4 == 0) {
+                assertThat(size).isGreaterThan(64 << 10);
+                writeOldBlank(table, at, size);
+                return;
+            }
+            FaultyDisk.flipBit(table, at, 0);
+            at += size + BlockReader.TRAILER_BYTES;
+        }
+    }
+
+    @KnownIssue("the failure of the start and the reads")
+    void aLongBlockThatAnEarlierVersionBlankedStopsNoNode() throws IOException, RocksDBException {
+        Path table = writeLongBlocks();
+        rows.write(++sequence, List.of(new Hole(Span.of(Range.ALL), 10)));
+        rows.flush();
+        folder.close();
+        blankOneAsBefore(table);
+        Files.createFile(path.resolve("current/holes_saved.0"));
+        Files.delete(path.resolve("current/blanks_renewed"));
+        assertThat(catchThrowable(() -> {
+                    restart();
+                    mend();
+                    assertWhole();
+                }))
+                .as("the failure of the start and the reads")
+                .isNull();
     }
 
     @Test
