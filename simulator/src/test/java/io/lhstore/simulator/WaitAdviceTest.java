@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.lhstore.client.admin.Status;
 import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Request;
@@ -124,6 +125,28 @@ class WaitAdviceTest extends LaggardScript {
         first.hang(List.of());
 
         assertEveryBucketServesWithin(5);
+    }
+
+    @KnownIssue("the step that status names ends the wait")
+    void soDoesWhatItSaysOfAHungDiskThatIsEmptyToo() {
+        controlNodes = 3;
+        startWithRoles(3);
+        List.of(first, second, third).forEach(Host::crash);
+        first.replaceDisk(Disk.empty());
+        List.of(first, second, third).forEach(Host::start);
+        seconds(5);
+        first.hang(List.of(Lane.LOG));
+        seconds(15);
+        String advice = advice();
+        first.hang(List.of());
+        CompletableFuture<Long> write = write(client(), "waits", everyBucket);
+        boolean hasEnded = world.runUntil(write::isDone, 10 * SECOND);
+        Advice.trust(cluster, cluster.running());
+        await(write);
+
+        assertThat(hasEnded || !advice.contains("Get the disk of node"))
+                .as("the step that status names ends the wait")
+                .isTrue();
     }
 
     @ParameterizedTest
