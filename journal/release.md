@@ -93,7 +93,7 @@ The tester's rows with zones, cut links and a slow link are not in that experime
 The model is clean in 30 million random runs and four complete searches of 75 million states. The simulator ran 1,500 seeds that are aimed at a second failure, on an earlier form.
 One failed: the survivor came back as an old copy just after its grant, and `node trust` did not end the wait. It does now. 500 more seeds pass on the final form.
 
-A later run of ordinary seeds was cut short. In it, 20082 made no progress. An open group had two restarted replicas, and an emptied one on a disk with syncs of 8 s. `status` named `node trust`, in words that the simulated operator does not heed.
+A later run of ordinary seeds was cut short. In it, 20082 made no progress. An open group had two restarted replicas, and an emptied one on a disk with syncs of 8 s. `status` [took that disk for one that only hangs](bugs/advice-overlooks-empty-hung-disk.md).
 
 ## Five seeds of 0.6.0 that are still open
 

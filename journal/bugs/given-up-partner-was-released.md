@@ -9,6 +9,12 @@
 
 **Fix.** A replica that is elected without one of its pair claims its term before it leads. So `--lost` now waits for the control group, or for its recovery.
 
-**What stays.** It leads even if the claim is refused, or an unused grant of a dead node could never be overcome. If that grant is B's own, B could still be released. The model was not extended: the change only adds a wait and a grant.
+The model was not extended: the change only adds a wait and a grant.
 
-**Test.** `ReleaseFaultsTest.aPartnerThatWasGivenUpDoesNotGoOnBesideAnEmptiedDisk`, with the plant `giving-up-is-not-recorded`.
+**Still open.** It leads even if the claim is refused, or an unused grant of a dead node could never be overcome. If that grant is B's own, the loss remains.
+In the simulator, B is cut off between its grant and the answer, and the rest goes as above. B asks again, gets its grant, and serves the earlier value. The replicas then differ for good.
+It shows whichever of A and C is emptied. It did not show when the control group heard the order.
+
+[A patch](given-up-partner-was-released.patch) lets that claim replace any grant of an earlier term. With it both cases pass, and so do `ReleaseTest`, `ReleaseFaultsTest` and `BenchFaultsTest`. No seeds were run, and the new grant does not keep the earlier one's holders.
+
+**Test.** `ReleaseFaultsTest.aPartnerThatWasGivenUpDoesNotGoOnBesideAnEmptiedDisk`, with the plant `giving-up-is-not-recorded`. `GivenUpGrantTest` has the open case, and is expected to fail.

@@ -1,0 +1,13 @@
+# `status` overlooks that a disk which hangs is also empty
+
+**Found by** simulator seed 20082, which fails at 66c4da34.
+
+**How it shows.** One replica came back empty, on a disk whose syncs took 6 s and more, and the other two restarted. That waits for an operator, by the restart rule.
+`status` says "Get the disk of node 1 to answer; or" to trust the others. Once the disk answers, the bucket still waits, and only then does `status` say that the node came back empty. Until then it also says that the refill needs no action.
+
+**Cause.** `Outages.whyNoLeader` counts a disk that hangs as down, and gives the advice for an emptied replica only if none is down, or the group has a bench.
+The simulated operator trusts disks only on that advice, so the run never ended.
+
+**Open.** The advice for an emptied replica should also be given if only emptied ones are down.
+
+**Test.** `WaitAdviceTest.soDoesWhatItSaysOfAHungDiskThatIsEmptyToo` is expected to fail.
