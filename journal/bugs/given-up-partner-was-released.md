@@ -11,10 +11,11 @@
 
 The model was not extended: the change only adds a wait and a grant.
 
-**Still open.** It leads even if the claim is refused, or an unused grant of a dead node could never be overcome. If that grant is B's own, the loss remains.
-In the simulator, B is cut off between its grant and the answer, and the rest goes as above. B asks again, gets its grant, and serves the earlier value. The replicas then differ for good.
-It shows whichever of A and C is emptied. It did not show when the control group heard the order.
+**A second case.** At first that claim was refused if an earlier grant overruled the log, and the replica led all the same. If that grant was B's own, the loss remained.
+In the simulator, B was cut off between its grant and the answer, and the rest went as above. B asked again, got its grant, and served the earlier value. The replicas then differed for good.
+It showed whichever of A and C was emptied, but not when the control group heard the order. The claim now replaces any grant of an earlier term.
 
-[A patch](given-up-partner-was-released.patch) lets that claim replace any grant of an earlier term. With it both cases pass, and so do `ReleaseTest`, `ReleaseFaultsTest` and `BenchFaultsTest`. No seeds were run, and the new grant does not keep the earlier one's holders.
+**What stays,** by reasoning only. The claim is still refused if B's term is not below the election's. But a majority entered B's term before its grant, so one of the voters is past it, and takes no entry of an earlier one.
+That fails only if the operator has also vouched for an old copy of that voter's disk, which can lose commits by itself.
 
-**Test.** `ReleaseFaultsTest.aPartnerThatWasGivenUpDoesNotGoOnBesideAnEmptiedDisk`, with the plant `giving-up-is-not-recorded`. `GivenUpGrantTest` has the open case, and is expected to fail.
+**Test.** `ReleaseFaultsTest.aPartnerThatWasGivenUpDoesNotGoOnBesideAnEmptiedDisk`, with the plant `giving-up-is-not-recorded`. `GivenUpGrantTest` has the second case.

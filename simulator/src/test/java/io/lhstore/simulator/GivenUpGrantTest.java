@@ -3,23 +3,19 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.cluster.Advice;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** An operator gives up a replica that was only cut off, just after the control group had granted it a term. */
 class GivenUpGrantTest extends BenchScript {
     private static final String KEY = "k/";
 
-    /** The loss would fail these checks too, so the test makes them itself, after its own. */
-    @Override
-    void everyPromiseHolds() {}
-
-    @KnownIssue("the confirmed commit")
+    @Test
     void itDoesNotGoOnBesideAnEmptiedDisk() {
         controlNodes = 3;
         start(3, 1);
@@ -55,6 +51,5 @@ class GivenUpGrantTest extends BenchScript {
         seconds(10);
         reconnectPartner.run();
         assertThat(await(read)).as("the confirmed commit").isEqualTo("later");
-        super.everyPromiseHolds();
     }
 }
