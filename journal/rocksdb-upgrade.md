@@ -22,7 +22,7 @@ The library's machine code shows that 11.14 checks those: they must rise, so a b
 They stay until their table is compacted, which is within a day. The error names no table, and may come from a read, an export or a compaction. So `OldBlanks` renews them before the first opening.
 It reads all tables, but only in a folder that has a sign of a lost block, or that 0.5.0 wrote, which left no sign.
 
-That misses a blank above 64 KiB, and one of 0.5.0 if 0.6.0 then ran for less than a day. Such a node stops and keeps its data. `node rescue` changes no file, and reports such a block's keys as lost. The tests write the old form themselves. Only [the long blank](bugs/long-blocks-cannot-be-blanked.md) was also tried on a folder of 0.6.0.
+It can't renew a blank above 64 KiB, and misses one of 0.5.0 if 0.6.0 then ran for less than a day. Such a node stops and keeps its data. `node rescue` changes no file, and reports such a block's keys as lost. The tests write the old form themselves. Only [the long blank](bugs/long-blocks-cannot-be-blanked.md) was also tried on a folder of 0.6.0.
 
 ## What proves damage
 

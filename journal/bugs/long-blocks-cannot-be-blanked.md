@@ -7,15 +7,23 @@
 | folder | result |
 |---|---|
 | A bit is flipped in one of two tables | 1,184 of 1,200 keys are refused until they are mended, since the table's whole range becomes a hole. |
-| The storage code of 0.6.0 blanked a block of 261,024 bytes, and was closed before the mend | It does not open: "bad block contents". Its format has been raised to 7 by then, and 0.6.0 refuses that. |
+| The storage code of 0.6.0 blanked a block of 261,024 bytes, and was closed before the mend | It did not open: "bad block contents". Its format had been raised to 7 by then, so 0.6.0 refused it too. |
 | The same, but 0.6.0 mended it, and a compaction took the table | It opens, and all 1,200 keys are right. |
 
 No read was wrong. These runs used the storage classes, and no whole node.
 
-**Cause.** The only empty block of a chosen length that 11.14 reads is filled by a hash index, which ends at 64 KiB. So `BadBlock.blank` deletes the table, and `blankAgain` leaves the old form.
-A start meets that as it reads the keys for its filter. The block has a sound checksum, so it is no proof of damage, and the node stops.
+**Cause.** The only empty block of a chosen length that 11.14 reads is filled by a hash index, which ends at 64 KiB. So `BadBlock.blank` deletes the table, and `blankAgain` left the old form.
+A start met that as it read the keys for its filter. The block has a sound checksum, so it is no proof of damage, and the node stopped.
 
-**Open.** `blankAgain` could delete such a table too. That would turn a node that keeps its data into one that loses a table's keys if it has no other replica, so it was not done.
-The cause would go if blocks stayed below 64 KiB, at the price of a larger index in memory, or if the table were rewritten without the block. Neither was tried.
+| tried on that folder | result |
+|---|---|
+| A small empty block in a zstd frame, and a frame that decoders skip | RocksDB crashed in `DecompressBlockData`. A table in which nothing shrank seems to have no decoder. |
+| A hash index where 16 bits of the length would point | Refused. The library checks the whole length. |
+| Only zeros | It opened, and 892 keys were right and 308 refused, as in 0.6.0. Not kept: such a block [crashed a `Get`](../mending.md#getting-rocksdb-past-a-bad-block) in the earlier RocksDB, and one run does not show that this has ended. |
 
-**Tests.** `DamagedRowsTest.aLongBadBlockCostsOnlyItsKeys` and `aLongBlockThatAnEarlierVersionBlankedStopsNoNode` are expected to fail.
+**Partly fixed.** The start now refuses such a folder before it raises the format, so 0.6.0 can go on with it until the table is compacted. On a node with several loops, the others' folders may have been raised by then.
+
+**Open.** It still does not open. `blankAgain` could delete the table, as `blank` does. But an upgrade would then destroy sound keys that may have no other replica.
+The cause would go if the table were rewritten without the block, or its index named a shorter one. Neither was tried.
+
+**Tests.** `DamagedRowsTest.aLongBadBlockCostsOnlyItsKeys` and `aLongBlockThatAnEarlierVersionBlankedStopsNoNode` are expected to fail. `aLongBlockThatAnEarlierVersionBlankedLeavesTheFolderToThatVersion` has the fix.

@@ -442,8 +442,7 @@ class DamagedRowsTest {
         }
     }
 
-    @KnownIssue("the failure of the start and the reads")
-    void aLongBlockThatAnEarlierVersionBlankedStopsNoNode() throws IOException, RocksDBException {
+    private void leaveALongBlankAsBefore() throws IOException, RocksDBException {
         Path table = writeLongBlocks();
         rows.write(++sequence, List.of(new Hole(Span.of(Range.ALL), 10)));
         rows.flush();
@@ -451,6 +450,24 @@ class DamagedRowsTest {
         blankOneAsBefore(table);
         Files.createFile(path.resolve("current/holes_saved.0"));
         Files.delete(path.resolve("current/blanks_renewed"));
+        Path current = path.resolve("current");
+        new FormatFile(6, FormatFile.read(current).salt()).write(current);
+    }
+
+    @Test
+    void aLongBlockThatAnEarlierVersionBlankedLeavesTheFolderToThatVersion() throws IOException, RocksDBException {
+        leaveALongBlankAsBefore();
+        List<Path> tables = files(".sst");
+
+        assertThatThrownBy(this::restart).hasMessageContaining("run that version for another day");
+
+        assertThat(FormatFile.read(path.resolve("current")).version()).isEqualTo(6);
+        assertThat(files(".sst")).isEqualTo(tables);
+    }
+
+    @KnownIssue("the failure of the start and the reads")
+    void aLongBlockThatAnEarlierVersionBlankedStopsNoNode() throws IOException, RocksDBException {
+        leaveALongBlankAsBefore();
         assertThat(catchThrowable(() -> {
                     restart();
                     mend();

@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lhstore.storage.lookup.BlockReader;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.UnusableFolderException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -59,8 +60,19 @@ record BadBlock(Path table, long offset, int size, boolean isFilter) {
         return false;
     }
 
-    /** For a sound block that {@link OldBlanks} has found. */
+    /**
+     * For a sound block that {@link OldBlanks} has found.
+     *
+     * @throws UnusableFolderException if it is too long. To delete its table would cost keys that may have no other replica.
+     */
     void blankAgain() throws IOException {
+        if (size > MOST_HASHED_BYTES) {
+            throw new UnusableFolderException(
+                    table + " has a damaged block that only the version which wrote it can pass."
+                            + " The data was kept: run that version for another day, and then upgrade. Or, if the other nodes are"
+                            + " healthy, start this one with an empty folder.",
+                    null);
+        }
         if (fitsEmpty()) {
             write(empty());
         }
