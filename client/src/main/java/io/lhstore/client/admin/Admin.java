@@ -44,6 +44,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -513,12 +514,13 @@ public final class Admin {
     }
 
     /**
-     * Waits that long at most until a draining node has no part in any group.
+     * Waits that long at most until a draining node has no part in any group, and the live nodes know it.
      *
      * @return why it still has, or nothing
      * @throws RefusedException if it is not being drained, as after {@link #undrain}
      */
     public List<String> awaitDrained(int id, Duration wait) {
+        AtomicLong emptyIn = new AtomicLong(Long.MAX_VALUE);
         List<String> left = awaitNone(wait, () -> {
             Layout layout = cluster.confirmedLayout();
             List<Member> loops = loops(layout, List.of(id));
@@ -531,7 +533,13 @@ public final class Admin {
             long groups = Survey.placements(layout).stream()
                     .filter(group -> loops.stream().anyMatch(loop -> Layout.names(group, loop.getId())))
                     .count();
-            return groups == 0 ? List.of() : List.of("node " + id + " still has " + groups + " replicas.");
+            if (groups > 0) {
+                return List.of("node " + id + " still has " + groups + " replicas.");
+            }
+            // The first such version, since a busy table is always ahead of some node.
+            return cluster.survey(Cluster.BRIEF).behind(emptyIn.accumulateAndGet(layout.version(), Math::min)).stream()
+                    .map(member -> member.getAddress() + " does not know yet that node " + id + " is empty.")
+                    .toList();
         });
         return left.isEmpty()
                 ? left

@@ -69,4 +69,15 @@ public record Survey(Layout layout, Request.Inspect asked, Cluster.Answers answe
                 .filter(Objects::nonNull)
                 .toList();
     }
+
+    /** The members that answered with a table older than that, without those that the control group doesn't hear. */
+    public List<Member> behind(long version) {
+        return members(layout).stream()
+                .filter(member -> member.getState() != Member.State.DOWN && !member.getSilent())
+                .filter(member -> {
+                    NodeInfo info = info(member.getId());
+                    return info != null && info.getTableVersion() < version;
+                })
+                .toList();
+    }
 }
