@@ -97,11 +97,12 @@ A later run of ordinary seeds was cut short. In it, 20082 made no progress. An o
 
 ## Five seeds of 0.6.0 that are still open
 
-All five fail again at 2877d852. **None is scripted or fixed,** and only two were looked into.
+All five fail again at 2877d852. **None is scripted,** and no cause was proven by a change that makes its seed pass.
 
 | seed | seen |
 |---|---|
-| 9023423 | After a recovery, a bucket with two running replicas elects nobody, while `status` lists no problem. |
-| 9016752 | Two disks are emptied, so three buckets wait. One client is still waiting 60 s later. |
-| 9005021, 9021522 | A replica stays unproven or behind. |
-| 9026664 | A bucket never stops changing. |
+| 9023423 | Three nodes were cut off and given up, and went on as a cluster of their own. Every node that both sides knew had ended when the link returned, and nobody greets a removed node. So they never had [their first contact](beyond-any-fix.md#two-sides-of-a-partition). A new client reached that side, where a bucket had no leader, while `status` showed the recovered one. |
+| 9026664 | With 456 buckets and a `batch-bytes` of 150, moves were called stuck and ordered anew for 400 s, some after their replicas had made them. That looks like [the table's slow pages](bugs/table-pages-wait-for-reports.md), which have been fixed since. |
+| 9005021 | With 428 buckets and a `backlog-bytes` of 560, followers kept refusing entries, and over 100 stayed behind. That looks like [seed 19486](bugs/unfixed-seeds.md), which is open. |
+| 9021522 | A replica stays unproven or behind. It has 521 buckets, a `backlog-bytes` of 1,096 and many refusals, so it may be the same. Its replay was not finished. |
+| 9016752 | Two disks are emptied, so three buckets wait. One client is still waiting 60 s later. It was not traced. |
