@@ -1,6 +1,6 @@
 # Six full cores
 
-**The aim was 28,000 `crawl` commits a second for three minutes, within 50 ms.** This entry has the tries that followed [the short way](new-leader.md), and what is still in the way. [The final figures](costs-0.7.0.md) were taken by a model that did not write the code.
+**The aim was 28,000 `crawl` commits a second for three minutes, within 50 ms. It was missed, and no held rate above that of 0.6.0 was shown.** This entry has the tries that followed [the short way](new-leader.md), and what is still in the way. [The final figures](costs-0.7.0.md) were taken by a model that did not write the code.
 
 ## The problem
 
@@ -80,6 +80,14 @@ The Java part is flat. Of loops and sockets together, the leader's steps are 13%
 We listed nine further cuts, such as flat frames from clients and commits that name their lock by its number. Each is worth 0.5 to 4 µs by the profile, and 13 together, so none was built.
 
 A cold process takes about 30 s, and 15 s of CPU in its compilers, to reach its rate. A run that begins at the full rate therefore begins with a backlog.
+
+### The tail is in the way too
+
+In the final timing, of eda3bc46f, the closed loop did 23,600 to 27,800 a second, against 21,500 to 24,300 for 0.6.0. For three minutes, p99 was 408 ms at 22,000 a second, 63 at 20,000 and 56 at 18,000. 0.6.0 held 14,000 in one run of two.
+
+At 18,000 the servers used 4.9 of their six cores, so it was not the peak that failed. The median was 19 ms, and 35 seconds all over the run had a p99 above 50. Those seconds were not traced.
+Every try above was judged in a closed loop or in overload, and that was a mistake: none looked at the tail of an open loop that keeps up.
+The suspects are the writers at nice 10 on the loops' cores, [the spaced syncs](batching.md#one-policy), the longer pauses of a larger young generation, and the generator.
 
 ## Wrong guesses
 
