@@ -10,9 +10,11 @@ import io.lhstore.protocol.wire.RaftMessage.Kind;
 import io.lhstore.protocol.wire.RaftState;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Orders too rare for the simulation. Replica 1 has just won term 3, and has an entry of term 2 that is not committed. */
+@Tag("quick")
 class LeaderTest {
     private SimulatedReplica replica;
     private Raft raft;

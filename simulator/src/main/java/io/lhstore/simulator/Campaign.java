@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Many seeds on many threads, and the sum of what they counted. */
-final class Campaign {
+public final class Campaign {
     private static final int PROGRESS_EVERY = 10_000;
     private static final int LONGEST_REASON = 400;
 
@@ -24,12 +24,12 @@ final class Campaign {
     private final Map<String, Long> seedsWith = new TreeMap<>();
     private long finished;
 
-    Campaign(int mostFailures, Consumer<String> progress) {
+    public Campaign(int mostFailures, Consumer<String> progress) {
         this.mostFailures = mostFailures;
         this.progress = progress;
     }
 
-    void run(long first, long count, int threads) {
+    public void run(long first, long count, int threads) {
         AtomicLong next = new AtomicLong(first);
         Runnable runner = () -> {
             long seed = next.getAndIncrement();
@@ -72,7 +72,7 @@ final class Campaign {
         return List.copyOf(failures);
     }
 
-    synchronized Map<String, Long> totals() {
+    public synchronized Map<String, Long> totals() {
         return new TreeMap<>(totals);
     }
 

@@ -38,45 +38,45 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator who runs the production {@link Recovery}. Its calls run the world until they are done. */
-final class Rescuer implements NodeLink {
+public final class Rescuer implements NodeLink {
     private static final long TIMEOUT_MILLIS = 30_000;
     private static final long LOOK_MILLIS = 3000;
     private static final int KEYS_AFTERWARDS = 40;
 
-    final List<Loss> rebuilt = new ArrayList<>();
-    final List<Casualty> casualties = new ArrayList<>();
+    public final List<Loss> rebuilt = new ArrayList<>();
+    public final List<Casualty> casualties = new ArrayList<>();
 
-    final Recovery recovery;
+    public final Recovery recovery;
 
     private final Cluster cluster;
     private final History history = new History();
     private final Client client;
     private long killedAt = Long.MAX_VALUE;
 
-    Rescuer(Cluster cluster) {
+    public Rescuer(Cluster cluster) {
         this.cluster = cluster;
         recovery = new Recovery(this, cluster.world.newDice());
         client = new Client(cluster, history, "rescuer" + cluster.world.now(), Options.DEFAULT);
     }
 
     /** Gives up the nodes that are down or emptied. */
-    void recover() {
+    public void recover() {
         recover(recovery.suspects());
     }
 
-    void recover(List<Integer> lost) {
+    public void recover(List<Integer> lost) {
         recovery.plan(lost).ifPresent(plan -> {
             begin(plan);
             await(plan);
         });
     }
 
-    void begin(Recovery.Plan plan) {
+    public void begin(Recovery.Plan plan) {
         cluster.expectLoneReplicas();
         recovery.begin(plan);
     }
 
-    void await(Recovery.Plan plan) {
+    public void await(Recovery.Plan plan) {
         Recovery.Plan done = recovery.await(plan, stage -> {});
         rebuilt.addAll(done.losses());
         casualties.addAll(done.casualties());
@@ -85,16 +85,16 @@ final class Rescuer implements NodeLink {
     }
 
     /** The command ends at its first wait after that time. */
-    void killAt(long time) {
+    public void killAt(long time) {
         killedAt = time;
     }
 
-    boolean isAt(Wires.Port port) {
+    public boolean isAt(Wires.Port port) {
         return client.port.equals(port);
     }
 
     /** As {@code recover --open-empty}. */
-    void openEmpty() {
+    public void openEmpty() {
         new Restorer(cluster, new History()).openEmpty();
         awaitReview();
     }
@@ -104,14 +104,14 @@ final class Rescuer implements NodeLink {
     }
 
     /** As {@code doubts}. */
-    List<KeyInDoubt> doubts(long snapshot) {
+    public List<KeyInDoubt> doubts(long snapshot) {
         List<KeyInDoubt> keys = new ArrayList<>();
         recovery.doubts().list(snapshot, keys::add, range -> {});
         return keys;
     }
 
     /** The same once the cluster has found them all, with the snapshot kept open meanwhile. */
-    void showDoubts(BiConsumer<Long, List<KeyInDoubt>> judge) {
+    public void showDoubts(BiConsumer<Long, List<KeyInDoubt>> judge) {
         awaitReview();
         Txn snapshot = client.engine.begin();
         long timestamp = finish(on(snapshot::start));
@@ -120,12 +120,12 @@ final class Rescuer implements NodeLink {
     }
 
     /** As {@code doubts keep --all}. */
-    void keepAll() {
+    public void keepAll() {
         recovery.doubts().keepAll(recovery.doubts().newest());
     }
 
     /** Older commits may have been lost, but new ones must keep every promise. */
-    void writeEverywhere() {
+    public void writeEverywhere() {
         List<String> keys = IntStream.range(0, KEYS_AFTERWARDS)
                 .mapToObj(i -> "recovered" + i + "/")
                 .toList();

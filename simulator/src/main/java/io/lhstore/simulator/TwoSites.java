@@ -20,9 +20,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /** One seed's run with a standby: both clusters have faults and change their shape, and then the source is lost. The standby may be recovered before. */
-final class TwoSites {
+public final class TwoSites {
     /** The seeds from here on are such runs. */
-    static final long FIRST_SEED = 1_000_000_000_000L;
+    public static final long FIRST_SEED = 1_000_000_000_000L;
 
     /** From here on, the source creates, uses and drops tables. */
     static final long FIRST_TABLED_SEED = 1_500_000_000_000L;

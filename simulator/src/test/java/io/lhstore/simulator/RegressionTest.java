@@ -20,6 +20,9 @@ import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.Response.Code;
 import io.lhstore.protocol.wire.Table;
+import io.lhstore.simulator.script.BenchScript;
+import io.lhstore.simulator.script.Hold;
+import io.lhstore.simulator.script.Script;
 import io.lhstore.simulator.world.Host;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +49,7 @@ class RegressionTest extends Script {
         holders.add(leader(0));
         Hold<RaftMessage> split = hold(
                 RaftMessage.class,
-                sent -> sent.getGroup() == 0 && sent.getEntriesList().stream().anyMatch(RecoveryFaultsTest::isSplit));
+                sent -> sent.getGroup() == 0 && sent.getEntriesList().stream().anyMatch(Script::isSplit));
         for (int i = 0; !split.hasCaught(); i++) {
             put("filler" + i + "/", ".".repeat(10_000));
             world.runUntil(split::hasCaught, 2000 * MILLI);

@@ -15,11 +15,13 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.assertj.core.api.InstanceOfAssertFactories;
 import org.jspecify.annotations.NullMarked;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** It is in the combiner's package, since only that can shorten a fold's deadline. */
 @NullMarked
+@Tag("quick")
 class SlowFoldTest {
     @Test
     void aFoldThatPassesItsDeadlineIsHalved(@TempDir Path folder) {
