@@ -149,3 +149,114 @@ These [experiments](../docs/internals/benchmarks.md#experiments) ran on such a m
 | 2,000 clients wake 305 splits stale (once) | Their first second had 99.6% of the commits of current clients. No request needed a third forward. This release has been run only beside other load, where that share was 18 to 117%. |
 | Buckets split and move under 20,000 locks (this release, three runs at once on 10 cores each) | The longest `crawl` transaction took 0.7, 0.8 and 0.9 s. None failed. |
 | Workers die on the hottest row, one every 3.6 s (0.2.0, once) | The row's next commit came within 2.5 s. The longest transaction in its queue took 11 s. |
+
+## From the manual, before 0.7.0's release
+
+Figures that name no version are of 0.5.0 or earlier. In 0.6.0, an import [took 2.4 times as long](costs-0.6.0.md), and a crawl's p99.9 was 1.5 times as high.
+
+### Other work
+
+These are closed loops or single commands on such a cluster. Those of 0.7.0 are [medians of three runs of 6 s](costs-0.7.0.md#other-workloads) on small data, shortly before the release.
+The others [ran once](held-rates.md), with four cores for the client, while other work used the disk and the rest of the machine.
+
+| | result | p99, ms | server CPU, µs each | client CPU, µs |
+|---|---|--:|--:|--:|
+| `crawl --begin`, 200 clients, 384 at once, 0.7.0 | 17,204 a second | 43 | 293 | |
+| `crawl` with [direct commits](../docs/client.md#direct-or-coordinated), as in a large cluster, 2,000 clients, 384 at once, 12 s | 7,472 a second | 83 | 416 | 313 |
+| `hot --pages 20000 --concurrency 128`, 0.7.0 | 14,103 a second | 64 | 313 | |
+| `crawl` beyond memory: 1,500,000 pages on nodes of 512 MiB, two clients, 45 s | 7,046 a second | 126 | 611 | |
+| Observers: `index --concurrency 128`, 0.7.0 | 2,447 pages a second; 0.6.0 did 2,890 | 164 | 2,202 | |
+| `import` of five million keys with values of 100 bytes | 13.8 s | | 14 | |
+| `scan` of those, and then `export` | 7.3 and 5.5 s | | 7 and 3 | |
+
+One `crawl` at a time took [2.2 ms on average](lone-commit.md#the-polling-was-taken-out-again) in one run, and had a p50 of 3.7 ms in another, on a busier machine. PostgreSQL's p50 was 1.5 ms, alone on its machine.
+Three idle nodes used 0.17 of a core together.
+
+Backup, restore, TLS and large values have been timed only on [earlier releases](earlier-figures.md).
+
+### What a commit costs
+
+| | measured | how |
+|---|---|---|
+| Round trips | [6 for an update, and 2 for a read](../docs/internals/commit.md#what-it-costs) | `RoundTripsTest` |
+| Reads of one key by 2,000 clients, beside 19 commits of it a second | 232,000 to 257,000 a second with five in a snapshot, and 123,000 to 135,000 with one | [Nine nodes and three relays, of one core each](shared-reads.md#evidence) |
+| The nodes' time, with 3,000 nodes, 10,000 clients and 750,000 commits a second | Simulated for 0.3 s. The median node is 50% busy and the oracle 25%. One node is over 70%, since 1% of the transactions read one row. | [A tree of relays](relay-tree.md#measured) |
+
+### On separate machines
+
+This is one run of [`bin/lab full-load`](../docs/internals/benchmarks.md#the-full-load), without TLS, on unequal virtual machines with a loaded round trip of 3.1 ms. Forty of 8 cores each ran one node of 15 loops, and five of 4 cores were control nodes and relays.
+Thirty of 6 cores each ran one [link agent](../docs/link.md), and 67 clients in one JVM. The clients woke 301 splits stale. Under the load 6,738 buckets split, workers died in their commits, the oracle's leader was killed, and a machine was lost.
+The data fitted in memory. It was a build from shortly before this release.
+
+| | for ten minutes | then for one | a bare program with the same messages and syncs |
+|---|--:|--:|--:|
+| Commits a second | **149,986** | 194,274 | 150,000 |
+| Wrong answers | 0 | 0 | |
+| Failed or dropped | 1,039 | 1,175 | |
+| p50 and p99, faults included, ms | 136, 1,221 | 157, 2,048 | 89, 195 |
+| CPU for a commit in nodes, agents and workers, µs | 920, 143, 412 | | |
+
+The run missed its limits on latency and failures. One workers' machine lost two thirds of its cores to its host, and made most of the p99; on the median one it was 261 ms.
+And the hottest row was offered 11 commits a second and took about 9, so some of its transactions timed out. Use a counter for a row that is written so often.
+[The journal](where-the-time-goes.md) shows where the time went, and has [an earlier run](full-load.md#the-whole-again) on quieter hosts in which nothing failed.
+
+```sh
+bin/lab full-load --hosts ALL --me HOST --control 3 --relays 2 --servers 40 --loops 15 --worker-machines 30 --memory 20GiB \
+  --pages 8000000 --buckets 8192 --rate 150000 --concurrency 24000 --seconds 600 --surge-seconds 60 --set disk-reserve-bytes=136MiB
+```
+
+The last option is the default for those machines' disks of 32 GiB, whose file system claimed to be larger. Control nodes and relays had `--memory 4GiB`.
+
+Offered a million a second for three minutes, 128 such storage machines of three loops [committed about 620,000](full-load.md#a-million), from 2,106 clients on 117 more. The rest were dropped, about 3,700 failed, and the closing audit was cut short.
+
+### A standby
+
+In one run on a noisy host, at 70% of the source's peak and with 80 ms between the sites, the standby was 3.3 s behind at the median and 4.8 s at most. Meanwhile 12,252 of the source's transactions failed or were dropped. Promotion took 3.6 s.
+The source's own peak moved between 7,400 and 15,100 a second there, so what a standby costs is not known. The [journal](standby.md#under-load) has the details.
+
+### When a node fails
+
+Five nodes on six cores served 2,000 clients at 70% of the highest rate that kept p99 within 50 ms. That was 1,250 to 2,280 a second, a quarter of their closed loop at most. No transaction failed.
+
+| three runs, side by side | longest transaction, ms |
+|---|---|
+| No fault | 59 to 86 |
+| The oracle's node gets a fifth of its CPU | 182 to 373 |
+| It goes silent. p99 is back after 2 to 5 s. | 586 to 672 |
+| Every node is restarted in turn | 210 to 369 |
+
+```sh
+bin/train
+taskset -c 6-9 bin/lab failover --server-cores 0-5 --memory 4GiB --stores 2000 --pages 200000 --settle 8
+```
+
+One run at 64% of the closed loop had 487, 762 and 754 ms. On cores that other work crowds, [they take seconds](longest-transactions.md).
+
+A calm cluster filled a new node with 1.1 GB at 138 MB/s, in one run. By [extrapolation](../docs/sizing.md#repair-and-growth), a lost server of 200 GB is then repaired in under three minutes.
+Under load copies slow down, and it can take up to an hour. While an eighth node was filled on a quiet machine, p99 was [two to three times its calm value](copies-for-a-process.md#open).
+
+### Overload
+
+Three nodes on three cores of a busy machine were offered twice their peak of 7,448 a second for a minute, by 2,000 clients (`bin/lab overload --nodes 3 --memory 2GiB --stores 2000 --pages 50000`). In that one run they committed 110% of the peak, and 88% in the worst 5 s.
+No transaction failed, the longest took 22 s, and the generator dropped what it could not start.
+
+In [single runs of 35 s](shares.md#why-floods-lost-a-third), 2,000 clients kept 87 and 97% of the peak with coordinated commits, 124% with direct ones, and 96% through a link agent. The worst 5 s had 73%.
+
+Beside a [batch job](../docs/sharing.md), an export, an import or a backup, a crawl's p99 rose from about 21 ms to between 23 and 37, in [one run each](shares.md#beside-other-work). The same job at normal priority made it 475.
+
+A [hot row](../docs/client.md#hot-rows) commits once for each commit latency, so its queue grows while commits are slower than its writers arrive. What waits beyond its timeout fails.
+
+### Serializable transactions and queues
+
+Three nodes with 4 GiB each, on parts of one machine. Serializable runs came first, on the colder nodes.
+
+| `lhstore bench` | cores for nodes and generator | a second |
+|---|---|--:|
+| `robots --concurrency 64 --serializable`, three runs of 10 s | 5 and 3 | 9,400 to 14,300: 76 to 87% of snapshot isolation |
+| `crawl --pages 20000 --clients 200 --concurrency 128 --serializable`, the same | 5 and 3 | 5,300 to 6,200: 90 to 99% |
+| `queue --clients 200 --concurrency 200`, alone on a machine, once for 20 s | 18 and 14 | 7,900 items |
+| The same, in three runs of 32 s | 10 and 6 | 6,700 to 7,700 items |
+| The same with `--rows 128`, once | | 9,980 items |
+| The same with `--batch 1` and 16 or 256 rows, once each | | 3,100 or 4,200 items |
+
+Each item there is claimed, and then finished and replaced in a transaction of its own.
