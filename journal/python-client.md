@@ -40,7 +40,7 @@ Twenty rounds of the mixed test, each with a killed node and a killed Python wor
 
 ## Speed
 
-[The manual](../docs/python.md) has the comparison with psycopg. Its three rounds gave 2.2, 2.0 and 2.8 times a PostgreSQL transaction, and 0.65, 0.45 and 0.79 times a single `UPDATE`.
+`python/bench/compare` makes the comparison with psycopg. Its three rounds gave 2.2, 2.0 and 2.8 times a PostgreSQL transaction, and 0.65, 0.45 and 0.79 times a single `UPDATE`.
 No quiet machine was to be had: that one's virtual CPUs waited 567 s for their host while they ran for 675 s. Single pairs on another overloaded machine were worse:
 
 | lhstore's nodes | lhstore | PostgreSQL transaction | ratio | client CPU, µs |
