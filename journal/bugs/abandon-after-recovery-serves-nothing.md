@@ -1,5 +1,7 @@
 # A restore that was abandoned after a recovery left a cluster that served nothing
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** Two disks of three were lost during a restore, and `recover` rebuilt every bucket from a survivor. `restore --abandon` exited 0, but all ranges had "lost their data". A new restore and a refill were both refused.

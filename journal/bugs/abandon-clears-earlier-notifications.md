@@ -1,5 +1,7 @@
 # `restore --abandon` cleared notifications from before the restore
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model, by reading.

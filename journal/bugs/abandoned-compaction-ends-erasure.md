@@ -1,5 +1,7 @@
 # One abandoned compaction ends erasure
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Another program took most of the disk for a second. From then on the node erased nothing and freed no deleted space, and its health stayed good.

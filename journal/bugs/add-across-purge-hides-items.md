@@ -1,5 +1,7 @@
 # A transaction across a purge committed items that nobody could claim
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester. A transaction added 100 items to a queue of 128 rows. Before its commit the queue was purged, and a worker opened it with no number, which stored 16. About 13 items could be claimed.
 
 **Cause.** Sweeps deleted the number of rows. [The first fix](purged-queue-hides-items.md) let them, and had clients guess it from the contents, or store it again. No guess can be right if the contents are not committed yet, as here.

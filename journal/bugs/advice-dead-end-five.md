@@ -1,5 +1,7 @@
 # `status` and `recover` named only each other, with five replicas
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After a power loss, one node was dead and one had an empty disk. The three sound ones only needed trusting, and no command said so.

@@ -1,5 +1,7 @@
 # `status` and `recover` named only each other, beside a snapshot
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** One replica was lost while another took a snapshot. `node trust` would have mended the bucket, and no command said so.

@@ -1,5 +1,7 @@
 # `status` advised `init` over the members of a living cluster
 
+**Group.** Two cases were taken for one.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # `status` overlooks that a disk which hangs is also empty
 
+**Group.** A report or advice was wrong.
+
 **Found by** simulator seed 20082, which fails at 66c4da34.
 
 **How it shows.** One replica came back empty, on a disk whose syncs took 6 s and more, and the other two restarted. That waits for an operator, by the restart rule.

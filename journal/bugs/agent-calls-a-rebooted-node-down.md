@@ -1,5 +1,7 @@
 # Through a link agent, a healthy node seems down
 
+**Group.** Two cases were taken for one.
+
 **Found by** seeds that were biased towards link agents and lost majorities: four in about 1,100. It was in no release.
 
 **How it showed.** `recover` listed a healthy node among its suspects, and then refused its own list, because that node answered. `status` would have called it down.

@@ -1,5 +1,7 @@
 # After a promotion, the link agent led new workers to the old site
 
+**Group.** Two cases were taken for one.
+
 **Found by** a tester (a model), on a real source and standby.
 
 **How it showed.** The cluster's name had pointed to the promoted site for 40 s. A new worker's commit was acknowledged by the old source.

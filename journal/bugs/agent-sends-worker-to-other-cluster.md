@@ -1,5 +1,7 @@
 # The link agent sent a worker's commits to another cluster
 
+**Group.** Two cases were taken for one.
+
 **Found by** a tester (a model), on two real clusters without TLS.
 
 **How it showed.** A worker's own hosts file gave the name `db` to a staging cluster, and the machine's gave it to the live one. Through the agent, 6 of 6 acknowledged commits went to the live one, from Java and Python.

@@ -1,5 +1,7 @@
 # A release dies on an older processor
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.5.0.
 
 **How it showed.** A release was built on a processor with AVX-512, and its node run under QEMU without. It died of `SIGILL` at a marking of the collector.

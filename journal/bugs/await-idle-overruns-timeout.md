@@ -1,5 +1,7 @@
 # `awaitIdle` overran its timeout
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** With two of three nodes down, `awaitIdle` with 2 s threw after 30 s.

@@ -1,5 +1,7 @@
 # A backfill's count can lack a former leader's step
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** the simulator: seed 100023 on 411215b8, during work on 0.4.0.
 
 **How it showed.** A backfill was done with 13 keys, and had notified of 14. The last had been written again since the backfill began, so its observer had one needless run. No key was left out.

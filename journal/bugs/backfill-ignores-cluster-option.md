@@ -1,5 +1,7 @@
 # An option before a subcommand is ignored
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** `observers --cluster B backfill index` exited 0, and backfilled the default cluster.

@@ -1,5 +1,7 @@
 # A backfill of a combiner deletes users' keys
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** `observers backfill sums --column-prefix from:` made the fold delete the keys with empty values, 100 of 200, and fail for ever on

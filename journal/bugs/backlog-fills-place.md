@@ -1,5 +1,7 @@
 # An observer's backlog fills a continuous backup's place (open)
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** With no write at all, 46 points took 65.5 MB, where a full backup took 5.6 MB.

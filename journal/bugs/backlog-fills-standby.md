@@ -1,5 +1,7 @@
 # An observer's backlog filled a standby's disk
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** An idle source had 5 MiB of rows and 20,000 pending notifications. Its standby's rows grew by 1 to 3 MiB a second.

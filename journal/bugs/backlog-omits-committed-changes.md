@@ -1,5 +1,7 @@
 # `backlog` was 0 after a commit whose run had not begun
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a tester (a model), on real nodes.
 
 **How it showed.** A program committed a page with one other key, and waited until the backlog was 0. For 12 to 22 of 40 pages the wait ended before the run.

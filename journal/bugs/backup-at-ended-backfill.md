@@ -1,5 +1,7 @@
 # `backup --at` a snapshot inside a backfill that had ended lacked the rest of it
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model, while it fixed [a sibling](restore-loses-backfill.md).

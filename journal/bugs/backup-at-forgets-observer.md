@@ -1,5 +1,7 @@
 # A backup of an earlier snapshot lacked an observer that was dropped since
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model tester, on 0.3.0.

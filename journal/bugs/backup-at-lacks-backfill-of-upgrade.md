@@ -1,5 +1,7 @@
 # `backup --at` lacked a backfill that began before an upgrade had ended
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** With no fault. A backfill and a hold began while one node still had to be upgraded. The backup of that hold exited 0, and in the restored cluster 1,125 of 3,000 pages never got a run.

@@ -1,5 +1,7 @@
 # A backup had notifications from after its snapshot
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A backup had half of a backfill that began while it waited
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** S3 was away for 5 s as a backup started, and a backfill began meanwhile. After the restore, 128,506 of 200,000 pages never had a

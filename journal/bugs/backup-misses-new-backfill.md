@@ -1,5 +1,7 @@
 # A backup misses a backfill that has just begun
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model, while it wrote the known issues' tests.
 
 **How it showed.** `ObserverBackupTest.aBackupHasTheKeysThatABackfillHadYetToReach` failed three times of three: nothing was pending after the

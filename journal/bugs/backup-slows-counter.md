@@ -1,5 +1,7 @@
 # After a backup, reads of a `Counter` grew slower for 8 days
 
+**Group.** Work starved, or waited in a circle.
+
 ## Found by
 
 A model, on 0.3.0, and a model tester showed it again.

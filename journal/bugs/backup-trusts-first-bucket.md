@@ -1,5 +1,7 @@
 # A backup had a new observer with a dropped one's notifications
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model, while [fixing the same in `pending`](pending-misses-torn-snapshot.md).
 
 **How it showed.** One bucket still had a dropped observer at the snapshot. The others had never heard of it, and had the next one of that name. The backup saved the new observer, and the first bucket's old notifications with it.

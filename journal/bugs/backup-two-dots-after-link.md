@@ -1,5 +1,7 @@
 # `backup link/../x` took another folder than other programs do
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model, by reading.
 
 **How it showed.** The command took `x` beside the link, and the shell `x` beside the link's target.

@@ -1,5 +1,7 @@
 # A backward listing gives overwritten values
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, under mixed load on real nodes, with no fault.
 
 **How it showed.** A backward listing in a new snapshot gave values that had been overwritten 59 commits before, and deleted columns. A `get` in the same snapshot was right.

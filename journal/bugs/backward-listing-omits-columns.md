@@ -1,5 +1,7 @@
 # A backward listing leaves live columns out
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on real nodes, after a bucket had moved away from a node and back.
 
 **How it showed.** A backward listing in a new snapshot gave no column where 36 were in its range.

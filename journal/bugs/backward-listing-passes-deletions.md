@@ -1,5 +1,7 @@
 # A backward listing passed every deletion, each time
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.6.0.
 
 **How it showed.** After 200,000 deletions from a row's high end, listing one column backwards took 290 ms, against 3 to 15 forwards. That lasted while a hold, a feed or a backup kept the deletions.

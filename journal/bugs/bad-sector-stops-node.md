@@ -1,5 +1,7 @@
 # One unreadable sector stops its node
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, from reading. A script then showed it on a real node.
 
 **How it showed.** The daily check met `EIO` in a value file, and the node exited. A flipped bit in `FORMAT`, or in a table's format version, kept it from starting.

@@ -1,5 +1,7 @@
 # A batch could be newer than the feed that replaced its own
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, reading [the fix for followers](piped-follower-acks-new-feed.md).
 
 **How it showed.** In a test on real nodes, a feed was dropped and created again just as a reader opened a batch. The batch had the old feed's position and a newer snapshot than the new feed.

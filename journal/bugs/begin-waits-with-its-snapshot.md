@@ -1,5 +1,7 @@
 # In a flood, transactions from `begin()` mostly conflicted
 
+**Group.** Retries added to the load.
+
 `bench mixed` fell behind on a crowded machine, and stayed at half of the 700 a second that it was offered, with single transactions of over two minutes. The nodes were giving out permits.
 
 A transaction waits for its permit at its first keys. `transact` has no snapshot before then, but `begin()` has. So the snapshot aged in the line, the commit conflicted, and the caller went to the end of the line again.

@@ -1,5 +1,7 @@
 # A bench outlasted its node's return by a heartbeat
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** `BenchFaultsTest.oneOfThePairDiesJustAfterTheBenchedNodeHasReturned`, once a change to the simulator had shifted its timing. It had passed by luck, and failed on 7 of 20 seeds.
 
 **How it showed.** One of the pair died 30 ms after the benched node had resumed. 14 of 62 groups were still benched, and stopped.

@@ -1,5 +1,7 @@
 # A benched node's return did not end the wait for it
 
+**Group.** A quorum was miscounted.
+
 **Open** for the groups that [nobody can release](../release.md#the-control-group-and-the-oracle), as on three nodes. But `status` and the manual now say what ends the wait. **Found by** a model tester, on real processes, at 821164de. Nothing was lost.
 
 **How it showed.** A was dead and benched, and B returned empty. The manual said "waits for A", and `status` said to start A. After that start the buckets still waited, now for `node trust`. 0.5.0 served.

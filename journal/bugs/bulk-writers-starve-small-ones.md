@@ -1,5 +1,7 @@
 # Large transactions starved small ones
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, before 0.4.0 was released. The fix for [lock memory](../lock-memory.md) had caused it.
 
 **How it showed.** Beside four transactions of 100,000 tiny keys on nodes of 512 MiB, transactions of two unrelated keys stood still for 15 to 22 s, against 3 to 7 s on 0.3.0.

@@ -1,5 +1,7 @@
 # A burst of large reads collapsed
 
+**Group.** Retries added to the load.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** In 25 s, 12 Python readers got up to 894 values of 8 MB, and 900 readers as few as 31. The nodes stayed busy after the readers had ended.

@@ -1,5 +1,7 @@
 # An executor that runs tasks on its caller deadlocked a store
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With a full pool and `CallerRunsPolicy`, every call of the `Store` hung.

@@ -1,5 +1,7 @@
 # A catalog of many points filled a node's heap
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model that [read the code](../continuous-backup-check.md). A full heap ends a node, and the job would then have gone to the next.
 
 **Cause.** Each read unpacked the whole text before it parsed it. The taker of points, the pruner and both merges each had their own copy of every link, and built maps and sets of them all.

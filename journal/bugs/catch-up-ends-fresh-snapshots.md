@@ -1,5 +1,7 @@
 # A standby that caught up dropped the snapshot that it had just shown
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** The source was paused for longer than the retention time. Once the standby had caught up, a cursor of five seconds ago was too old.

@@ -1,5 +1,7 @@
 # A node that missed large transactions ended while it caught up
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model, while it fixed [the counting of locks](many-small-locks.md).
 
 **How it showed.** Five transactions of 64 MB, each on one row, committed in turn while a node of 512 MiB was down. It ran out of heap when it came back.

@@ -1,5 +1,7 @@
 # The restore of a long chain exhausts the heap
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A restore of 8 MiB from 60 links with values of 1 MiB ended a node of 512 MiB, and again at each start.

@@ -1,5 +1,7 @@
 # A change during an observer's run got no other run
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** With no fault. A function did `tx.put(total, counter.get())`. Its key changed again 2 s before it returned. Both notifications were cleared, and the total stayed stale for good.

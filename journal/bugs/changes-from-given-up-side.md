@@ -1,5 +1,7 @@
 # `changes` went on from a timestamp of nodes that were given up
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

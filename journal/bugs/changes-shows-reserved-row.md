@@ -1,5 +1,7 @@
 # `changes` gives a reserved row
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A transaction of 60,000 puts gave 60,001 changes. The extra one was the deletion of its stand-in primary.

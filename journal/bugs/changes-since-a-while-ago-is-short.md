@@ -1,5 +1,7 @@
 # The changes since a while ago lacked a commit
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** A key was written, and the oracle's leader was restarted six times. `changes --from Ns` reached back seconds before the write, and did not list it. By reading, `rewind --to 10m` likewise landed too late after a clock's step, and left bad writes in place.

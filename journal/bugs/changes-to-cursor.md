@@ -1,5 +1,7 @@
 # `changes --to` refused a cursor
 
+**Group.** Input was misread or not checked.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # `changes --skip-unavailable` called a list with gaps complete
 
+**Group.** A report or advice was wrong.
+
 ## Found by
 
 A model tester, by reading 0.3.0.

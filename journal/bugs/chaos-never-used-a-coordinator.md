@@ -1,5 +1,7 @@
 # `lhstore chaos` never used a coordinator
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, who wanted the short way checked on real processes.
 
 **How it showed.** Its 40 stores are too few to be invited to a coordinator, so no run of its own had a coordinated commit, which is all that Python makes.

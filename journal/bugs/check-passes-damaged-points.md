@@ -1,5 +1,7 @@
 # `restore --check` passed a backup with a damaged point
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. One byte was changed in an early point's file, after that had been merged. The check said "whole", and the point could not be read.
 
 **Cause.** It read only the newest point's chain.

@@ -1,5 +1,7 @@
 # `status --check` passed beside a stalled lock
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, in the [check of sharing](../independent-check-sharing.md).
 
 **How it showed.** A live client kept a lock, and reads of its key timed out. `status` warned, and `--check` exited 0.

@@ -1,5 +1,7 @@
 # A node could not load its own checkpoint
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After one transaction of 64 MB on one row and a clean stop, nodes of 512 MiB ran out of heap at every start.

@@ -1,5 +1,7 @@
 # A checkpoint that doesn't fit wedges a full disk
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on b0310f5c.
 
 **How it showed.** One writer of 60 MB transactions filled a disk of 1 GiB, whose reserve is 64 MiB. Deletions then freed nothing, and puts never

@@ -1,5 +1,7 @@
 # A claim missed an item that was due now
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** A Python crawler added each link with no due time, and stopped when `claim` gave nothing. Some crawls ended early, with no fault and one clock.

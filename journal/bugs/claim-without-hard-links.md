@@ -1,5 +1,7 @@
 # Two backups claim one place where there are no hard links
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, by reading 0.3.0.
 
 **How it showed.** It was not seen on a real file system. Two rivals could both be told that they had a name, and the later replaced the file of the earlier.

@@ -1,5 +1,7 @@
 # A clean restart of a move's target stopped its bucket
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** One node was benched, one was draining, and the others restarted in turn. Buckets waited for the benched node. One untraced failure of `lhstore chaos` looked the same.

@@ -1,5 +1,7 @@
 # A clean restart just after a death stopped every commit
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a script on six real nodes in three zones, which kills a zone and restarts the oracle's leader as soon as a write succeeds.
 
 **Cause.** A bench begins 3 s after a process has ended. The restart came sooner, so the oracle was left with two proven voters of five and waited for `node trust`.

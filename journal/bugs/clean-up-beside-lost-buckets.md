@@ -1,5 +1,7 @@
 # Clean-up was slow beside lost buckets (no bug found)
 
+**Group.** Not traced.
+
 **Found by** a model, in two [independent checks](../independent-check.md).
 
 **How it showed.** 110 s after buckets had lost their quorums, the safe point was only 18 and 19 s past the loss, with 10 s of retention.

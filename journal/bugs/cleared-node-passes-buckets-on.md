@@ -1,5 +1,7 @@
 # A node that has just been cleared passes its new buckets on
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** ten overloaded machines that refused 2,200 third forwards in three minutes, in bursts, with no fault given.
 
 **The wrong guess** was elections, as in [the earlier case](hand-over-after-hand-back.md). The logs of the two largest bursts showed planned hand-overs instead: two for each bucket, under 0.1 s apart.

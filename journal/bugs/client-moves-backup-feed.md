@@ -1,5 +1,7 @@
 # A client could force a continuous backup to take a full copy
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model that [read the code](../continuous-backup-check.md).
 
 **Cause.** Any certificate that may read all rows could acknowledge any feed, also `backup:ID`. The job noticed and lost nothing, but it then copies every key, and keeps each such copy for the `--keep` time.

@@ -1,5 +1,7 @@
 # A Java client did not find the nodes that its table called down
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester's random runs (seed 1000000500122 at afdbb2ea). A client had its table from the side that a recovery then gave up. That table called the survivors down. The client asked only dead nodes for 60 s.
 
 **Cause.** A client pinged the nodes that it suspected, but never one that its table called down. With no usable node, a call goes on to the next address every 2.5 s, and each new call begins at the same one. So with many nodes, no call got far enough before its timeout.

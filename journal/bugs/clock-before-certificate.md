@@ -1,5 +1,7 @@
 # A clock before the certificates' start left buckets without leaders
 
+**Group.** A quorum was miscounted.
+
 **Found** once, with no script. A model then tried it on three real processes, with one clock three days behind, once each way.
 
 **How it shows.** That node refuses every certificate, so it is silent, and the others serve. They also served when one of them was killed and started 25 s later.

@@ -1,5 +1,7 @@
 # A jump of the clocks ended a feed
 
+**Group.** A clock was trusted.
+
 **Found by** the simulator, in seeds 90547 and 15903.
 
 **How it showed.** A feed ended as too old after 14 s, without its ten minutes of notice.

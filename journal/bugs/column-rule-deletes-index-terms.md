@@ -1,5 +1,7 @@
 # A rule for a column deleted an index's terms
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. The manual's `expire set old-pages --column-prefix content` deleted the terms "contents" and "contention" from an `Index`, and an observer of `content` ran for them.
 
 **Cause.** A term is a column, and prefixes knew nothing of recipes. The same held for `delete`, `rewind` and backfills, for a queue's `due:` columns, and for a row prefix such as `page` beside an index named `pages`.

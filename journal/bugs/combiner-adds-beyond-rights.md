@@ -1,5 +1,7 @@
 # A limited client changed another team's key through a combiner
 
+**Group.** Two cases were taken for one.
+
 **Found by** the [check of sharing](../independent-check-sharing.md), on five real nodes.
 
 **How it showed.** A certificate for `score:` and `combiner:in:`, as the manual advises, added 1,000 to `secret:balance` with `Combiner.add`. A worker with all rights folded that.

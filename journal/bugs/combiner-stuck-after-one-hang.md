@@ -1,5 +1,7 @@
 # One hung listener stopped all of a combiner's queues
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A listener's call that ignored the interrupt kept its queue's lock. Later folds waited for it, and took all the worker's places.

@@ -1,5 +1,7 @@
 # A Python commit that spanned a promotion, a restore or a refill ended as unknown, for good
 
+**Group.** Nothing that is left can know.
+
 **Found by** a model tester, on real processes, every time.
 
 **How it showed.** After 24 s it raised `UnknownOutcomeError`, and `outcome` could only say "too old". Nothing had been written.

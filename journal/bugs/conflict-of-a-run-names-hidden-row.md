@@ -1,5 +1,7 @@
 # A failed run showed a limited certificate another team's row
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester (a model), on a real node.
 
 **How it showed.** A worker with all rights ran an observer for one team's key, and met a conflict on another team's. `observers` showed the first team "conflict with another transaction on (b:hidden-name, count)".

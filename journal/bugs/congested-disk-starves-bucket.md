@@ -1,5 +1,7 @@
 # Busy groups kept a bucket off a congested disk
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** the simulator: seed 136117 at 2264f4c9, with a tiny `backlog-bytes` and syncs of 0.6 s on one node.
 
 **How it showed.** After a power loss, a bucket served nobody for 300 s. Its leader sent the slow node the same five entries again and again.

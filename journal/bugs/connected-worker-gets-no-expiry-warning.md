@@ -1,5 +1,7 @@
 # A worker that stayed connected got no warning of its certificate's end
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on a real node whose clock was set forward.
 
 **How it showed.** A busy worker's certificate had 10 days left. `status` warned of that, but no longer after 61 minutes. The worker would have been cut off unwarned.

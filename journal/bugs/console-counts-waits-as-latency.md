@@ -1,5 +1,7 @@
 # The console counted idle workers' waits as latency
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model that used 0.6.0 as a demanding user would.
 
 **How it showed.** A healthy, nearly idle cluster with an observer showed a p99 of 2,255 ms.

@@ -1,5 +1,7 @@
 # A key with many markers is never mended
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** After 5,000 conflicts on one long key under a hold, one flipped bit made it unreadable, with two sound replicas up.

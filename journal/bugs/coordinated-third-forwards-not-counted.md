@@ -1,5 +1,7 @@
 # Refused third forwards of coordinated requests were not counted
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model, reading the code.

@@ -1,5 +1,7 @@
 # A coordinator rolled back a commit after 30 s, whatever the client's timeout
 
+**Group.** A deadline was missing or wrong.
+
 **Found by.** A model, by reading the code.
 
 **How it showed.** In the simulator, a commit with a timeout of 100 s whose prewrite took 40 s was rolled back. Three Python commits of 30 MB at once, which were said to fail, committed in two trials on real processes before the fix.

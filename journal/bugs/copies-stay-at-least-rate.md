@@ -1,5 +1,7 @@
 # Copies stay at the least rate, though they must end or do no harm
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, by reading and with the regulator alone, before the release.
 
 **Cause.** [A move's rate](../copies-for-a-process.md) rises by at most 6% in a window, and falls by up to 30%. So waits that varied by themselves drove it down to 1 MiB/s, at which a node of 200 GB takes over two days to fill.

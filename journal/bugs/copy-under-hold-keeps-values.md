@@ -1,5 +1,7 @@
 # A replica that is copied during a hold keeps deleted values
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, by reading.
 
 **How it showed.** A copied value that was deleted before the hold's snapshot was still in a table a day later.

@@ -1,5 +1,7 @@
 # A crowd of listings all timed out
 
+**Group.** Retries added to the load.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** 300 listings of 0.15 s each all failed after 30 s. For 105 s more, the node answered no listing at all.

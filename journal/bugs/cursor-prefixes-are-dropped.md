@@ -1,5 +1,7 @@
 # A program dropped the prefixes of a printed cursor
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, in [the fix for filtered readers](filtered-reader-skips-other-keys.md). Python acknowledged a filtered reader's cursor for all keys, and their reader lost 100 changes.
 
 **Cause and fix.** Both clients read such a cursor and ignored its end. They now refuse it, so only the commands, which know its meaning, take it.

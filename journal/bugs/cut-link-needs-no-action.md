@@ -1,5 +1,7 @@
 # `status` said that a cut link needed no action
 
+**Group.** A report or advice was wrong.
+
 **Found by** two model testers, on real processes, during work on 0.4.0.
 
 **How it showed.** While a link stayed cut, `status` failed its check, and said "catching up on node 3. This needs no action" for as long as that lasted.

@@ -1,5 +1,7 @@
 # A manifest that is cut short forbids a restart
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, as a lead.
 
 **How it showed.** With RocksDB's manifest empty or cut within its first records, the folder was refused as unusable. The node then exits with 2, and waits for an operator.

@@ -1,5 +1,7 @@
 # A manifest that loses its end forgets a mend
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** A table was damaged and mended. Then that node's manifest was cut short. It served again, and acknowledged keys looked absent.

@@ -1,5 +1,7 @@
 # Live owners were rolled back when their leader was cut off
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on a development version of 0.4.0.

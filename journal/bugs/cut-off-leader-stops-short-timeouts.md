@@ -1,5 +1,7 @@
 # A cut-off node stopped stores with short timeouts
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on a development version of 0.4.0.

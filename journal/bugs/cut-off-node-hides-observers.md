@@ -1,5 +1,7 @@
 # A node that is cut off hides an observer from a backup
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With one node cut off from its peers, a backup lacked an observer that had been defined since, and its backlog. It checked as whole.

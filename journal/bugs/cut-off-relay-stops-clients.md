@@ -1,5 +1,7 @@
 # A relay that was cut off stopped a store
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A link was cut while the third replica restarted
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester, on five real nodes under random faults. Twice, five groups had no leader for the 45 s that one link stayed cut. Each time a third node had been restarted seconds before.
 
 **How it showed.** In the simulator, a cut that comes once the third node has started stops nothing: 160 random runs and nine exact ones all served.

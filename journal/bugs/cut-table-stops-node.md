@@ -1,5 +1,7 @@
 # A table that is cut short stops its node
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, on 0.5.0.
 
 **How it showed.** A running node's table was cut to half. The node exited with 1, and its next start mended the table.

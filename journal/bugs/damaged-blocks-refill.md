@@ -1,5 +1,7 @@
 # The damaged data keeps the room that the refill needs
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After one flipped bit, on a disk of 1.8 times its data, the refill filled the disk and stopped for good.

@@ -1,5 +1,7 @@
 # One bit in the newest catalog ended a continuous backup
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester. No point could be read and none was added, and the manual's remedy did nothing.
 
 **Cause.** Only the newest of eight catalogs was ever read.

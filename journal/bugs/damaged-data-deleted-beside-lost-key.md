@@ -1,5 +1,7 @@
 # Data that was set aside goes though it has a lost key
 
+**Group.** Damage cost more than it had to.
+
 **Found by** asking whether a lost block of the log can cost a last copy.
 
 **Cause.** That node's folder goes to `damaged/`, and the node says that it has no rows. If both other replicas are damaged in a key, they call it lost, and refill the node with the hole.

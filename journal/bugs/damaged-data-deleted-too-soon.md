@@ -1,5 +1,7 @@
 # `damaged/` is deleted although it is the last copy
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, from reading the code.
 
 **How it showed.** In three ways. A second damage replaced `damaged/` by a refill that had hardly begun. A recovery, or a new `init`, "refilled" the node without the keys that only

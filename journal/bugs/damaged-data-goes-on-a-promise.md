@@ -1,5 +1,7 @@
 # A full node deletes `damaged/` before anything has replaced it
 
+**Group.** Damage cost more than it had to.
+
 **Found by** asking again whether a lost block of the log can cost a last copy.
 
 **Cause.** In two ways. A full node deleted the folder when each leader said that a majority had all commits. Nobody had read those copies through, and they could go bad during the refill.

@@ -1,5 +1,7 @@
 # Restore points were added to a damaged full copy
 
+**Group.** Damage cost more than it had to.
+
 **Found by** reading, and shown by a model tester. After one flipped bit, 23 to 35 more points were listed and `status --check` passed, but none could be read.
 
 **Cause.** Only a fold read the full copy, at least 30 days apart on a quiet cluster, and a failed fold left it to the operator to start again.

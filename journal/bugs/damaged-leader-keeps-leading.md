@@ -1,5 +1,7 @@
 # A leader that can't be mended keeps leading (open)
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, on three real nodes of which one had been upgraded from 0.4.0.
 
 **How it showed.** Bits were flipped in twelve values of the upgraded node. The four keys whose buckets it led could not be read, and `backup` and `verify` hung, though both other nodes were up and sound.

@@ -1,5 +1,7 @@
 # One loop's damage empties another
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on 0.5.0.
 
 **How it showed.** 8 KiB of the first loop's log were lost, on a node whose two loops shared a thread. It set the sound loop aside 31 to 57 times in 45 s, and never served.

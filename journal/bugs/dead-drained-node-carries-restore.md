@@ -1,5 +1,7 @@
 # A dead, drained node is given a restore
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, while 0.4.0 was being made.
 
 **How it showed.** Node 1 was drained and switched off, and not yet removed. A restore then stood at its start for good, with the cluster closed.

@@ -1,5 +1,7 @@
 # After a recovery, a joining node that died stopped all splits
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on ab5d6cda.
 
 **How it showed.** The move of a lone replica to the new node was never given up, so the file stayed at 2 buckets.

@@ -1,5 +1,7 @@
 # A machine that died during a clean stop was never replaced
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** the simulator: seed 110605 at 2264f4c9.
 
 **How it showed.** A bucket stayed on two live replicas. The control group ordered one repair after another, and its leader began none.

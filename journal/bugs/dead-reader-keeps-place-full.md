@@ -1,5 +1,7 @@
 # A dead reader's mark never ran out in a full place
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** An export was interrupted, its mark kept all later points, and the place filled. After 36 minutes nothing had been dropped.

@@ -1,5 +1,7 @@
 # A sound node took its own dead start for a twin
 
+**Group.** Two cases were taken for one.
+
 ## Found by
 
 A model tester, on 0.3.0, and the simulator's seeds 14029, 19571, 56002, 278827 and 317898.

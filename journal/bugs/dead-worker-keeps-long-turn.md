@@ -1,5 +1,7 @@
 # A dead worker blocked a hot key for as long as it had once been paused
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on ab5d6cda.
 
 **How it showed.** A worker was paused for 40 s in its turn, and killed in its next. The key took no commit for 42 s.

@@ -1,5 +1,7 @@
 # A node that received no large packets counted as up
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 A model tester, on 0.3.0.

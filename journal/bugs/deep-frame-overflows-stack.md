@@ -1,5 +1,7 @@
 # A long frame of nested messages overflowed the decoder's stack
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model, whose [generator of message classes](../wire.md) checked a comment's claim that no type contains itself.
 
 **How it showed.** Only in a test: a frame of 3 MB with messages 100,000 deep made the decoder throw `StackOverflowError`, not the refusal of a malformed frame.

@@ -1,5 +1,7 @@
 # Changes after `define` got no run, if a `drop` came just before
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** One store dropped an observer, and another defined it 10 to 120 ms later and wrote keys. The observer was defined and idle, and

@@ -1,5 +1,7 @@
 # A bucket with millions of kept deletions could not be copied
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** With 20 million deletions that a backup's chain kept, each copy of the bucket was dropped and begun again.

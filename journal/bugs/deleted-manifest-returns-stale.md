@@ -1,5 +1,7 @@
 # A manifest that was deleted under a running node returned stale
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, from reading.
 
 **How it showed.** In a test, the manifest was deleted, the rows were flushed, and the process crashed. The start made the manifest anew from its copy, and the rows were back at before the flush. RocksDB then deletes the tables that it does not know.

@@ -1,5 +1,7 @@
 # A deleted table hid a flush, so a nearly full disk kept its spare file
 
+**Group.** Two cases were taken for one.
+
 `TightDiskTest.theSpareRoomGoesBeforeTheNodesOwnFlushesFillTheDisk` timed out once on a busy machine, waiting for the spare file to go.
 
 The node gives that file up when its tables have grown and less than one flush is free. It told growth from RocksDB's total of all table files. If an old table leaves that total between the

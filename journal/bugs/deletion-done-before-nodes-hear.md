@@ -1,5 +1,7 @@
 # A `delete` was done before any other node had heard of it
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, by reading, during work on 0.4.0. It was a known issue, shown in the simulator.
 
 **How it showed.** A `delete` returned, and at once the control group was lost with a bucket whose survivor had missed it. [The keys came back](swept-keys-come-back.md).

@@ -1,5 +1,7 @@
 # A `delete` was done though no node could hear of it
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, by reading. It was a known issue.
 
 **How it showed.** In the simulator: no table reached the nodes for 2 s, and the `delete` returned. The control group and a bucket were then lost, and the keys came back.

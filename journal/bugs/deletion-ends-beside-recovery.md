@@ -1,5 +1,7 @@
 # A deletion that ended while a recovery was recorded was forgotten
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, by reading, during work on 0.4.0.
 
 **How it showed.** In the simulator: one bucket does its part of a `delete` and is lost, with a survivor that has missed it. The other bucket does its part while the recovery's

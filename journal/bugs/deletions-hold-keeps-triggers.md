@@ -1,5 +1,7 @@
 # A hold of deletions kept every trigger
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

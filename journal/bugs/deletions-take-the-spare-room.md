@@ -1,5 +1,7 @@
 # Deletions took the room that their compaction needed
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** `TightDiskTest.deletionsMakeRoomWhereTheLargestTableDoesNotFit`, which once did not end. It then passed 150 times. With random pauses in its writer and in compactions it failed 5 times in 84.
 
 **How it showed.** In two ways. Tombstones lay above tables of 8.4 MB for good, with 17 MB free. Or the disk filled to the last byte while the [spare file](no-room-for-one-table.md) still held 15 MB.

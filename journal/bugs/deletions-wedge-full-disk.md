@@ -1,5 +1,7 @@
 # Deletions use up the reserve
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Deleting keys of 900 bytes on a full disk took the free space from 283 MiB to 2. Nothing was ever freed.

@@ -1,5 +1,7 @@
 # A full node gave up nearly current replicas, and one death then stopped their buckets
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on ad753a2c.
 
 **How it showed.** A tenth of the keys was deleted, and the full node deleted its replicas. When another node died, it needed whole snapshots in place

@@ -1,5 +1,7 @@
 # A full node never gets back the room of a replica that it gave up
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model, trying a tester's lead on real processes during work on 0.4.0.
 
 **How it showed.** Most keys were deleted, and the full node of three gave up its replicas. Another node was killed at that moment. The full node took new copies until half

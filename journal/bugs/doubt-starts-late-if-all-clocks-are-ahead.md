@@ -1,5 +1,7 @@
 # A recovery's period in doubt started late if a bucket's clocks were ahead
 
+**Group.** A clock was trusted.
+
 **Found by** a model, by reading. A model tester showed it on real processes.
 
 **How it showed.** `recover` said that writes since some time might be lost, and an earlier one was lost. Its lists of surviving writes and undone sweeps went by the same time.

@@ -1,5 +1,7 @@
 # The period in doubt starts late if all clocks run ahead
 
+**Group.** Nothing that is left can know.
+
 ## Found by
 
 A model, by reasoning about 0.3.0. Nobody has run it.

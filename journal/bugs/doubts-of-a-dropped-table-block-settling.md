@@ -1,5 +1,7 @@
 # A dropped table's doubts kept the others from being settled
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model that tested tables, before the release.
 
 **How it showed.** After a recovery left an undecided write in a table, and that was dropped, `doubts apply --all` failed with "has been dropped".

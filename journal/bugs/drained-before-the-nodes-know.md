@@ -1,5 +1,7 @@
 # `node drain --wait` returned before the nodes knew
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** `OperatorCommandsTest`, in one run of CI: right after "drained", `locate` still named the drained node.
 
 **Cause.** The wait read the control group's table. `locate` reads that of the first node to answer, which follows a moment later.

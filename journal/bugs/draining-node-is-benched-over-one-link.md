@@ -1,5 +1,7 @@
 # One cut link got a draining node benched
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** The link's other end then died, and some buckets waited for it.

@@ -1,5 +1,7 @@
 # A drop took an old ledger out of earlier snapshots
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, while looking for other causes of [a partial backlog](pending-misses-torn-snapshot.md).
 
 **How it showed.** A folder of 0.3.0 had 400 notifications, 300 of them spilled. After the upgrade and a drop, `pending` listed 100 for a snapshot from before the drop. A backup of that snapshot reads the same listing.

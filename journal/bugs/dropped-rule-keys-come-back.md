@@ -1,5 +1,7 @@
 # Expired keys came back once their rule was dropped
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, while making [deletions stay](../deletes-that-stay.md). Scripted tests then showed three cases.
 
 **How it showed.** A rule took keys after a backup, and a bucket was lost. The keys were back for good if the rule had been dropped before the refill, or was dropped just after it. So they were in a survivor that had missed a dropped rule's work.

@@ -1,5 +1,7 @@
 # Java tried only one address family of a name
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester, on 0.6.0. A node listened on IPv6, and its name also had an IPv4 address. Commands, programs and other nodes never connected. Python did.
 
 **Cause.** `HostName` dropped the other family, since it is often closed, and a turn there would fail a connection.

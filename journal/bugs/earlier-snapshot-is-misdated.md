@@ -1,5 +1,7 @@
 # A recovered standby misdated the snapshot that it went back to
 
+**Group.** A clock was trusted.
+
 **Found by** `ArchitectureTest`, which lists the classes that read a time from a timestamp.
 
 **How it showed.** In a unit test, the time was a minute off. It was not tried on real processes.

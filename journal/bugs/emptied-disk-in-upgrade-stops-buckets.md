@@ -1,5 +1,7 @@
 # In an upgrade from 0.5.0, an emptied disk and a restart stop buckets
 
+**Group.** Two releases met.
+
 **Open.** **Found by** a model tester, on real processes, at 821164de. Nothing was lost.
 
 **How it showed.** Of five nodes of 0.5.0, one returned with an empty disk and the new release. Another crashed and returned while it was being filled. Their common buckets waited for `node trust`. With all nodes on either release, they serve.

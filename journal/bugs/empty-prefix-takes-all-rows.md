@@ -1,5 +1,7 @@
 # An empty row prefix took all rows
 
+**Group.** Input was misread or not checked.
+
 ## Found by
 
 A model, in a review of 0.3.0.

@@ -1,5 +1,7 @@
 # Erasure after a move stops a node's writes
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on real nodes, with a hold and an added node.
 
 **How it showed.** A node that had given a bucket away wrote no rows for seconds at a time, for minutes. `status` called sound disks stuck, and up to 29% of transactions failed.

@@ -1,5 +1,7 @@
 # Erasure ended a node whose disk was full
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, who injected ENOSPC under load.
 
 **Cause.** `Blanks.writeInto` took writing over a record to need no room. On a copy-on-write file system it does.

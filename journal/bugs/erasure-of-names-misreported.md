@@ -1,5 +1,7 @@
 # The erasure of row names was reported wrongly, in both directions
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, by reading.
 
 **Cause.** The deadline began only when a name was removed from the index. But the collector can doubt 40,000 rows in a call, and only 2,048 are judged, which is about 10,000 a second at most. So after a very large deletion or move, names could wait for days while `status --check` passed.

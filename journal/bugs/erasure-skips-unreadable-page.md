@@ -1,5 +1,7 @@
 # Erasure skips an unreadable page, and calls that done
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, from reading. A model tester wrote a script for a real node.
 
 **How it showed.** A deleted value shared a page with a live one, and that page could not be read when erasure came by. The value stayed, and erasure was not late. On an idle node it would have stayed for good.

@@ -1,5 +1,7 @@
 # Erasure stops on a full disk
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, by reading.
 
 **How it showed.** A deleted value was still in a table after a day with only the reserve free.

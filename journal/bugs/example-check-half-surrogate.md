@@ -1,5 +1,7 @@
 # The example's `check` crashed on half of a surrogate pair
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** A link to `x&#xD83D;.html` was indexed under `x?.html`, and `check` died with an exception.

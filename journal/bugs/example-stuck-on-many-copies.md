@@ -1,5 +1,7 @@
 # The example indexer stuck on many identical pages
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With over 50,000 copies, a new first copy made `cluster` break the limit of a transaction for ever.

@@ -1,5 +1,7 @@
 # The example never indexed a page with very many links
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** A site map with 101,000 links stayed pending for good.

@@ -1,5 +1,7 @@
 # The example's index is wrong after a site is erased
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** `delete --row-prefix SITE` beside the example indexer left the site's links and scores in other rows for ever: 42 differences.

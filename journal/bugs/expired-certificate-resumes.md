@@ -1,5 +1,7 @@
 # An expired certificate is served, by a ticket or on an open connection
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0. The open connection was a known limit.
 
 **How it showed.** After its certificate had expired, a client opened new connections with a TLS session ticket alone, and each gave it a fresh ticket.

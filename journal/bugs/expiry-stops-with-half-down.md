@@ -1,5 +1,7 @@
 # Expiry stands still while half of the members are down
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With two nodes of four dead and all buckets serving, a rule deleted nothing that was written since.

@@ -1,5 +1,7 @@
 # `export /dev/stdout` replaces the file that it should add to
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Three parts with `>> all.jsonl` each exited 0, and left 106 of 300 keys.

@@ -1,5 +1,7 @@
 # A lease that still held was called lost
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model tester, on a real node with no fault.
 
 **How it showed.** A transaction read a key, the only worker extended its claim, and `finish` threw `LeaseLostException`.

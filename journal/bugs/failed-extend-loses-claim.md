@@ -1,5 +1,7 @@
 # `DueQueue.extend` threw after it had committed, and the claim was lost
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, with a node that stalled twice. `extend` threw `UnavailableException`, which promises that nothing has committed. The old claim no longer held, and nobody had the new one.
 
 **Cause.** It came with the renewal of leases that a slow commit has used up. If that second transaction failed, the first one's result was dropped.

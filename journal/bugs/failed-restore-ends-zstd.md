@@ -1,5 +1,7 @@
 # A restore that failed left the cluster on lz4
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** the author's own doubt, and shown by a model tester before the release. After a damaged `lz4` backup had been refused, the cluster no longer used zstd. A `zstd` backup would then have been refused too.
 
 **Cause.** The command changed the parameter before it submitted the job, and nothing undid that.

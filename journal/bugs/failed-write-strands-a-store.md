@@ -1,5 +1,7 @@
 # A Java store hung for good after its nodes were killed
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** [a recorder under faults](../independent-check-path.md), with TLS and nodes of two loops.
 
 **How it showed.** All nodes were killed and restarted. One of two recorders printed nothing more after its first seconds with the new processes, and did not end in the next six minutes. Its calls had timeouts of 3 and 60 s.

@@ -1,5 +1,7 @@
 # A large backlog whose runs all failed looked young
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model tester, on 0.3.0.

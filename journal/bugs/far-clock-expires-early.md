@@ -1,5 +1,7 @@
 # A clock beyond 2100 makes keys expire early
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** The oracle's leader had such a clock for two minutes. A rule of 20 s then deleted a key 7 s after its write.

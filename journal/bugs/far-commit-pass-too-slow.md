@@ -1,5 +1,7 @@
 # After a far commit, a large node kept deleted names too long, unseen
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, from the arithmetic in [far commits](../far-commits.md).
 
 **Cause.** On such a node the floor rises only after a pass over all tables. That read 8 MiB a call however large they were: over three hours for 100 GB. Health looked only at erasure's own round, which was on time with an old floor.

@@ -1,5 +1,7 @@
 # One far commit timestamp stops clean-up
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, by reading.
 
 **How it showed.** After one version with a commit timestamp of 2^61, another key's deleted value was still in a table a day later.

@@ -1,5 +1,7 @@
 # A fast clock delayed expiry
 
+**Group.** A clock was trusted.
+
 **Found by** a model, by reading. The simulator and real processes showed it.
 
 **How it showed.** One node of three was down, and another's clock jumped an hour ahead. Keys that were written then, or in the hours after it was set right, outlived their rule by up to an hour.

@@ -1,5 +1,7 @@
 # A fast clock ends a hold early
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With the control group's leader running at twice the speed, a hold of 100 s was gone within 75 s.

@@ -1,5 +1,7 @@
 # One fast clock ended leases, and made items due
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** One node of three was ten minutes fast for three seconds. Another claim then got an item 13 s into its lease of five minutes, and one that was due in five minutes.

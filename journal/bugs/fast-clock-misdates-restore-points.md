@@ -1,5 +1,7 @@
 # One fast clock misdated restore points
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** After one node was ten minutes fast for three seconds, `export --from-backup --at TIME` gave a value that had been overwritten over 10 s before that time.

@@ -1,5 +1,7 @@
 # A fast clock on the oracle's leader shortened the retention time
 
+**Group.** A clock was trusted.
+
 ## Found by
 
 A model, by reading.

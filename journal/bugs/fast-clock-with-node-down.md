@@ -1,5 +1,7 @@
 # With one node of three down, a fast clock shortened the retention time
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** The clock of the oracle's leader ran twice as fast. A read was too old after 50 s of a retention time of 60 s.

@@ -1,5 +1,7 @@
 # Fast clocks kept a recovery from repeating a deletion
 
+**Group.** A clock was trusted.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** A bucket's three nodes had clocks ten minutes fast. One missed a `delete`, and was the survivor. All 1,000 keys came back.

@@ -1,5 +1,7 @@
 # `changes --feed` lost the lines that nobody took from its pipe
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** its author, a model, who gave it a caveat and the option `--no-ack`.
 
 **How it showed.** The command wrote a line into a pipe that was never read, and exited 0. The feed did not give that change again.

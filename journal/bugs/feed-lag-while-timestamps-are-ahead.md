@@ -1,5 +1,7 @@
 # A feed's lag was too small while timestamps were ahead
 
+**Group.** A clock was trusted.
+
 **Found by** a model, by reading. The simulator showed a lag of 2 s for a reader that was 20 s behind.
 
 **Cause.** A feed's lag counted from the time in its acknowledged timestamp, or from the present if that was later. So each acknowledgement of a timestamp that was ahead set the lag to nothing. Its limit and its alert went by that too.

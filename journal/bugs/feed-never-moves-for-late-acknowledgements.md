@@ -1,5 +1,7 @@
 # A feed never moved for a program that acknowledged one batch late
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, before release. A Python loop read a batch, closed it, and then acknowledged the cursor of the one before. With 0.6.0's client its batches had 1, 2, 2, 2, 2, 2, 2 and 2 changes. Now they had 1, 2, 2, 3, 4, 5, 6 and 7, and no call failed. After seven days the feed would have ended.
 
 **Cause.** Each `read` is another reader. Every batch was opened before the last one's acknowledgement, so every acknowledgement was an overlap, and those could only move back.

@@ -1,5 +1,7 @@
 # One request for the table ends a node
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A well-formed `FetchTable` with a `since` of 2^63 or more, under the client certificate, ended the node with a `NullPointerException`.

@@ -1,5 +1,7 @@
 # A fifth node ended the oracle's bench
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester.
 
 **How it showed.** One of four nodes died and was benched. The operator started a fifth. One restart then stopped the whole cluster.

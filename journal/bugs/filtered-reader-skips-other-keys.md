@@ -1,5 +1,7 @@
 # A reader with a prefix took another reader's changes
 
+**Group.** A record was missing or forgotten.
+
 **Found by** reading, and shown by a model tester. Two readers of one feed asked for different prefixes. The second got 0 of its 100 changes, and nobody got an error. The manual only warned of it.
 
 **Cause.** A feed has one position for all keys, and an acknowledgement did not say which had been read.

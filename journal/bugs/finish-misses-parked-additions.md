@@ -1,5 +1,7 @@
 # `import --finish` missed parked additions
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester (a model), on real nodes.
 
 **How it showed.** After `changes | import` from a cluster that had finished an import of its own, three of four queues never folded. `--finish` gave 0 records.

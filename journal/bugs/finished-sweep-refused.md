@@ -1,5 +1,7 @@
 # A sweep that had finished was reported as unknown
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A standby's first copy stayed in one row's notifications
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** the simulator: seed 1000000000043 at c6d21247, one of 100 seeds with two sites. It was not tried on real processes, nor on 0.5.0.
 
 **How it showed.** After 200 s the first copy was not whole. For the last two minutes, one bucket fetched empty pages of the source's notifications at the same position.

@@ -1,5 +1,7 @@
 # Reads that fail at random erase sound pages
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, on the first version of [that fix](bad-sector-stops-node.md), before any release.
 
 **How it showed.** For 5 s, 30% of a device's reads failed, as over a bad cable. A node with the only replica wrote zeros over sound pages, and keys were lost for good.

@@ -1,5 +1,7 @@
 # A zone that was away three times was emptied as it came back
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, in a recorded run under faults. No answer was wrong.
 
 **How it showed.** Of three zones, one was paused three times for 14 s. On its return all buckets moved into the other two, so each had a majority in one zone. When one of those was killed, a scan timed out. One pause of 42 s moved nothing.

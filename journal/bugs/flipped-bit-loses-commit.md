@@ -1,5 +1,7 @@
 # A flipped bit in the log's last batch loses a commit
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model, from reading the code. A model tester showed it on 0.3.0.
 
 **How it showed.** The only replica was killed after a commit, and a bit of its last batch was flipped. It started healthy, without the key.

@@ -1,5 +1,7 @@
 # A fold that was too large failed for ever
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A listener that writes 20 keys for each change broke the limit of a transaction at every try.

@@ -1,5 +1,7 @@
 # A stopped follower left half a line, and the next one appended to it
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, with the manual's `changes --feed F --follow --ack >>FILE` and a SIGTERM. The next run's first change was in a line that was no JSON, and was acknowledged.
 
 **Cause.** Buffers are flushed in the middle of lines, and a new run did not look at the file's end.

@@ -1,5 +1,7 @@
 # One old disk revived a group's former voters
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, on real processes, before 0.4.0.
 
 **How it showed.** A group moved from nodes 1, 2 and 3 to 1, 4 and 5 while 3 was down. Then only node 1 started, with an old copy, beside node 3

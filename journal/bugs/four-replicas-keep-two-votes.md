@@ -1,5 +1,7 @@
 # Four replicas could keep two votes
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, soon after [moves began to share votes](../shared-votes.md).
 
 **How it showed.** A move with two shared votes met an undrain and `configure --replicas 4`. All four sharers stayed. The cluster looked healthy, but the death of one node stopped the bucket.

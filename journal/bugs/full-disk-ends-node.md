@@ -1,5 +1,7 @@
 # A full disk ends a node that has long keys
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A node with keys of 4,000 bytes exited on a full disk, with "Unable to persist options".

@@ -1,5 +1,7 @@
 # A disk that was full for a moment left a spliced line in a feed's file
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on real processes, at 821164de.
 
 **How it showed.** `changes --feed F --ack >>FILE` met a full disk, and room returned within milliseconds. The command failed, but the middle of the file kept a line made of two keys' halves. In one run `import` took it for a key that never existed.

@@ -1,5 +1,7 @@
 # A test's full disk did not stay full
 
+**Group.** The test was wrong.
+
 **Found by** CI, which failed in `FullDiskTest.aFlushGoesOnAfterALongTimeWithoutRoom`.
 
 **How it showed.** A flush that should have waited for room returned at once.

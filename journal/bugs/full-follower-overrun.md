@@ -1,5 +1,7 @@
 # A full follower is sent all that it missed (partly open)
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** One node of three was full and 400 MiB behind when another died. It went from 240 MiB free to 1, and stuck. Reads and deletions stopped.

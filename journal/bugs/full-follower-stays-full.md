@@ -1,5 +1,7 @@
 # A full follower never gets the deletions
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Every key was deleted. Two nodes freed their space, and the full one kept all its values for good.

@@ -1,5 +1,7 @@
 # A second of a full heap hung a client's calls for good
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** Another request of the application filled the heap, got its `OutOfMemoryError` and let go. From then on, calls stayed in `transact` far past their timeout.

@@ -1,5 +1,7 @@
 # After a full heap, a fold or a survey could wait for good
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model, by reading, while [mending the other calls](full-heap-hangs-calls.md).
 
 **Cause.** A fold waited for a future that the fold before it, or the timer's thread, was to complete. A stage that meets a full heap does neither. A survey of backlogs gave each of its rounds a

@@ -1,5 +1,7 @@
 # `verify` and other administration could still hang after a full heap
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model, reading [the fix for transactions](full-heap-hangs-calls.md).
 
 **How it showed.** Only in tests that were written for it.

@@ -1,5 +1,7 @@
 # At a node's limit of connections, renewals and outcomes were lost
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester of [the second connection](slow-transfer-ends-open-snapshot.md), on a real node. Both came with that fix.
 
 **How it showed.** After one get of 300 KB, a slow Java transaction lost its turns. Beside large reads, Python's `outcome` timed out while commits worked.

@@ -1,5 +1,7 @@
 # A full node that had room to catch up was benched
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on real processes. It came with [the bench for full disks](restart-beside-full-node-stops-buckets.md), and was never released.
 
 **How it showed.** A node with 240 MiB free was benched for 75 MB of missed writes. Beside a second full disk, one that returned stayed benched for 12 MB. Another node's death then stopped reads.

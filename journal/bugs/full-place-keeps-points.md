@@ -1,5 +1,7 @@
 # A backup's full place could not drop its points
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model that [read the code](../continuous-backup-check.md).
 
 **Cause.** A shorter `--keep` and the dropping of points each write a new version of the catalog, and nothing may be erased before that.

@@ -1,5 +1,7 @@
 # The gaps of a scan or a backup had no bound
 
+**Group.** Memory or size had no bound.
+
 **Found by.** A model, by reading the code.
 
 **How it showed.** In the simulator, a page of 20 KB had 72 KB of undecided keys. One transaction can lock 64 MiB of keys, which no frame holds. It was not run on real processes.

@@ -1,5 +1,7 @@
 # Large answers exhausted a gateway's heap
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** With a heap of 512 MiB, 10 reads of 56 MiB, 4 reads of 32 large keys, 50 scans, or 100 callers that never took their 8 MiB all ended in `OutOfMemoryError`. The store started anew, which failed the other callers' requests too, and one request was never answered.

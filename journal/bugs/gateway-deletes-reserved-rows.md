@@ -1,5 +1,7 @@
 # A gateway's caller could delete reserved rows
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** A `DELETE` of a reserved row got 200. A commit with such a key that had changed asked the nodes in a loop for 30 s, and got 503.

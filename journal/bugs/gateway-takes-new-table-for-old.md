@@ -1,5 +1,7 @@
 # A gateway's commit took effect again in a table of the same name
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** After a table was dropped and created again, a repeated commit wrote a second time. If it also had a key in another table, it got 409 although it had committed. A scan's next page was empty and the last, and a read at the old snapshot found nothing.

@@ -1,5 +1,7 @@
 # A partner that was given up could be released, and commits were lost
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, who compared [the release](../release.md) with its model. That has no `node trust --lost`.
 
 **How it showed.** In the simulator, A is benched, B is cut off, C restarts, and the control group is down. An operator gives B up, and A and C commit. Later one of them is emptied, the other is away, and B returns. A read then gave the value from before those commits.

@@ -1,5 +1,7 @@
 # The start of a given-up node stopped a sound one
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A half-copied `ca.crt` with two authorities is accepted
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, by reading, before 0.4.0.
 
 **How it showed.** A file with one whole certificate and the start of another was loaded without a word, so only the first would be trusted.

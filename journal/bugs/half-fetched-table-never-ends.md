@@ -1,5 +1,7 @@
 # A node waited for ever for the rest of a lost table
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** the simulator: seed 137499 at 2264f4c9.
 
 **How it showed.** After the loss of the control group, `recover` failed with "node 4 has yet to get the newest table". For two minutes that node asked for one page, got it, and asked again.

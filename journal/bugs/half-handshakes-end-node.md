@@ -1,5 +1,7 @@
 # Connections with no certificate exhaust a TLS node's heap
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** 10,000 connections each sent 31,000 bytes of a ClientHello and stopped. A node of 1 GiB ran out of heap within 3 s.

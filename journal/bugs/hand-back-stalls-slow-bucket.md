@@ -1,5 +1,7 @@
 # On slow disks, a bucket's return to its preferred leader stalled it
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** `SlowClusterFaultsTest.aSweepEnds`, when another change gave its seed a new course.
 
 **How it showed.** With log batches of about 3 s, a sweep of ten keys took over a minute. Two buckets were done in 9 s, and the other two in 33 and 43.

@@ -1,5 +1,7 @@
 # A hand-over right after a hand-back costs a third forward
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** `bin/lab full-load` on 10 machines of 15 loops: 89 refusals with no fault given, none of which the measured clients had counted.
 
 **The wrong guess** was that they were the nodes' own requests. Those are never counted. One machine's metrics had all 89, and the clients that load the pages are closed before anybody reads their statistics.

@@ -1,5 +1,7 @@
 # A commit that left the short way forgot its decision
 
+**Group.** Late, repeated or concurrent work.
+
 A model tester found this by comparing the short coordinator with the general one, line by line.
 
 If a short commit's decision got anything but OK, the general coordinator began again with the prewrites, "as one more copy". That is safe for the store.

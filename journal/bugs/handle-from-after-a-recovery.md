@@ -1,5 +1,7 @@
 # A handle from after a recovery was called another cluster's
 
+**Group.** Two cases were taken for one.
+
 **Found by** the simulator: seed 121700 on 411215b8, during work on 0.4.0.
 
 **How it showed.** A second recovery had just begun. A new client asked about a commit of its generation, and reached a node that was still in the one before. `outcome` said that the handle was from another cluster, so that it couldn't tell.

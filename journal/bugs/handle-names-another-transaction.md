@@ -1,5 +1,7 @@
 # After a recovery, a handle could name another transaction
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model, by reasoning. The simulator showed it.
 
 **How it showed.** `outcome` said "committed" of a transaction that had never committed.

@@ -1,5 +1,7 @@
 # `/health` passed on a node that had no copy of its bucket
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A restarted node had dropped its replica for a snapshot. `/health` gave 200, and a rolling restart that went by it took the bucket

@@ -1,5 +1,7 @@
 # A held answer went by a later table
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** CI, twice. The bug was in no release.
 
 **How it showed.** In seed 818, a definition was sent back for 70 s with no fault. And a hold that another client released at once was refused to its creator, as "ended already".

@@ -1,5 +1,7 @@
 # A full queue of answers could hide a commit's doubt
 
+**Group.** Two cases were taken for one.
+
 ## Found by
 
 A model, by reading 0.3.0. It was not shown on real processes.

@@ -1,5 +1,7 @@
 # A client that did not read its answers ended a small node
 
+**Group.** Memory or size had no bound.
+
 **Found by.** A model, by reading the code. Then on real processes.
 
 **How it showed.** One connection asked 13,000 times for a value of 6 KB under a key of 16 KB, and read nothing. The node of 512 MiB ran out of heap.

@@ -1,5 +1,7 @@
 # `help hold create` showed the page of `hold`
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model that used 0.6.0 as a demanding user would.
 
 **Cause.** Picocli's help command takes one word, and ignores any more.

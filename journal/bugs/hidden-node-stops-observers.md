@@ -1,5 +1,7 @@
 # A node that workers could not reach got no runs
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on 0.3.0.

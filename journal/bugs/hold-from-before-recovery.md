@@ -1,5 +1,7 @@
 # A hold accepted a timestamp from before a recovery
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model, in a review.

@@ -1,5 +1,7 @@
 # A hold accepted a timestamp from before a restore
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model, in a review of 0.3.0.

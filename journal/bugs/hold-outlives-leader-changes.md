@@ -1,5 +1,7 @@
 # A hold outlasted its time while the control group kept changing its leader
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # On a full disk, the history of one very busy key keeps its space
 
+**Group.** Disk space was not counted or not freed.
+
 **Open.**
 
 **Found by** a model tester of [the fix for refused pieces](piece-refused-for-ever.md), on a real node.

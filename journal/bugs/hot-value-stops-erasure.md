@@ -1,5 +1,7 @@
 # A few hot values stopped erasure
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester. Ten values of 1.1 KB were rewritten 8,000 times under a hold. Erasure then took a whole core and stood still, on a node with 88 MB.
 
 **Cause.** For each record of a value file, the blanking walked down its key's versions from the newest: 320 million lookups here. Its budget counted one for each record.

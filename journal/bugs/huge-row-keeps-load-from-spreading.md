@@ -1,5 +1,7 @@
 # One huge row kept requests from spreading
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model, from public reports of other stores.
 
 **How it showed.** With three fifths of the data in one row that nobody read, two nodes led 1 and 31 buckets. Six led 3, 4, 4, 12, 12 and 13.

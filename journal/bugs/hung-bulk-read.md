@@ -1,5 +1,7 @@
 # A disk on which only scans hung was never called stuck
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model, reading 0.3.0.
 
 **How it showed.** In the simulator, a node whose bulk lane hung kept leading, and its scans failed for ever.

@@ -1,5 +1,7 @@
 # A compaction's listener held the whole JVM for a quarter of a second
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, in a review of 0.6.0.
 
 **How it showed.** With forced compactions on one core beside a busy process, every thread of a node waited up to 288 ms for a safepoint.

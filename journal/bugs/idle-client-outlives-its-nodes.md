@@ -1,5 +1,7 @@
 # An idle client knew only a node that was removed (no bug)
 
+**Group.** Nothing that is left can know.
+
 ## Found by
 
 Seed 59964 of the simulator, on e2ab588 and again on 55306243.

@@ -1,5 +1,7 @@
 # A starved writer of rows held the whole JVM
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model that did not write the code, before any release had it.
 
 While a loop had a core to itself, the Java threads that write the rows were in Linux's [idle class](../spare-cores.md). The argument was that the loop's core is free at a safepoint.

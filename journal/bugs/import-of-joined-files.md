@@ -1,5 +1,7 @@
 # `import` refused joined files and other tools' base64
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** Two files with byte-order marks were joined by `cat`, and the import stopped at the second with "Unexpected character". So did `txn`, with its list of statements.

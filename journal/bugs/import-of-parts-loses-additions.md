@@ -1,5 +1,7 @@
 # Importing an export in parts loses a running combiner's additions
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** Four parts were imported one after another while a worker ran. The numbers added up to 1,054, not 1,100. One import of the same

@@ -1,5 +1,7 @@
 # An import over a slow link confirmed no line
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** Over 1 Mbit/s, an import of 450 values of 20 KB timed out with "everything before line 1 was imported". So `--resume` had nothing to skip.

@@ -1,5 +1,7 @@
 # An import overlooks a combiner's workers after a restart of the control group
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model tester, on the guard against [imports in parts](import-of-parts-loses-additions.md).
 
 **How it showed.** A worker ran throughout. The control node restarted, and the import of the queues passed. After the next part the numbers added up to 1,000, not 1,100, in 2 runs of 9.

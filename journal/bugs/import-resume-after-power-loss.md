@@ -1,5 +1,7 @@
 # After a power loss, `import --resume` failed for ever
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester, with the importer's home folder on XFS. Each try gave a parser's error, and the advice to try again.
 
 **Cause.** The bookmark was renamed into place without a sync, and came back empty.

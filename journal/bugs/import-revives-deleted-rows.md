@@ -1,5 +1,7 @@
 # An import brings back deleted rows and prefixes
 
+**Group.** A record was missing or forgotten.
+
 **Open.** The fix is `import-revives-deleted-rows.patch`, beside this entry. It came after the release was frozen, and no second model has attacked it.
 
 **Cause.** [`import --unless-changed-since`](../moving-in.md) looks for a change of each key. `deleteRow` and sweeps delete only the keys that they find, so a key that is yet to come has none.

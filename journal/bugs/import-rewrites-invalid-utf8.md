@@ -1,5 +1,7 @@
 # `import` turns bytes that are not UTF-8 into other keys
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** The row `C1 AA`, a character in GBK, overwrote the row `j`, with exit 0.

@@ -1,5 +1,7 @@
 # `import` took base64 that was cut short
 
+**Group.** Input was misread or not checked.
+
 **Found by** reading, and shown by a model tester: `12345678` without its last two characters was stored as `1234567`.
 
 **Cause.** The manual allows base64 without padding, and the JDK's decoder ignores the bits that are left over.

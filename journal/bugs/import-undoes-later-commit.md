@@ -1,5 +1,7 @@
 # An import wrote a line again, over a later commit
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester. No packet reached an importer for 8 s after it had sent a page. A client read an imported value and replaced it. The import then wrote its line again, and exited with 0.
 
 **Cause.** Import had [a commit protocol of its own](../import.md), in one phase and with no locks. A leader knew a page for 5 s, and only in memory. After that it refused a copy of a page that had committed,

@@ -1,5 +1,7 @@
 # An import timed out on a cluster that had just been promoted
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** reading [pages](../import.md) beside the [promotion that serves at once](../standby.md), which were written at the same time.
 
 **How it showed.** A page was told to retry until its call timed out, for as long as the bucket took back a later snapshot. That has lasted 80 s, and the manual says that commits work at once.

@@ -1,5 +1,7 @@
 # `import` writes the line that it calls bad
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A line with an unescaped quote before a `}`, or a trailing comma, was imported cut off. The error said that nothing from that line

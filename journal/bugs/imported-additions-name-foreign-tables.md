@@ -1,5 +1,7 @@
 # Imported additions named another cluster's tables
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model that tested tables, before the release.
 
 **How it showed.** By reading. An export of the default table has a combiner's queues. In another cluster their additions would have been left out in silence, or would have held up the queue.

@@ -1,5 +1,7 @@
 # An incremental backup exhausts the heap
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** An incremental backup of 500 values of 1 MiB to S3 ended a node of 512 MiB.

@@ -1,5 +1,7 @@
 # On Java 17, asynchronous calls outlasted their timeout
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester. In an outage, the last of 2,560 calls with a timeout of 2 s ended after 21 s.
 
 **Cause.** Without virtual threads, calls queued for 256 threads, and their time began only once they had one. The manual also says that 4,096 run at once.

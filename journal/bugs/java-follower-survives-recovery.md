@@ -1,5 +1,7 @@
 # A Java follower went on across a recovery
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

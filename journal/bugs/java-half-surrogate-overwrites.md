@@ -1,5 +1,7 @@
 # Half a character in a Java key names another key
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A row that `substring` had cut inside an emoji was stored with `?`, and overwrote that other row.

@@ -1,5 +1,7 @@
 # A paused node behind a host name stopped new stores
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # `transact` did not rerun after a scan that was too old
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

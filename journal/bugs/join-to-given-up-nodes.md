@@ -1,5 +1,7 @@
 # A new node waited for ever if nobody was at its `--join`
 
+**Group.** Two cases were taken for one.
+
 ## Found by
 
 Known in 0.3.0.

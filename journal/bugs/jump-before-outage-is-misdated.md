@@ -1,5 +1,7 @@
 # A snapshot by time lacked a commit from just before an outage
 
+**Group.** A clock was trusted.
+
 **Found by** a model, which read the oracle while it wrote the seeds' check of times. It was shown in the simulator only.
 
 **How it showed.** Timestamps jumped ahead as for a restore, a commit was acknowledged, and the power went. The snapshot at a time within the outage lacked that commit, so a rewind to that time would have undone it.

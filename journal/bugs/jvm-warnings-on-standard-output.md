@@ -1,5 +1,7 @@
 # A warning of the JVM's keeps a node from starting, or lands among the data
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, while it ran the known issues' tests side by side.
 
 **How it showed.** One node of a test did not start. Processes in different PID namespaces that share `/tmp`, as containers may, meet each other's

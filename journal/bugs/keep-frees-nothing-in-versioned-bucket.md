@@ -1,5 +1,7 @@
 # `--keep` freed nothing in an S3 bucket with versioning
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, in a review of 0.6.0. SeaweedFS then showed it.
 
 **How it showed.** Dropped points vanished from listings, but all their bytes stayed, deleted keys included. Nothing said so.

@@ -1,5 +1,7 @@
 # A deletion whose command had been killed took later writes
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, by reading. A model tester then showed it on real processes.
 
 **How it showed.** A proxy held a `delete` order back, and the operator killed the hanging command. `sweeps` showed nothing, so programs wrote under that prefix again. Then the order arrived, and took those keys.

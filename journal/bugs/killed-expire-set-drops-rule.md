@@ -1,5 +1,7 @@
 # A killed `expire set` left no rule
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A bucket that never caught up kept out one that needed the node
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester's random seeds, in a run with syncs of 481 ms, five replicas and little memory for locks.
 
 **How it showed.** A bucket had no quorum without three lagging replicas. Their nodes were full of locks, and each took old entries only for another bucket, which had more locks, went on without them, and never caught up with its load.

@@ -1,5 +1,7 @@
 # A large answer waited for each paused client
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model, before 0.5.0, whose known issues listed it.
 
 **How it showed.** An answer over 256 KiB waited about 2 s for each paused client that had asked the same node for many MiB.

@@ -1,5 +1,7 @@
 # A pause beside two large commits started elections that did not end
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** `FullHeapTest.theLargestTransactionsLocksAreSentAndLoadedAgain` on crowded cores, and traced by a model tester on real processes. It was new in 0.6.0.
 
 **How it showed.** Two workers each locked 100,000 columns of a row whose name had 600 bytes, and the row's leader was paused for a second. On four cores, the key then took no commit for as long as anybody watched, through 164 to 274 elections. The oracle's were among them.

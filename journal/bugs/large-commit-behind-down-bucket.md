@@ -1,5 +1,7 @@
 # Large commits to a bucket that was down held up those to sound buckets
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on ad753a2c.
 
 **How it showed.** 32 threads wrote 8 MiB to a bucket without a majority. A commit of 1.5 MiB to a sound bucket took 28 s, or timed out.

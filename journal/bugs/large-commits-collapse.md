@@ -1,5 +1,7 @@
 # Many large writers committed almost nothing
 
+**Group.** Retries added to the load.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** Sixty writers of 4 MB on keys of their own, each with a store, committed 2, 0, 2 and 0 transactions in 30 s on a busy machine. Six committed 60 of 60.

@@ -1,5 +1,7 @@
 # Large transactions took a node beyond its memory
 
+**Group.** Memory or size had no bound.
+
 ## Found by
 
 A model tester, on 0.3.0.

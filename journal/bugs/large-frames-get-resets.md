@@ -1,5 +1,7 @@
 # A large commit from Python got a reset instead of a refusal
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** Of 40 Python workers with commits of 20 MB to nodes of 512 MiB, 20 got a reset connection or an unknown outcome in one run, and 2 in another.

@@ -1,5 +1,7 @@
 # A large node erased late (open above 2 TB)
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model, by extrapolation, and then with a script that shrinks the data and the deadline alike.
 
 **Cause.** A step read a constant number of bytes in a call, and hurried only in the deadline's last eighth. A call that outlasted its period of 200 ms was followed by idle time until the next.

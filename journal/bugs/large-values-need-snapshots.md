@@ -1,5 +1,7 @@
 # Under large values, followers kept needing snapshots, and nodes outgrew their memory
 
+**Group.** Not traced.
+
 ## Found by
 
 A model, on an earlier release.

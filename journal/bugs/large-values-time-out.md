@@ -1,5 +1,7 @@
 # Of many stores that write large values, some timed out
 
+**Group.** Retries added to the load.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A dead leader's last append delayed its bucket's election
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** `LongestWaitTest.forAnUpdateWhileEachNodeIsKilledInTurn`, once [earlier benches](../release.md) had shifted its timing. Nothing was lost.
 
 **How it showed.** After a leader was killed, two of its buckets elected 0.36 and 0.47 s later, and the others within 4 ms.

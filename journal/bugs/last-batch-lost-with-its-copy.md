@@ -1,5 +1,7 @@
 # A last batch that was lost with its copy passed for torn
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model, which compared the [log with one sync](../log-end.md#one-sync-under-load) with 0.6.0's. No release had it. Each case needs damage in two files of one node, and dropped acknowledged batches with no sign.
 
 | the segment loses its last batch, and | 0.6.0 | with one sync, at first | now |

@@ -1,5 +1,7 @@
 # A node with no byte left may not delete `damaged/`
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, trying to break the fix for [the refill that filled its disk](refill-fills-the-disk.md), on real processes.
 
 **How it showed.** Another program filled the disk during a refill. `damaged/` stayed in two of three runs, although the other two nodes had all the data.

@@ -1,5 +1,7 @@
 # What may be the last copy outlives erasure's deadline (a limit)
 
+**Group.** Nothing that is left can know.
+
 **Found by** a model, by reading.
 
 **How it showed.** A replica without a leader kept a value whose deletion had been confirmed. A node that could not be refilled kept `damaged/`.

@@ -1,5 +1,7 @@
 # With no fault, a request's last forward missed the leader
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** the simulator's seeds 7519, 26858, 57724 and 78102, and by the full load.
 
 **How it showed.** A request was refused for needing a third forward, and its client sent it again.

@@ -1,5 +1,7 @@
 # The last survivor gave up the only copy for a failed read
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester of [the rule that keeps an only copy](../bad-sectors.md#options-that-lost). Two nodes of three were lost. A sector of the third failed for a few seconds, it erased the value, and the key was lost for good.
 
 **Cause.** The rule went by the table. Without a majority nobody is called down, so the others seemed up just when they were gone.

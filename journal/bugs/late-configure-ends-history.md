@@ -1,5 +1,7 @@
 # A late copy shortened the retention time
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A late copy turned maintenance on again
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A node that is late behind its flapping zone loses its replicas to other zones
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, in one run on real processes, after [the fix for flapping zones](flapping-zone-is-emptied.md). No answer was wrong.
 
 **How it showed.** Of three zones with two nodes each, one was paused for 4, 4 and 40 s. One of its nodes came back 36 s after the other, and its replicas went to the other zones.

@@ -1,5 +1,7 @@
 # A paused node begins an abandoned restore again
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, by reading 0.3.0.
 
 **How it showed.** A node is paused after it has taken a restore's errand, and before it has submitted the job. The restore is run through another node, and abandoned. The first node wakes, and begins it again.

@@ -1,5 +1,7 @@
 # A late renewal shortened a hold
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model tester, on 0.3.0.

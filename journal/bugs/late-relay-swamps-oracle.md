@@ -1,5 +1,7 @@
 # The clients of a late relay swamped the oracle, and kept it so
 
+**Group.** Retries added to the load.
+
 ## Found by
 
 A model, with `bin/simulate scale --nodes 30 --stores 2000 --speed 0.1 --round-trip 8 --rate 12 --cold`. It was not seen on real processes.

@@ -1,5 +1,7 @@
 # A late release ended a new hold of that name
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model tester, on 0.3.0.

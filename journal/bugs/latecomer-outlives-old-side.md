@@ -1,5 +1,7 @@
 # A node that a given-up side had admitted never stopped
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** `GenerationFaultsTest.aNodeThatTheOldSideAdmittedStopsToo`, once the simulator's nodes ticked at their start. It then failed on 3 of 20 seeds.
 
 **How it showed.** The old side admitted a node during a recovery, and stopped before it had told that node why. The node ran on with the old table, and sent reports that nobody answered.

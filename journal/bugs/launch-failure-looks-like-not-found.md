@@ -1,5 +1,7 @@
 # A failure to launch looks like "not found", or ends systemd's tries
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** A JVM that can't start exits with 1, and prints most reasons on standard output. For `get`, 1 means that there is no such key. A full heap in a command gave 1 too.

@@ -1,5 +1,7 @@
 # A node that hears nothing for seconds at a time keeps leading
 
+**Group.** Work starved, or waited in a circle.
+
 **Open.** **Found by** the simulator's runs for [laggards](../laggards.md). It was not tried on real processes. Nothing was lost.
 
 **How it showed.** One node's incoming link took 2 s for each value. In 3 of 200 runs, some buckets took no commit for 30 s, with or without a restart elsewhere. Of 600 later runs, 17 failed.

@@ -1,5 +1,7 @@
 # One wrong clock could still move leases
 
+**Group.** A clock was trusted.
+
 **Found by** a model, by reasoning. The simulator showed both cases.
 
 **How it showed.** The oracle's own clock moved the time that leases go by, by up to 272 ms. And if two nodes started with clocks an hour apart, and heard no third, leases were an hour off.

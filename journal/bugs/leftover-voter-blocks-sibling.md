@@ -1,5 +1,7 @@
 # A move waited for ever behind a voter of the same process
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** seeds 3023 and 10775, two of 12,000, with [several loops](../loops.md) in a process.
 
 **How it showed.** The oracle served, but never reached the nodes that the table named. Its voters were 3, 7, 9, 11 and 13, with 10 as a learner, and 9 and 10 were one process.

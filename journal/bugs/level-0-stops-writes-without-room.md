@@ -1,5 +1,7 @@
 # Tiny tables stop all writes while no compaction fits
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, when `TightDiskTest` hung during work on 0.4.0.
 
 **How it showed.** With no room for a compaction, a write waited inside RocksDB for half an hour.

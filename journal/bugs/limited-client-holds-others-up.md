@@ -1,5 +1,7 @@
 # A limited certificate could keep others' locks and tickets alive
 
+**Group.** Two cases were taken for one.
+
 **Found by** reading, when [rights](../rights.md) were built. Shown in the simulator, not on real processes.
 
 **How it showed.** A client that renewed another's start, on a row of its own in the same bucket, kept that abandoned lock from expiring. A worker that named another team's ticket, which is the last one plus 1, could hold, release or fail that run.

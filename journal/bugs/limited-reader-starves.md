@@ -1,5 +1,7 @@
 # A limited client's serializable transaction starves on a key that it may only read (open)
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester. With `--read page: --write score:`, a transaction of 0.3 s failed after 60 tries.
 
 **Cause.** A turn keeps writers away, so nodes give a mere reader none, and tell it that it has one.

@@ -1,5 +1,7 @@
 # A limited run took the notification of another team's addition far back in a queue
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model, as a gap in [its own fix](team-deletes-others-additions.md).
 
 **How it showed.** One notification covered 45,000 records of one team, and then one of another. The first team's run with an empty function committed, and the other's addition was left without a notification.

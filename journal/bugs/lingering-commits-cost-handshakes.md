@@ -1,5 +1,7 @@
 # After an agent's hang, lingering commits cost a handshake each
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** `AgentFaultsTest.aHungAgentsWorkersDoNotQueueForHandshakes`, when a shift in timing took its longest transaction to 1.31 s. It had passed by luck.
 
 **Cause.** A worker that loses its agent sends [everything through one node](../longest-transactions.md#one-handshake-first). But the commits of secondary keys that waited for a frame to ride in had been given their nodes before.

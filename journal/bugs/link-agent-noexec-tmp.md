@@ -1,5 +1,7 @@
 # With a `noexec` temporary folder, systemd never saw the link agent start
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester. The agent listened, but sent no `READY=1`, so systemd would kill it every 90 s.
 
 **Cause.** The message went through Netty's native transport, whose library is unpacked into the temporary folder. A node moves that to its data folder, and an agent has none.

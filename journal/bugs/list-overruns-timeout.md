@@ -1,5 +1,7 @@
 # A listing overran a short timeout
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester of the fix for scans on slow links, which had brought it, on real processes.
 
 **How it showed.** With a timeout of 300 ms, listing a row without a quorum took 1.1 to 1.4 s while another thread read 900 KB values from other nodes. A timeout of 2 s was kept.

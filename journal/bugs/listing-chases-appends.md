@@ -1,5 +1,7 @@
 # A listing chased a row's appends for ever
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester of [the bounds on pages](../bounded-work.md), on real nodes. No release had it.
 
 **How it showed.** While a row gained 60,000 columns a second, a listing with no upper bound was still running after 40 s.

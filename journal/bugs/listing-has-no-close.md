@@ -1,5 +1,7 @@
 # Python listings lost `close` and `aclose`
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on the fix, before any release had it.
 
 **How it showed.** `contextlib.aclosing(snapshot.scan())` raised `AttributeError`, where 0.3.0 gave a generator.

@@ -1,5 +1,7 @@
 # A listing of the shelf missed a notification between two pages
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 The simulator, in [the shelf](../shelf.md) before its first commit.

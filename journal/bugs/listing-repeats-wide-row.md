@@ -1,5 +1,7 @@
 # `pending()` repeated keys of a wide row
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model, by reading.

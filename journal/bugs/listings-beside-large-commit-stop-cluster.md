@@ -1,5 +1,7 @@
 # Listings beside a large commit stopped the cluster
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** 64 threads listed a row's first ten columns while one transaction wrote 100,000 to it. The commit failed, a node was called down, and updates of other rows waited 12 to 43 s.

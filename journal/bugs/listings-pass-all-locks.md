@@ -1,5 +1,7 @@
 # Each listing and each recheck passed all locks of a large commit
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** reading `Cells.within`, and then [trying the documented limits](../independent-check-path.md).
 
 **How it showed.** On one node with two buckets, a serializable commit of 60,000 listings and as many writes timed out. With only that cured, 500 listings at a time

@@ -1,5 +1,7 @@
 # A node that was full of locks put off the bucket that they waited for
 
+**Group.** Work starved, or waited in a circle.
+
 ## Found by
 
 A model tester, by reading. No release had it. It was shown in the simulator, and not on real processes.

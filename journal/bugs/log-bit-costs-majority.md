@@ -1,5 +1,7 @@
 # One bit in a log or a manifest empties a node
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, from reading the code.
 
 **How it showed.** With one of three nodes dead, a bit in the others' logs or manifests made both set their folders aside. That held even for a batch that the checkpoint had passed.

@@ -1,5 +1,7 @@
 # A log without its newest file passes for whole
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** The only replica lost the newest segment of its log, or most of it, while stopped. It started healthy, logged nothing, and lacked 1,000 of 6,000 acknowledged keys.

@@ -1,5 +1,7 @@
 # A bad block above 64 KiB costs its table, and 0.6.0's blank of one stops the node
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model that read [the move to RocksDB 11.14](../rocksdb-upgrade.md). Blocks hold about 32 keys, so this takes keys of about 2 KB or more.
 
 **How it shows.** With keys of 6 KB, and no parity:

@@ -1,5 +1,7 @@
 # `backup --since` failed if its check outlasted an open snapshot
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, with a slow S3 server and a short `snapshot-limit-millis`. By default it takes a check of six hours, which a large chain can need. The backup ended as too old, and so did `--resume`.
 
 **Cause.** [The check of the chain](since-trusts-earlier-files.md) ran while the snapshot was open, and the hold came only after it.

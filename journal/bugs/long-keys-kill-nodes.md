@@ -1,5 +1,7 @@
 # Legal long keys exhausted the heap
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** 20 transactions of 7,500 keys, or 60 of 500, with columns of 8,000 bytes ended nodes of 512 MiB in 9 runs of 9. With the same bytes in the values they did not.

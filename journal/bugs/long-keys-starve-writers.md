@@ -1,5 +1,7 @@
 # A transaction of 8,000 keys of 8 KiB held up small writers
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by.** A model tester.
 
 **How it showed.** Beside five such transactions on nodes of 512 MiB, a writer of one short key waited up to 13 s on four busy cores, and up to 2 s on less busy ones. About half as many of its requests were refused as it committed.

@@ -1,5 +1,7 @@
 # Waiting reads were counted, but not their keys
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model, by reading.
 
 **How it showed.** It was not seen to end a node. The 13,000 reads that a small node lets wait would take its whole heap with keys of 16 KiB.

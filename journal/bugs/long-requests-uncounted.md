@@ -1,5 +1,7 @@
 # Loads, and commits and rollbacks of long keys, were counted only by their number
 
+**Group.** Memory or size had no bound.
+
 **Found by.** A model, by reading the code.
 
 **How it showed.** In the simulator, a leader without a quorum kept all of 40 rollbacks of 8 KB keys, with room for 100 KB. A node of 512 MiB admits 26,000 such requests, which can have twice its heap. It was not run on real processes.

@@ -1,5 +1,7 @@
 # `outcome` said "too old" early for a long transaction
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester. It was open for 40 s. Its outcome was gone 40 s after its commit began, with a retention time of 60 s.
 
 **Cause.** A primary with no trace of a transaction can't say "not committed" once clean-up has passed its start: it may have committed right after that, and been overwritten.

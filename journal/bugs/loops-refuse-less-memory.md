@@ -1,5 +1,7 @@
 # A folder's loops refuse less memory
 
+**Group.** Damage cost more than it had to.
+
 **Found by** reading: loops brought back a node that never starts again with less memory.
 
 **Cause.** A folder keeps its loops, and each asked for the 512 MiB of the smallest node.

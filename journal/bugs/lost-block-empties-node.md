@@ -1,5 +1,7 @@
 # One lost block empties a node
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, from reading.
 
 **How it showed.** With 4 KiB of a log batch zeroed, the replay called the log damaged, so the node would start as an empty disk. So it was with two bad places in a checkpoint, and with the manifest's end. `node rescue` could not read a folder whose manifest had a bad sector.

@@ -1,5 +1,7 @@
 # One bucket without a quorum stopped expiry everywhere
 
+**Group.** Work starved, or waited in a circle.
+
 ## Found by
 
 A model, by reading 0.3.0, and then on real processes.

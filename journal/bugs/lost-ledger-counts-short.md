@@ -1,5 +1,7 @@
 # A sweep gave a short count as exact after a bucket was lost
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, in a run with a refill.
 
 **How it showed.** The count lacked what the sweep had done in the lost bucket, and nothing said so.

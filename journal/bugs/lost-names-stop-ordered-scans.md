@@ -1,5 +1,7 @@
 # Damage on one node stopped every ordered scan in the cluster
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, by reading, and then in the simulator.
 
 **Cause.** After damage that parity could not repair, a node rebuilt its index of names. It went on leading, and refused its share of each scan. Every page needs every leader. So with two sound replicas at hand, all scans failed for as long as a pass over that node's keys takes. Only a gauge showed it.

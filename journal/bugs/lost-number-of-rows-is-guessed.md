@@ -1,5 +1,7 @@
 # A queue or an index opened with a guess at its number of rows
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester, and [long a known issue](add-across-purge-hides-items.md). With the number gone, an index of 64 rows that had only named groups opened with 16, and listed a quarter of its terms. A queue of 4 rows was opened with 16, and its running workers were refused.
 
 **Cause.** The opener sampled only the default group, and took 16 whenever the sample fitted that.

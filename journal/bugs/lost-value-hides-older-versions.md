@@ -1,5 +1,7 @@
 # A lost value hides its older versions
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, from reading.
 
 **How it showed.** In the simulator, a key's newest value was damaged on all replicas. Its earlier version was sound, but counted as lost too.

@@ -1,5 +1,7 @@
 # A flipped bit in RocksDB's manifest hangs the start
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A record's type turned from 1 into 5. The node spun on one core for ever, and logged nothing.

@@ -1,5 +1,7 @@
 # A store's large commits kept each other from committing
 
+**Group.** Retries added to the load.
+
 **Found by.** A model tester, on 0.3.0.
 
 **How it showed.** On four busy cores, none of 16 transactions of 100,000 keys committed. Nor did any of 48 writers of 8 MiB values, and the groups lost their leaders.

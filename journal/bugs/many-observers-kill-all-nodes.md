@@ -1,5 +1,7 @@
 # An import with 32 observers exhausted every heap
 
+**Group.** Memory or size had no bound.
+
 ## Found by
 
 A model tester, on 0.3.0.

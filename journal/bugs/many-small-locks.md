@@ -1,5 +1,7 @@
 # Many small locks ended nodes
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Sixteen transactions of 100,000 small keys at once ran nodes of 512 MiB out of heap. Where none ended, hardly any transaction committed.

@@ -1,5 +1,7 @@
 # A cluster that was restored whole stopped serving at its upgrade
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on the fixes for 0.3.0.
 
 **How it showed.** 0.3.0 had restored it from a backup of a cluster where a `restore` of 0.2.0 once failed. At the upgrade's end it served no key,

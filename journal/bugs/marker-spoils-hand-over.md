@@ -1,5 +1,7 @@
 # A returning replica spoiled a hand-over, and its group had no leader for 0.7 s
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, which ran `LongestWaitTest` with the seeds 2 to 25 in place of its own.
 
 **How it showed.** With seed 9, an update took 717 ms while a node came back, where the test allows 300.

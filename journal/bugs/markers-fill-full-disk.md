@@ -1,5 +1,7 @@
 # Markers take room on a full disk unchecked
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, reading what may use the reserve. It was shown in the simulator only.
 
 **How it showed.** 400 rollbacks of long keys logged more on a full disk than deletions may. Beside a lost bucket, a node with no byte free wrote a marker for each recent commit.

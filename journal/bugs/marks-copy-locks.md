@@ -1,5 +1,7 @@
 # A recovery's marks copied the locks, and ended a small node
 
+**Group.** Memory or size had no bound.
+
 **Found by** `FullHeapTest.aBucketIsRebuiltWithTheLargestTransactionsLocks`, before any release.
 
 **How it showed.** A node of 512 MiB ran out of heap seconds after it had rebuilt a bucket with 100,000 undecided locks.

@@ -1,5 +1,7 @@
 # A mend crawls beside a replica that is behind
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** 1,950 values on the leader were mended at two a second, while a follower waited for a copy.

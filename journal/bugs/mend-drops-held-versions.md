@@ -1,5 +1,7 @@
 # A mend drops versions that a hold keeps
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** A value of 1 MB was under a hold, and was rewritten 14 times. One bit flipped in its newest version on the leader, which then said that no replica had the held one. Two moves copied that hole, after which it was true.

@@ -1,5 +1,7 @@
 # A mend fills the disk for good
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** A table of 11 KB went missing on a node whose disk was twice its data. It wrote all its 256 MB again, took the whole reserve, and had no room left to clean up.

@@ -1,5 +1,7 @@
 # A mend of deleted keys fills the heap
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** A node of 512 MiB was down while the others cleaned up a deleted row of 500,000 columns, and lost the end of a table. It then ran out of heap at every start.

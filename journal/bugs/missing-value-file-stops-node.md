@@ -1,5 +1,7 @@
 # A file of values that is deleted under a running node ends it later
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes, at 40ef9f77. No answer was wrong, and the node started again.
 
 **How it showed.** The node served on from the open file. Once its values were overwritten and the cleaner freed it, the node ended with a `NoSuchFileException`.

@@ -1,5 +1,7 @@
 # A backup during an upgrade loses a running backfill
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on the fix for a restore that loses a backfill.
 
 **How it showed.** With one node of three upgraded, a backup during a backfill checked as whole, and its restore had 102,918 of 150,000 notifications.

@@ -1,5 +1,7 @@
 # A move made nodes call sound ones silent
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** With no fault, 61 requests were refused for a third forward during drains.

@@ -1,5 +1,7 @@
 # A move drops the last copy while a follower can't read it
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, on four real nodes.
 
 **How it showed.** A value had a wrong byte on two replicas, and its sector failed for a while on the third. That node was drained. When its disk read again, the value was gone.

@@ -1,5 +1,7 @@
 # A move stopped its bucket when a node restarted beside a dead one
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a random script in the simulator: drain or add a node, kill one within 0.3 s of the first move, stop another cleanly within 6 s, start it, and demand a leader for every group.
 It had four or five nodes of one or three loops, and splits in a quarter of the runs. 8 seeds of 200 failed. `lhstore chaos` passed twelve such restarts on the same code, since few of its moves meet one.
 

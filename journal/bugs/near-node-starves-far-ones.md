@@ -1,5 +1,7 @@
 # A busy key on a near node starves an observer's work on farther nodes
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, before 0.4.0.
 
 **How it showed.** One worker with one place and a function of 2 s gave all 42 runs to one busy key. Three keys on nodes 2 to 10 ms further away got none.

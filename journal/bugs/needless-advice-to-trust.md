@@ -1,5 +1,7 @@
 # `status` advised `node trust` while the control group was only electing
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** Six nodes restarted, one with an empty disk. For a moment `status` advised trusting two disks, though the cluster needed no help. Trust in an old disk loses commits.

@@ -1,5 +1,7 @@
 # Commands warn on a machine with no network card
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, while it ran the tests in a network namespace.
 
 **How it showed.** With only loopback, every command that connected printed a warning of Netty's about a hardware address, so an error was no longer

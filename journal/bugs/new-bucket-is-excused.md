@@ -1,5 +1,7 @@
 # A bucket that had just split off was taken for lost
 
+**Group.** Two cases were taken for one.
+
 **Found by** `bin/lab full-load`. On ten machines p99 rose from about 150 ms to over a second for 9 s in every 30. On forty, 150,000 commits a second fell to 20,000, with no fault given, and transactions ran out of their 30 s.
 
 **Cause.** Every 30 s the control group [excuses](../clean-up-beside-a-lost-bucket.md) the buckets that hold up clean-up and that it has not heard of in that time. A bucket that was a few milliseconds old was one of those.

@@ -1,5 +1,7 @@
 # A hand-over delayed the bench of a dead node
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** `lhstore chaos`, at 631a9c6c, after 17 minutes on crowded cores.
 
 **How it showed.** A node was killed, and all others restarted 4 s later. One bucket of over 230 then waited for the dead node, though the manual promises a bench after 3 s. No answer was wrong.

@@ -1,5 +1,7 @@
 # Copies triple p99 on small or busy nodes
 
+**Group.** Two cases were taken for one.
+
 [The pace has been redesigned since](../copies-for-a-process.md).
 
 **Found by** running [copy-pace.sh](../copy-pace.md) under load, in the [check of sharing](../independent-check-sharing.md). At full size, a repair at 25 MB/s a machine raised p99 fivefold.

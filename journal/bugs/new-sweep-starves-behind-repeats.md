@@ -1,5 +1,7 @@
 # A new sweep waited for all the deletions that a recovery repeats
 
+**Group.** Work starved, or waited in a circle.
+
 ## Found by
 
 A model tester, on real processes, during work on 0.4.0.

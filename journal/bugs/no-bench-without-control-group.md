@@ -1,5 +1,7 @@
 # A dead node is not benched while the control group is lost too
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester, in a recorded load on real processes, at 40ef9f77. Nothing was lost.
 
 **How it showed.** Two nodes of four were killed, and they were the control group's majority. The buckets that had lost one replica benched nobody. A survivor's crash 20 s later made them wait, and `recover` stood still until the `node trust --all` that `status` advised.

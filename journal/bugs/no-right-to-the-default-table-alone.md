@@ -1,5 +1,7 @@
 # No right was for the default table alone
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model that tested tables, before the release.
 
 **How it showed.** `certs --read-table default` was refused, so a program that needed all of today's keys had to be given every table.

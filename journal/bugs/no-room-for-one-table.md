@@ -1,5 +1,7 @@
 # With less room than one table, deletions free nothing
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, when `TightDiskTest` did not end.
 
 **How it showed.** With three quarters of the largest table free, all rows but one were deleted. The bytes in use rose from 64 MB to 73, and stayed there.

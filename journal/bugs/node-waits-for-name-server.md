@@ -1,5 +1,7 @@
 # Dead name servers hold up a node's loop, and keep peers apart
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, while it read each lookup of a node.
 
 **How it showed.** Three nodes had host names. Both name servers died, and 35 s later the network was down for 15 s. The nodes were not all healthy 100 s after it had come back.

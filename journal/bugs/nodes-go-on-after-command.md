@@ -1,5 +1,7 @@
 # Nodes go on after a backup's command has died
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Files were finished over 18 s after the command's death. The manual says 10.

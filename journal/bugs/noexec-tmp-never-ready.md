@@ -1,5 +1,7 @@
 # With a noexec or full temporary folder, systemd never hears of the node
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** The node listened, but never sent `READY=1`.

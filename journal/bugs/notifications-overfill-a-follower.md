@@ -1,5 +1,7 @@
 # A node with more than its share of buckets held too many notifications
 
+**Group.** Memory or size had no bound.
+
 **Found by.** A model, by reading the code.
 
 **How it showed.** By the numbers: a node that is alone in its zone, beside two zones of ten, was given seven times its `notification-bytes`. It was not run on real processes.

@@ -1,5 +1,7 @@
 # Accepting a snapshot clears the last sound copy of a key
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, who read the [first fix](snapshot-replaces-last-sound-copy.md), and then tried it on three real nodes.
 
 **How it showed.** One node was stopped until it needed a snapshot. One bit of the same cold value was flipped on each of the others. A second after the first came back, no replica had a sound copy.

@@ -1,5 +1,7 @@
 # A node that missed many splits never catches up
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** seeds that were biased towards long absences, twice and independently. It came with [the fix for a child's last copy](snapshot-drops-childs-last-copy.md), and was in no release.
 
 **How it showed.** A node had missed 63 splits, and refused every snapshot for good. The other two had restarted, so the buckets had no quorum either.

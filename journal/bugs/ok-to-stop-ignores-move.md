@@ -1,5 +1,7 @@
 # `node ok-to-stop` overlooked a move
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** It approved two nodes while a bucket was being copied from one to the other. The move ended, and stopping both took its majority.

@@ -1,5 +1,7 @@
 # `node ok-to-stop` counted voters that share a vote
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, soon after [moves began to share votes](../shared-votes.md).
 
 **How it showed.** Three nodes were drained to three new ones. A bucket had five voters and three votes. The command approved an old and a new node, and their stop took two of the votes.

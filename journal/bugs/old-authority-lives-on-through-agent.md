@@ -1,5 +1,7 @@
 # A replaced authority's certificate went on working through a link agent
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester (a model), on three real nodes.
 
 **How it showed.** After the manual's steps for a leaked authority, a worker that had been connected to an agent all along still read and wrote with its old certificate.

@@ -1,5 +1,7 @@
 # 0.6.0's Python combiner dropped additions to a table
 
+**Group.** Two releases met.
+
 **Found by** a model that tested tables, before the release.
 
 **How it showed.** One transaction added to 620 keys of a table. A worker of 0.6.0 then emptied the queue with no error, and no number changed.

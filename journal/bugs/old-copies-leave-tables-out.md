@@ -1,5 +1,7 @@
 # A backup or a standby of 0.6.0 left tables out, and looked whole
 
+**Group.** Two releases met.
+
 **Found by** a model that tested tables, before the release.
 
 **How it showed.** 0.6.0's `backup` to a folder, its standby and its `verify` all read only the default table, and report success.

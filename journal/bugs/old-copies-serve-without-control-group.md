@@ -1,5 +1,7 @@
 # Two old copies served while the control group was down, or had a new leader
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a design study, in the simulator.
 
 **How it showed.** A replica went down. The other two disks were copied, committed for a minute, and came back as the copies, together with the third. The bucket served the old value, though the control group's leader had heard both disks since.

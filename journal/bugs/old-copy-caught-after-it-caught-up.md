@@ -1,5 +1,7 @@
 # A seed lost a majority after two old disks, three seconds apart
 
+**Group.** The test was wrong.
+
 **Found by** seed 771 at 1d5bc8f4. The fault was the simulator's.
 
 **How it showed.** Node 1 came back with an old disk at 12.5 s, and was proven in all its groups. So the simulator gave node 5 an old disk at 14.8 s. Node 1 restarted on its current disk at 17.2 s, and was trusted at 19.2 s.

@@ -1,5 +1,7 @@
 # A disk from before a recovery was put back, and its node stayed unhealthy
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** rerunning a model tester's script of an earlier bug. It is right on 0.5.0.
 
 **How it showed.** Two nodes started without their disks, the cluster was recovered, and later one of them got its old disk back.

@@ -1,5 +1,7 @@
 # Beside a bench, an old disk from before a move stops that bucket
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** [the check of the promises](../promises-0.5.0.md) at 2264f4c9, on three nodes of three loops. Nothing was lost, and no answer was wrong.
 
 **How it showed.** Node 3's disk was copied, and node 2 was killed. In those seconds a bucket moved between two loops of node 3, and then it benched node 2. Node 3 restarted on the copy.

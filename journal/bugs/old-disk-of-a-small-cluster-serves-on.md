@@ -1,5 +1,7 @@
 # An old disk of a small cluster went on serving
 
+**Group.** Nothing that is left can know.
+
 **Found by** reasoning, [during work on 0.4.0](old-disk-of-sole-voter.md).
 
 **How it showed.** A copy from when the cluster had one node was a quorum by itself, and gave the older value.

@@ -1,5 +1,7 @@
 # An old disk of a recovery's only voter revived its groups
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** Two of three nodes were lost and recovered, and the survivor's folder was copied. Two nodes joined and a key was written. When the copy started first, it gave the old value and took writes, also after the others had returned.

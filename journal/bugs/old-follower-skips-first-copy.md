@@ -1,5 +1,7 @@
 # A dropped feed's follower acknowledged its successor
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester. A follower hung while its feed was dropped and created again from 0. It woke and acknowledged, and the new reader got 0 of 100 keys.
 
 **Cause.** An acknowledgement named its feed only by name. The guard compared where the reader had begun with the feed's position, which never refuses a reader that began at 0.

@@ -1,5 +1,7 @@
 # A dropped feed's follower skipped a replay
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester. A feed was created again at an earlier cursor, to replay 100 changes. An old follower acknowledged it, and the new reader got none.
 
 **Cause.** `next()` passed on where the follower had first begun, which was before that cursor, so the guard took it for a reader of the new feed.

@@ -1,5 +1,7 @@
 # A snapshot at an old hold ended with the hold
 
+**Group.** A deadline was missing or wrong.
+
 ## Found by
 
 A model tester, on 0.3.0.

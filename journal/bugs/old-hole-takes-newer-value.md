@@ -1,5 +1,7 @@
 # A lost old version takes a sound newer one with it
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model reviewer, by reading.
 
 **How it showed.** In a simulation, all replicas had lost a key's old version. When the leader then lost the newest too, that counted as lost at once, though both others had it.

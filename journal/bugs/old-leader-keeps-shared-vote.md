@@ -1,5 +1,7 @@
 # During an upgrade, a bucket could keep a shared vote
 
+**Group.** Two releases met.
+
 **Found by** a model tester, soon after [moves began to share votes](../shared-votes.md).
 
 **How it showed.** An upgraded leader began a move, which an undrain then redirected. A leader of 0.5.0 finished it. The cluster looked healthy, but the death of one node stopped the bucket.

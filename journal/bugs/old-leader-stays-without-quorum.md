@@ -1,5 +1,7 @@
 # During an upgrade, `status` missed a leader of 0.3.0 that could not commit
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester of the fix in [old-release-revives-former-group](old-release-revives-former-group.md), which had brought it.
 
 **How it showed.** Both upgraded followers restarted at once, one with an empty disk. The bucket answered nothing for over a minute, and `status` said that it was catching up. It took an `election-millis` of 2,000 or more.

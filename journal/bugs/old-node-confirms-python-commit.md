@@ -1,5 +1,7 @@
 # An old node confirms a Python commit
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** During an upgrade from 0.1.0, 20 commits through a node that was not yet upgraded were confirmed, and none was stored.

@@ -1,5 +1,7 @@
 # An old node passes on a newer order
 
+**Group.** Two releases met.
+
 **Found by** a model, reading the code around [the empty incremental backup](old-nodes-empty-incremental.md).
 
 **How it showed.** Not seen on real processes. In the simulator, a hold of deletions was granted at feature level 2.

@@ -1,5 +1,7 @@
 # New snapshots were stale after a half-upgraded standby with a hold was promoted
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on real processes, in 4 runs of 6.
 
 **How it showed.** A node of 0.5.0 was paused during the promotion. As it woke, it gave the standby's last snapshot to new readers, who read overwritten values.

@@ -1,5 +1,7 @@
 # An incremental backup of old nodes is empty
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With leaders of 0.1.0, `backup --since` to a plain folder exited 0 with no keys, and `changes` listed nothing as complete.

@@ -1,5 +1,7 @@
 # Old copies of a benched pair served before anybody could catch them
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model's [second opinion](../old-copies.md#a-second-opinion), by reasoning.
 
 **How it showed.** In a simulation, a bucket's third replica was dead, and the other two returned with old copies while the control group was down. They served an overwritten value. They went on with that after the control group had returned and caught both.

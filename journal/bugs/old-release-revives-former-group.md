@@ -1,5 +1,7 @@
 # A former member on 0.3.0 revived its group
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** A node died during an upgrade and was removed. Later it returned on 0.3.0, with an old copy of a second node and an empty folder at a third one's address. They gave a stale read and took writes.

@@ -1,5 +1,7 @@
 # An old restore blocks a new cluster
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** The `restore` of 0.2.0 failed on a newer cluster, and left its mark. The cluster was then refused as not empty.

@@ -1,5 +1,7 @@
 # A page of an old snapshot never came
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** On an idle node, a listing or a scan asked for one page until it timed out. 10,000 adjacent keys had each been written over 100 times since the snapshot.

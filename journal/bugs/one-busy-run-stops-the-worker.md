@@ -1,5 +1,7 @@
 # One function that never stopped computing stopped its worker
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After as many tries of one bad page as the worker had cores, no run started in that process.

@@ -1,5 +1,7 @@
 # One node's clogged link held up every order
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, in the simulator. The bug was in no release.
 
 **How it showed.** While one node's frames came 4 s late, each order took 4.4 s. That grew with the delay, towards the client's timeout. A worker that only repeated a definition waited too, for 2.4 s beside a node that had just died.

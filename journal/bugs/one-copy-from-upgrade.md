@@ -1,5 +1,7 @@
 # A copy of a disk from the time of the upgrade was never caught
 
+**Group.** Two releases met.
+
 **Found by** a model that tested [the catching of old copies](../old-copies.md) before its release.
 
 **How it showed.** A disk was copied while its node ran at feature level 5, or the copy was first started with 0.5.0. Put back, it stayed `down` beside two sound nodes, and logged nothing.

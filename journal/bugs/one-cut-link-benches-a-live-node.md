@@ -1,5 +1,7 @@
 # One cut link got a live node benched
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** With several loops, a link was cut for 12 s, and then one of its ends died. Half of the buckets waited for it.

@@ -1,5 +1,7 @@
 # One dead node counts as most of its zone
 
+**Group.** Two cases were taken for one.
+
 **Found by** two model testers, on 0.5.0.
 
 **How it showed.** A node with three loops died, beside two with one. Its replicas were not rebuilt, since its zone was waited for, which lasts an hour.

@@ -1,5 +1,7 @@
 # A listener that always hung on one key stopped all of a combiner's queues
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on e1b9a144.
 
 **How it showed.** The other queues stopped within 10 s.

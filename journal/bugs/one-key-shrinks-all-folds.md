@@ -1,5 +1,7 @@
 # One bad key stalled all of a combiner's queues
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on e1b9a144.
 
 **How it showed.** A listener broke the limit of a key for one row. The other queues then folded about 4 keys at a time: 3,128 of 200,000 additions.

@@ -1,5 +1,7 @@
 # One cut link rolled back live writers
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # One cut link stopped the writes of a node's buckets
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # One machine's wrong clock expired every key
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** A machine ran three nodes of five, and its clock jumped 100 days ahead. A rule of 90 days deleted all 1,000 keys, which were

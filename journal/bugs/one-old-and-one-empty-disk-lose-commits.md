@@ -1,5 +1,7 @@
 # One old disk and one empty disk lost a commit
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** A was down while B and C committed a write. B came back empty, C with an old copy, and A with its own disk. The bucket served the older value, and `status --check` passed.

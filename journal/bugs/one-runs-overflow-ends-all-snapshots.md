@@ -1,5 +1,7 @@
 # One caller's stack overflow ended all of a store's snapshots
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester. An observer followed a redirect loop by recursion. Other threads' commits then ended as unknown.
 
 **Cause.** The overflow struck while the call was being handed to the network thread. A hand-over that is half done can't be trusted, so that thread was [given up](../lost-engines.md).

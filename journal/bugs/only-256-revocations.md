@@ -1,5 +1,7 @@
 # Only 256 certificates could be revoked
 
+**Group.** Memory or size had no bound.
+
 **Found by** reading. A company with a certificate for each of 2,000 workers would meet it within a year, and could then only replace its authority.
 
 **Cause.** The list is in the table's parameters, which every delta carries to every node and client. The limit kept deltas small.

@@ -1,5 +1,7 @@
 # The only nodes that serve look slow
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, in the simulator. Fifteen nodes were all 20 ms apart, or all had syncs of 40 ms, and one row was read. Its leader and the oracle's were set aside, and then their successors, up to two nodes in five. Every read was answered.
 It is older than the [quick verdicts](../prompt-leaders.md), which only made it begin after 1 s and not 3 to 6.
 

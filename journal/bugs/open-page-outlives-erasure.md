@@ -1,5 +1,7 @@
 # An idle bucket kept hashes of deleted keys for ever
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, by reading, before the release. The simulator showed it.
 
 **How it showed.** A key was written and deleted, and its bucket took no more commits. Past erasure's deadline, every replica's checkpoint still had 8 bytes of the key's SHA-256, and when it was committed. That is enough to check a guess at the name.

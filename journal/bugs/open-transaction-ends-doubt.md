@@ -1,5 +1,7 @@
 # A transaction that had read a torn key could make it look sound
 
+**Group.** Two cases were taken for one.
+
 **Found by** its author, a model, by reasoning. Another model showed it in the simulator, before any release.
 
 **How it showed.** A transaction read a torn key before there was a rule for it, and overwrote it after its bucket had been searched. The key was then served, and not listed.

@@ -1,5 +1,7 @@
 # On slow disks, the oracle's return to its preferred leader stopped all transactions
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** `SlowClusterFaultsTest.aSweepEnds`, when another change gave its seed a new course.
 
 **How it showed.** With syncs of 700 ms and more, a commit timed out in a cluster with no other fault. The client had waited 20 s of its 30 for a timestamp.

@@ -1,5 +1,7 @@
 # The oracle stayed placed on a node with no replica (no bug)
 
+**Group.** The test was wrong.
+
 ## Found by
 
 Seed 282525 of the simulator, on eff362f8.

@@ -1,5 +1,7 @@
 # An order showed long after its command had timed out
 
+**Group.** Nothing that is left can know.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** The control group's followers were paused while an order was in their leader's log. The command timed out, and the change appeared when they went on. The manual said "not after that timeout".

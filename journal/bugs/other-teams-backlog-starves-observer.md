@@ -1,5 +1,7 @@
 # One team's backlog kept another's worker from its notifications
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a tester (a model), on real nodes.
 
 **How it showed.** One team wrote 100,000 watched keys, and ran no worker. Another's worker got none of its own 200 in 90 s.

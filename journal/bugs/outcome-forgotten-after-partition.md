@@ -1,5 +1,7 @@
 # `outcome` could not tell after a partition of over a minute
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model's review of the manual's caveats.
 
 **How it showed.** A client that was cut off as it committed got an unknown outcome. If it came back after the retention time, and somebody had written its primary meanwhile, `outcome` said "too old", for good.

@@ -1,5 +1,7 @@
 # `lhstore outcome` refused a handle from Python
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. An operator could not settle a Python worker's commit.
 
 **Cause.** Each client had a format of its own.

@@ -1,5 +1,7 @@
 # Open snapshots became too old while older ones kept closing
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # Open snapshots became too old in Python
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With overlapping snapshots that outlasted the retention time, up to two thirds failed with no fault.

@@ -1,5 +1,7 @@
 # A node whose name leads to loopback can't be reached
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** After the manual's install, on a machine whose hosts file gives its own name as 127.0.1.1, the node said that it listened on its name, and `init` could not reach it.

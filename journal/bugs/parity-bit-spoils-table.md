@@ -1,5 +1,7 @@
 # A bit in a parity spoils a sound table
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, on a real node.
 
 **How it showed.** One bit was flipped in a file of `state_parities/`. At its next start the node set its folder aside.

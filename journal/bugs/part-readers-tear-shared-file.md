@@ -1,5 +1,7 @@
 # Readers of several parts tore each other's lines
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester who read [the fix for a stopped follower](follower-tears-its-file.md), and ran the help's `--part I/N --ack >>FILE` for four parts at once. Acknowledged changes were in no whole line.
 
 **Cause.** Each flushed its buffer within a line. That fix also let a reader cut a line that another was still writing.

@@ -1,5 +1,7 @@
 # A partial backup gave an observer its dropped namesake's notifications
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model, by reading, as what [an earlier fix](backup-trusts-first-bucket.md) left.
 
 **How it showed.** It was not seen in a run. With `--skip-unavailable`, the buckets that answer within 5 s choose the observers. One that answers later may still have had a dropped observer of the same name, and its notifications were saved under that name.

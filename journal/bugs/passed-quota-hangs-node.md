@@ -1,5 +1,7 @@
 # A node hangs after its quota is lifted
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on the first version of [that fix](quota-stops-node.md), before any release.
 
 **How it showed.** Tables met a quota for 12 s under an import. A minute after it had ended, the node took no writes.

@@ -1,5 +1,7 @@
 # A fault that passes erases every copy
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, from reading.
 
 **How it showed.** On three real nodes, reads of one value failed on all disks for about 20 s. The value never came back. With the fix it did, as it did on a single node, which served other keys meanwhile. One run of each.

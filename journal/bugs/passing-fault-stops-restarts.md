@@ -1,5 +1,7 @@
 # A passing fault leaves a node down for good
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Syncs failed for 15 s, or the node's address was not on the machine yet. The node exited with 2, after which the systemd unit does not restart it.

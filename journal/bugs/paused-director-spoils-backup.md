@@ -1,5 +1,7 @@
 # A paused director spoils a finished backup
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A backup checked as whole. Then its first director woke from a pause, and the backup was damaged.

@@ -1,5 +1,7 @@
 # A late `backup --continuous` undid a later order, and dropped points
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, in two ways. `--keep 5s` and then `--keep 7d` both exited with 0, and a paused node woke and carried out the first again. And an interrupted command restarted the backup after a successful `--stop`, once S3 answered.
 Both times the older points were dropped.
 

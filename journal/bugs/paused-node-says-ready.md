@@ -1,5 +1,7 @@
 # A node that had been paused said that it was ready
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester on real processes. A node was stopped with `SIGSTOP` while the other two took 300,000 keys. From the moment it went on, `/ready` gave 200, so Kubernetes could have evicted another.
 
 **Cause.** Only its leaders know that a node is behind. It asked them once after each start or trouble that it saw itself, and a pause leaves no such sign.

@@ -1,5 +1,7 @@
 # `revoke` succeeded, and a paused node still served the certificate
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a tester (a model), on three real nodes.
 
 **How it showed.** A node was paused while `revoke` returned. When it went on, the certificate read a later value through it, and committed 6 to 10 transactions.

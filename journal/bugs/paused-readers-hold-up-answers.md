@@ -1,5 +1,7 @@
 # Paused readers held up all of a node's answers over 4 KiB
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by.** A model tester, by reading the code. Then on real processes.
 
 **How it showed.** Eight connections each asked a node of 512 MiB for values of 8 MiB, and read nothing. Another client's read of 10 KB took 15.7 s.

@@ -1,5 +1,7 @@
 # A process that keeps pausing goes on leading
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, in the simulator. A process that paused for 40 ms in every 100 kept p99 at 44 ms for good, where it is 6 when calm. Nothing was lost.
 
 **Cause.** [One process in six](../prompt-leaders.md) may be set aside quickly. A smaller cluster has no such place, and in one of up to eleven a node with a slow disk held the only one.

@@ -1,5 +1,7 @@
 # `pending` still gave part of a dropped observer's backlog
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model, reading the fix in [snapshot-during-drop](snapshot-during-drop.md). Scripted tests then showed both cases.
 
 **How it showed.** `pending(snapshot)` listed only one bucket's notifications of a dropped observer, with no refusal.

@@ -1,5 +1,7 @@
 # A node does not start where digits are not ASCII
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.5.0.
 
 **How it showed.** With `-Duser.language=fa`: "this build of RocksDB refuses one of lhstore's options".

@@ -1,5 +1,7 @@
 # On a nearly full disk, the space of deleted rows never came back
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** `TightDiskTest.andWhereOnlyATableAndAQuarterAreEverFreeBeyondAFlush`, which once timed out, and then passed 190 times. On a busier machine a loop of it stood still three times within minutes, and printed its levels and steps.
 
 **How it showed.** All tombstones lay one level above their rows for good. Every second the same merge of 2.7 MB was refused as too large, with 14 MB free.

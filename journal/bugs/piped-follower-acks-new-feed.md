@@ -1,5 +1,7 @@
 # A feed that was created again took an old follower's cursor
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester. A follower fed a pipe, whose reader gave its cursors to `feed ack`. The feed was dropped and created from 0. The next `ack` was accepted, and the new reader got none of 100 keys.
 
 **Cause.** A feed refuses bare cursors from before its creation. But `Batch.next` never asked for the feed again, and so went on making newer ones.

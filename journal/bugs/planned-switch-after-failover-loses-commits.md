@@ -1,5 +1,7 @@
 # A planned switch after restarts lost commits
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** The oracle's leader at the source was restarted three times, with all clocks right. The operator followed the manual: stop the workers, wait for a snapshot whose time is later, and promote. The promoted cluster lacked acknowledged pages.

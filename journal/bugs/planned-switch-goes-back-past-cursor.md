@@ -1,5 +1,7 @@
 # `standby promote --after` succeeded without the cursor's commits
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on real processes, in [the fix that lets a recovery follow a promotion](promotion-before-recovery.md).
 
 **How it showed.** A standby's buckets had lost their majority. `promote --after CURSOR` waited for leaders, and the operator ran `recover`. The promotion went back to the survivor's snapshot, below the cursor, and the command exited with 0.

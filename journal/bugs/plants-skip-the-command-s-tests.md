@@ -1,5 +1,7 @@
 # `bin/plants` never ran the tests of the command
 
+**Group.** The test was wrong.
+
 **Found by** a model tester, who checked the gateway's three planted bugs.
 
 **How it showed.** None was caught by the test that it names, and the script went on to search seeds, which have no gateway.

@@ -1,5 +1,7 @@
 # The manual gave Prometheus a certificate that could write every key
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model, in a review of 0.6.0.
 
 **Cause.** `certs` made only `client` for everything that is no node or operator. A certificate without rows existed, but took a second command, which the example for Prometheus did not use.

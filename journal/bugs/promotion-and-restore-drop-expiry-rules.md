@@ -1,5 +1,7 @@
 # A promotion and a restore dropped the expiry rules
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, in a review of the manual's caveats.
 
 **How it showed.** After `standby promote` or `restore`, keys outlived their deadline for good, unless somebody set the rules again. `promote` named them once, and `restore` and `status` said nothing.

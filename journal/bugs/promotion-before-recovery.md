@@ -1,5 +1,7 @@
 # A promotion before the recovery left parts of transactions
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model, by reading. The simulator showed it.
 
 **How it showed.** A standby's bucket had lost its majority, and its survivor lacked the last snapshot. After `promote` and then `recover`, one key of a transaction was new and one old.

@@ -1,5 +1,7 @@
 # During a promotion, `backlog` answered too little
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** Of 50 pending notifications, a promoted cluster counted 0 or 16 while it was taking back.

@@ -1,5 +1,7 @@
 # A promotion dropped the rest of a running backfill
 
+**Group.** A record was missing or forgotten.
+
 **Found by** its author, a model, by reasoning. A model tester then showed it on real processes.
 
 **How it showed.** The source was lost during a backfill of 100,000 keys. At the promoted standby, the observer was idle after 30,069.

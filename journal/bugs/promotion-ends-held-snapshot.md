@@ -1,5 +1,7 @@
 # A promotion made a held snapshot too old
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, a model, once, on real processes. The simulator shows it every time.
 
 **Cause.** Each bucket raises its horizon as it opens. That keeps out writers that began at the standby's snapshot, and readers to whom an oracle with an old table still gives it for the present.

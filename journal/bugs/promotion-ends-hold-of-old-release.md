@@ -1,5 +1,7 @@
 # A hold that a standby took under 0.5.0 did not outlast its promotion
 
+**Group.** Two releases met.
+
 **Found by** a model tester of [the fix for held snapshots](promotion-ends-held-snapshot.md).
 
 **Cause.** That looked only at the list of snapshots, which begins with the upgrade.

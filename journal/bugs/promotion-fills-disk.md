@@ -1,5 +1,7 @@
 # A promotion took the last byte of a disk
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** A standby had 300 MB on a disk of 560 MiB. The source overwrote every key during a cut, and died while the standby was catching up. The promotion filled the disk, the control group lost its leader, and no call worked.

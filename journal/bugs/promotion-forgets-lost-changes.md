@@ -1,5 +1,7 @@
 # After a promotion, the old source could not list what the standby never got
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** `changes --from` the promoted snapshot was too old at the source, once its retention time had passed.

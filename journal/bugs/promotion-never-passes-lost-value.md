@@ -1,5 +1,7 @@
 # A promotion never passed a lost value
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** One bit flipped in the old value of a key that a standby with one replica had copied anew. After the promotion, scans and backups failed for good, and the key could not be written or deleted.

@@ -1,5 +1,7 @@
 # A promotion stood still if a standby's disks differed in free room
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester of [the room that a standby keeps](promotion-stands-still.md), in two runs of two on real nodes.
 
 **How it showed.** Two nodes had 10 MiB beyond their reserve, and the third had plenty. The source deleted 300 MB and died. 45 s after the promotion, scans still timed out. With three tight disks it ended.

@@ -1,5 +1,7 @@
 # A promotion of small keys needed more room than was kept
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester of [the room that a standby keeps](promotion-fills-disk.md), in one run with nine million small new keys. The promotion stood still with 21 MiB free.
 
 **Cause,** by reading. The reckoning counted keys and values, and nothing for a version's timestamps.

@@ -1,5 +1,7 @@
 # Other work took the room that was kept for a promotion
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** repeating the script of [an earlier bug](promotion-fills-disk.md), which failed in three runs of five.
 
 **How it showed.** The copying stopped with 135 MiB free, of which a promotion needed about 100. The promotion stood still at 17 MiB, and scans failed.

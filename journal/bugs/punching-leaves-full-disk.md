@@ -1,5 +1,7 @@
 # A full disk kept garbage that punching could not free
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, in tests of the rows, before any release had it. No answer was wrong.
 
 **How it showed.** With 40 MB of values of 2 KB, 18% of garbage and a disk that refused writes, a restarted node freed nothing, for good. With values of 5 KB it freed a sixth of the garbage.

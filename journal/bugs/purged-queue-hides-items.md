@@ -1,5 +1,7 @@
 # A purged queue hid new items
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester. A queue of 128 rows was purged with `delete --row-prefix frontier#`. Its producer went on, and a worker that opened it by name got about 120 of 1,000 new items. `is_empty` then said true.
 
 **Cause.** The number of rows is an ordinary key, which users read only when they opened the queue. The purge took it, and the next opener made it anew with 16.

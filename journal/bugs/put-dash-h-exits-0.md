@@ -1,5 +1,7 @@
 # `put greeting -hello` exits 0 and stores nothing
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** It printed the help, with exit 0. Any other leading dash exits 2.

@@ -1,5 +1,7 @@
 # Under Python 3.14 and gevent, a blocking call from a coroutine hung
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester. The store's loop logged "Cannot enter into task".
 
 **Cause.** Under gevent the store's loop is a greenlet, and swaps the thread's running loop around each wait. From 3.14 on the running task belongs to the thread too, so no task of the store could begin while one of the program's waited.

@@ -1,5 +1,7 @@
 # Python 3.12.2 opened no connection after the main thread had returned
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on e1b9a144.
 
 **How it showed.** After a node was killed, a worker thread committed nothing, even with numeric addresses.

@@ -1,5 +1,7 @@
 # `close()` in a signal handler hung
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** One stop of fifteen hung, in a worker whose handler of SIGTERM closed the store.

@@ -1,5 +1,7 @@
 # Python's collector deadlocked a store
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** The collector closed a generator's snapshot on the store's own thread. Every later call hung.

@@ -1,5 +1,7 @@
 # A Python commit of over 24 MiB never got through
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on 0.3.0. Another found it as `python-large-commit`.
 
 **How it showed.** An idle node of 512 MiB hung up on the frame each time, and the client then asked about TLS.

@@ -1,5 +1,7 @@
 # Python commits ended their coordinators
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Four workers that each committed 22 MB ran nodes of 512 MiB out of heap.

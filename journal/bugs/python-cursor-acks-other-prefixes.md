@@ -1,5 +1,7 @@
 # A Python reader of a prefix emptied another's feed, if it acknowledged by cursor
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. It read one prefix of a feed that was tied to all keys, and called `feed.acknowledge(batch.cursor())`. The real reader then got none of 100 changes.
 
 **Cause.** In Java the prefixes belong to the `Feed`, which sends them with every acknowledgement. In Python they belong to the batch.

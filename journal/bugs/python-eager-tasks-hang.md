@@ -1,5 +1,7 @@
 # With eager tasks, a Python call hung if its connection failed at once
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester. Under `asyncio.eager_task_factory`, a call made while there was no route to the node never ended. Such a program also never used its link agent.
 
 **Cause.** `Connection` made its opening task in its constructor, and took for granted that nothing of it runs yet. An eager task closed the connection before the request was added, and closed connections check no deadlines.

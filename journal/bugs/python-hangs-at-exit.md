@@ -1,5 +1,7 @@
 # A Python program hung as the interpreter ended
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A generator with `with store.snapshot()` that was left unread closed its snapshot at exit, and the program stayed for ever.

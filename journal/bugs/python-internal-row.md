@@ -1,5 +1,7 @@
 # A put to the observers' row ends as an unknown outcome
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** From Python, a put to `ff 6c 68 6e 6f 74 65 ff` ended after the timeout as `UnknownOutcomeError`. In `import`, such a line failed

@@ -1,5 +1,7 @@
 # Each Python listing passed all of its transaction's writes
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester. After 90,000 writes to other rows, a listing took 8 to 15 times the CPU.
 
 **Cause.** The writes are a dictionary, which each listing filtered.

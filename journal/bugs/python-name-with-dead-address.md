@@ -1,5 +1,7 @@
 # Python kept to a name's dead address
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** `connect` timed out if a host name's first address was a machine that is off.

@@ -1,5 +1,7 @@
 # Python opened no connection after the main thread had returned
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With host names, every call of a worker thread timed out once its node was killed.

@@ -1,5 +1,7 @@
 # A Python store kept a connection after the node's certificate had expired
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, by reading.
 
 **How it showed.** The manual says that a connection ends when its certificate does. Each end watches the other's certificate, and only the Java client did so.

@@ -1,5 +1,7 @@
 # Python refused the text of Java's empty cursor
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, by reading 821164de.
 
 **How it showed.** `changes("0@0000000000000000")` raised `TooOldError`, so a Python program could not begin where a Java program had saved `Cursor.EMPTY`.

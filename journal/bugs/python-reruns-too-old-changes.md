@@ -1,5 +1,7 @@
 # Python's `transact` reruns a `changes` whose history is gone
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, by reading, before 0.4.0.
 
 **How it showed.** The function ran 226 times, until the timeout, before `TooOldError` came.

@@ -1,5 +1,7 @@
 # A Python listing ends short after an error
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After one page's `UnavailableError`, the same iterator reported a normal end, at 152 of 5,000 keys. A cancelled `anext` did the

@@ -1,5 +1,7 @@
 # Tasks that await one store are told of a recovery
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Of ten tasks that awaited one asyncio store, nine got `TooOldError` from a new snapshot of a healthy cluster.

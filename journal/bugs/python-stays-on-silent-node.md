@@ -1,5 +1,7 @@
 # Python kept to a silent node
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A service that cancelled its calls after 1 s kept reconnecting to a paused node for up to 90 s.

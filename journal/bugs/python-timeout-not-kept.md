@@ -1,5 +1,7 @@
 # Python calls outlasted their timeout
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With `timeout=2` and no majority, the last of 5,000 concurrent reads took 20 s.

@@ -1,5 +1,7 @@
 # Python could not use TLS with some host names
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A name with an underscore or a final dot failed the handshake.

@@ -1,5 +1,7 @@
 # Under gevent, an open store passed for the program's event loop
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** In a patched process, a second `connect` and the program's own `asyncio.run` raised `RuntimeError`. If the package was imported before the patch, the first `connect` hung.

@@ -1,5 +1,7 @@
 # A bench does not end while a quick link is busy
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester's random runs, before the release (seed 1000000500107 at afdbb2ea). A bucket stayed benched for 300 s, though its third voter was proven and current. Nothing was lost, but a benched bucket stops if one of its pair dies.
 
 **Cause.** A bench [ends only over a link that has just been timed](../laggards.md). A beat's echo is the time of the last beat heard, plus the time that it was held. Both nodes count in ticks, so on a quick link the echo can lie up to a tick in the future, and was then dropped as an earlier process's.

@@ -1,5 +1,7 @@
 # Buckets that need a very slow disk for a quorum (partly open)
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** the simulator, with syncs of 0.4 to 2 s.
 
 **How it showed.** After restarts, a bucket needs all its replicas. Some had no leader for 300 s.

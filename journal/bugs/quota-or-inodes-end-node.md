@@ -1,5 +1,7 @@
 # A quota or a lack of inodes is not taken for a full disk
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, from reading 0.3.0.
 
 **How it showed.** It was not seen on a running node. By the code, a write that failed while bytes were free was tried twice, and then ended the node.

@@ -1,5 +1,7 @@
 # A quota in one of RocksDB's tables stops the node
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, from reading. A script then showed it on a real node.
 
 **How it showed.** Writes to tables failed with `EDQUOT` for five seconds, and the node exited.

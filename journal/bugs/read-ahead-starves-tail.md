@@ -1,5 +1,7 @@
 # A slow copy's read-ahead took the room of its own log
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on real processes. It came with 92305a3b, and was in no release.
 
 **How it showed.** A bucket of 400 MB was copied at 4 MiB/s beside steady writes, from a node with 300 MiB above twice its reserve. Each copy ended and began again, and the bucket stayed at two replicas.

@@ -1,5 +1,7 @@
 # A reader could not open an index whose number of rows had expired
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. With a certificate that may only read, opening the index failed, even with the right number.
 
 **Cause.** An opener that finds no number stores it, which takes the right to write.

@@ -1,5 +1,7 @@
 # A certificate that could only read emptied another team's feed
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. After one `changes --feed search --ack` by an auditor, the feed's reader got 0 of its 100 changes.
 
 **Cause.** The right to read all rows included acknowledging any feed.

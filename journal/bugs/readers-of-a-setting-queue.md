@@ -1,5 +1,7 @@
 # Serializable readers queued for a key that nobody wrote
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester. Of 100 workers that each read one setting and 20 busy inputs of their own, most ended up in the setting's queue, and 72 transactions timed out. It was never released.
 
 **Cause.** The fix for [starving readers](slow-serializable-reader-starves.md) took turns on all reads, and a turn had one holder. Its heuristic spared only workers with exactly one busy key.

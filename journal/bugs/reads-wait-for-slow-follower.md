@@ -1,5 +1,7 @@
 # Reads wait for a follower that is set aside
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester. `SlowNodesTest`'s case with lost frames failed under 6 of 12 seeds, though not under its own: a transaction took 18 to 24 ms, where all others took under 12. Nothing was lost.
 
 **Cause.** A leader asks only as many followers to confirm it as a majority needs, and first those that confirmed last. Fitness only broke ties.

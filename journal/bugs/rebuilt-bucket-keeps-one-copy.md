@@ -1,5 +1,7 @@
 # A rebuilt bucket kept one copy, though a second node was free
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 Work on 0.4.0, by a scripted test.

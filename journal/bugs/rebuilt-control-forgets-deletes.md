@@ -1,5 +1,7 @@
 # A rebuilt control group knew no `delete` before the last five sweeps
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, by reading, during work on 0.4.0. It was a known issue.
 
 **How it showed.** On real processes: a replica missed a `delete`, and 14 sweeps followed. The control group and the other two replicas were lost, and [all 1,000 keys came back](swept-keys-come-back.md).

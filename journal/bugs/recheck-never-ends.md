@@ -1,5 +1,7 @@
 # A recheck behind a million deletions never ended
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** A serializable commit that had listed a queue's head held its locks for 30 s, and then failed.

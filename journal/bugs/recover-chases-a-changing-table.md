@@ -1,5 +1,7 @@
 # `recover` gave up while the table kept changing
 
+**Group.** Work starved, or waited in a circle.
+
 ## Found by
 
 Seed 316652 of the simulator, on eff362f8.

@@ -1,5 +1,7 @@
 # A recovery listed a transaction whose primary's bucket was only away
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** the simulator: seed 8015810 at c30eb61f.
 
 **How it showed.** The report called a transaction rolled back by the recovery, and perhaps acknowledged. Its primary's bucket was never lost, and had rolled it back.

@@ -1,5 +1,7 @@
 # `recover`'s list of writes in doubt had two gaps
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester who read the change that added the list. A torn move left its value in neither row, and the deleted row was not listed. After two recoveries before a refill, a torn transfer was in neither report.
 
 **Causes.** `SurvivingWrites` read the changes since 0, which have no deletions, and any other earlier cursor is too old after a recovery. It also went only by the last recovery's losses.

@@ -1,5 +1,7 @@
 # `recover` may list a transaction that was rolled back long before
 
+**Group.** Nothing that is left can know.
+
 ## Found by
 
 A model, while it fixed [a sibling](recover-lists-sound-primary.md).

@@ -1,5 +1,7 @@
 # A recovery listed a transaction that its sound primary had rolled back
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A seed of the simulator, and then a model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A long list of stranded transactions stopped a recovery
 
+**Group.** Memory or size had no bound.
+
 ## Found by
 
 A model tester, on 0.3.0.

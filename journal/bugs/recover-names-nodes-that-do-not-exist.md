@@ -1,5 +1,7 @@
 # `recover` names nodes that `status` does not have
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on 0.5.0.
 
 **How it showed.** With two loops each, `recover` advised `--lost 1,2,4,5` for the nodes 1 and 2, and `node drain 5` drained node 2.

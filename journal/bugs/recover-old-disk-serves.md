@@ -1,5 +1,7 @@
 # An old disk brought back buckets of a replaced history
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # `recover` could rebuild a group on a draining node
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 Reading, during work on 0.4.0.

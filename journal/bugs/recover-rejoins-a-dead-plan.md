@@ -1,5 +1,7 @@
 # `recover` kept joining a plan that could not end
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 Seed 1212 of the simulator, on 10430fe0.

@@ -1,5 +1,7 @@
 # `recover` waits for a table that never comes
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** the simulator, in seed 252, during work on 0.4.0.
 
 **How it showed.** `recover` gave up with "node 3 has yet to get the newest table", though every node had the same one.

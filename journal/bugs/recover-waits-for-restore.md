@@ -1,5 +1,7 @@
 # `recover` waited out its timeout during an unfinished restore
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, as a lead.
 
 **How it showed.** The recovery was done, but the command waited, and then asked to be run again.

@@ -1,5 +1,7 @@
 # A source that was once recovered refused the snapshot that `promote` printed
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** The first step of the way back asked for a cursor that nothing printed.

@@ -1,5 +1,7 @@
 # A standby's recovery deleted the last sound copy of a key
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester's random runs (seed 1000000500299 at afdbb2ea). Three of a standby's nodes were cut off and given up, and rows rotted on a fourth. After the promotion, a scan and a get were refused with "no replica has a sound copy", though a fifth node had had one.
 
 **Cause.** A recovery rebuilds a bucket from one survivor, and deletes the other replicas that are left. It read the survivor's rows first only if the range was in doubt. A standby's never is, and neither is a bucket that has lost nothing or is only stalled.

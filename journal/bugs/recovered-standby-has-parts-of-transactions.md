@@ -1,5 +1,7 @@
 # A recovered standby had parts of transactions
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model, by reading. The simulator showed both cases.
 
 **How it showed.** Of two keys that one transaction had written, one was new and one old:

@@ -1,5 +1,7 @@
 # An abandoned standby left its feed at the source
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** After a recovery and `standby abandon`, the feed stayed at a source that was up.

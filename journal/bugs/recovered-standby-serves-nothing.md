@@ -1,5 +1,7 @@
 # A recovered standby served no key of its snapshot
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** After its own recovery a standby named its last snapshot, but every get was too old until it was promoted.

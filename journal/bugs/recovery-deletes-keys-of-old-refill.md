@@ -1,5 +1,7 @@
 # A recovery deleted live keys that 0.5.0 had refilled
 
+**Group.** Two releases met.
+
 **Found by** a tester, which is a model, on real processes. An earlier fix for 0.6.0 caused it, so no release had it.
 
 **How it showed.** On 0.5.0, buckets were refilled, and a rule made a pass, deleted nothing and was dropped. After the upgrade, a recovery "repeated" the rule and deleted 491 of 1,000 keys. Its report called that `lhstore delete --row-prefix "k"`, which would take all keys if copied.

@@ -1,5 +1,7 @@
 # A recovery undid observers, holds and settings without a word
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 A model tester, on 0.3.0.

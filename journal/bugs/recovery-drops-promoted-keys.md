@@ -1,5 +1,7 @@
 # A recovery gave up a bucket whose survivor had missed the promotion
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** A node of a standby was down during the promotion, and the other two replicas were then lost. The survivor had all 1,000 keys, but the recovered cluster had none.

@@ -1,5 +1,7 @@
 # A recovery during the upgrade brought back a dropped expiry rule
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** Of five nodes only node 1 still ran 0.3.0. A rule was dropped while nodes 1 and 2 were down, and the other three were then lost. `recover` rebuilt the control group on node 1, with the rule and without the `recovery` hold. The rule deleted all 1,000 keys that were committed afterwards.

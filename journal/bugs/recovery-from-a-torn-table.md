@@ -1,5 +1,7 @@
 # A recovery from a table with half a split never ended
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 Seed 5374 of the simulator, on e2ab588.

@@ -1,5 +1,7 @@
 # A recovery from a fresh copy lost notifications, and handled others twice
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on fb74f9a6.
 
 **How it showed.** A repair's copy was installed, and the other replicas died before its log had caught up. After `recover`, 1,113 of 5,000 pages were

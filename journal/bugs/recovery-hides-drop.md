@@ -1,5 +1,7 @@
 # A bucket that missed a recovery kept a dropped observer's notifications
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model, as the price of the fix in [redefinition-hides-drop](redefinition-hides-drop.md).
 
 **How it showed.** A bucket could commit nothing during a recovery of the control group, a drop, and an equal definition. Afterwards it still had its 4 of the 12 old notifications.

@@ -1,5 +1,7 @@
 # After a recovery, a node sent no large answer any more
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on five real nodes.
 
 **How it showed.** Python clients read large values from sound buckets during a recovery. From then on, gets of 300 KB and `export` timed out at one node, while `status --check` passed.

@@ -1,5 +1,7 @@
 # A recovery makes commits in flight unknown, on sound buckets too
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, before 0.4.0.
 
 **How it shows.** Python's commits that were in flight when the store heard of a recovery ended as unknown within 0.5 s, of a timeout of 60 s.

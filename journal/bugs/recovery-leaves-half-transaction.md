@@ -1,5 +1,7 @@
 # A recovery left half a transaction, and served it
 
+**Group.** A record was missing or forgotten.
+
 **Found by** reading the design. A model tester showed it on real processes.
 
 **How it showed.** A transfer of 40 committed while one replica was down, and the bucket's other two disks were lost. After the recovery the rows had 100 and 40. Likewise, a commit that a reader had seen was rolled back, and its key showed the old value.

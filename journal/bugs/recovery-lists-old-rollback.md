@@ -1,5 +1,7 @@
 # A recovery listed a transaction that could not have committed
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model that checked [the argument against a fix](../beyond-any-fix.md#a-listed-transaction-that-ended-long-ago).
 
 **How it showed.** A stale survivor had the lock of a transaction that was rolled back long ago, and the report said that it might have been acknowledged.

@@ -1,5 +1,7 @@
 # A recovery lost the notifications of healthy buckets
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A recovery brought back a dropped expiry rule
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A recovery brought back keys that a rule in force had expired
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, which is a model, on real processes. Another model found by reading that any recovery shows them until the next pass.
 
 **How it showed.** 453 to 486 of 2,000 expired keys came back with a survivor, and stayed.

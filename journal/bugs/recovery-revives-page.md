@@ -1,5 +1,7 @@
 # A recovery revived an imported page beneath earlier reads
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** seeds 66556 and 80344: a key was read as absent, and later had a version from before that snapshot.
 
 **Cause.** A leader that was cut off logged a page, which never committed. Its successor served reads. Then the majority was lost, and the recovery applied the first leader's whole log.

@@ -1,5 +1,7 @@
 # A recovery rolled back a commit that its survivor provably had
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a design study, in the simulator.
 
 **How it showed.** One replica was lost and benched. A commit was acknowledged, and the leader was lost before the third replica heard that it was committed. `recover` rolled it back. Two independent losses nearly always come in this order.

@@ -1,5 +1,7 @@
 # What the survivors can't tell a recovery
 
+**Group.** Nothing that is left can know.
+
 ## Found by
 
 Known from the design of recovery, and looked at again by a model. This is reasoning, not a run.

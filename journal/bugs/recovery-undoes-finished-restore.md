@@ -1,5 +1,7 @@
 # A recovery undid a finished restore, and the cluster served as empty
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model tester, on real processes, 3 times of 3.
 
 **How it showed.** One node of three died during a restore, which ended with 40,000 keys. The backup was removed, and the other two disks were lost. After `recover`, a scan gave no key and `status --check` passed.

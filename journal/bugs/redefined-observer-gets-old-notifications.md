@@ -1,5 +1,7 @@
 # A redefined observer was told of commits from before the drop
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a tester (a model), on real nodes.
 
 **How it showed.** A transaction triggered 100,000 keys. After it, the observer was dropped and defined again, and had up to 5,772 notifications.

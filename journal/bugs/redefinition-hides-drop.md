@@ -1,5 +1,7 @@
 # A bucket missed the drop of an observer that was defined again
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** With one client dropping and another defining, old notifications stayed in 38 of 39 rounds. `backup --at` an earlier snapshot had no observer, and `pending` listed 509 of 1,000.

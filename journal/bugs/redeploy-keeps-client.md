@@ -1,5 +1,7 @@
 # Each redeployment left the client's threads and classes behind
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** An application was deployed 20 times, each time in a new class loader, and closed its store each time. Threads, open files and class loaders grew with each.

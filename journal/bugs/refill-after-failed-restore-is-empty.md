@@ -1,5 +1,7 @@
 # A refill after a failed restore loaded nothing
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes, during work on 0.4.0. The fix in [swept-keys-come-back](swept-keys-come-back.md) had brought it.
 
 **How it showed.** A cluster was cleared with `delete` and restored into. Two nodes were lost as the restore ended, so it failed and advised a refill. That exited 0, and left 349 of 2,000 keys out for good.

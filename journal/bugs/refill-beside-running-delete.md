@@ -1,5 +1,7 @@
 # A refill brought back keys that a running `delete` or a rule had taken
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model, by reading. The deletion was a known issue, and the rule is its sibling.
 
 **How it showed.** On real processes, 576,369 of 2,000,000 keys were left after a `delete` that ran from the backup to the refill. In the simulator, expired keys came back with a refill for the rule's whole time, and with a survivor until its next pass.

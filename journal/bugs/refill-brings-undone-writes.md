@@ -1,5 +1,7 @@
 # A refill loaded a point that a restore had undone
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** After `restore --to` in place, a refill from the same continuous backup loaded 1,052 undone keys. If the backup had seen the cluster being emptied, it loaded none.

@@ -1,5 +1,7 @@
 # A refill counted the keys that it left out
 
+**Group.** A report or advice was wrong.
+
 ## Found by
 
 Two model testers, on real processes, during work on 0.4.0.

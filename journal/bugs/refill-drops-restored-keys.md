@@ -1,5 +1,7 @@
 # A refill took restored keys for expired
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** A cluster was restored from its own backup, and got an expiry rule. A refill from that backup exited with 0 and "0 keys were loaded": 491 of 1,000 keys were gone.

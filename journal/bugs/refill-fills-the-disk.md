@@ -1,5 +1,7 @@
 # A refill beside `damaged/` can fill the disk for good
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a rerun of the model tester's script for [the damaged data that keeps the room](damaged-blocks-refill.md), on c4bffe64.
 
 **How it showed.** On a busy machine, with a disk of 1.8 times its data, the refill reached the disk's last byte within 5 s, and stopped. The other two nodes served.

@@ -1,5 +1,7 @@
 # After a restore in place, a refill brought back keys that were deleted before its backup
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** Monday's backup, a `delete`, Tuesday's backup, and a rollback to Tuesday's in the same cluster. A refill from Monday's then served 225 deleted keys.

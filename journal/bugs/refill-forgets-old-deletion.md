@@ -1,5 +1,7 @@
 # A refill brought back the keys of a deletion that the cluster had forgotten
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a tester, which is a model, on real processes. It was a known limit.
 
 **How it showed.** After 1,100 later deletions, a refill exited with 0 and brought back 483 of 1,000 deleted keys.

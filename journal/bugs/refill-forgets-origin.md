@@ -1,5 +1,7 @@
 # After five failed refills, the backup that a cluster came from was refused
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** `recover --backup` called it a backup of another cluster.

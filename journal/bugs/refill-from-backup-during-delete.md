@@ -1,5 +1,7 @@
 # A refill brought back the keys that were being deleted during its backup
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, by reading, during work on 0.4.0. It was a known issue.
 
 **How it showed.** On real processes: a backup during a `delete` of 600,000 keys, and then two lost nodes, one after the other. The refills [brought back](swept-keys-come-back.md) 201,546 keys.

@@ -1,5 +1,7 @@
 # A `delete` that was stopped still took its keys from a refill
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on a1973a21.
 
 **How it showed.** A mistaken `delete` waited for lost buckets, and a refill began. The `delete` was stopped, and the refill then left out the other

@@ -1,5 +1,7 @@
 # Refilled keys expired late
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, which is a model, on real processes. It was a known limit.
 
 **How it showed.** Under a rule of 60 s, keys that were refilled at 40 s lasted for 105 s.

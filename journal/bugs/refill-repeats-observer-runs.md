@@ -1,5 +1,7 @@
 # A refill repeated observers' runs, and the report warned only of lost ones
 
+**Group.** A record was missing or forgotten.
+
 **Found by** reading the design. A model tester showed it on real processes.
 
 **How it showed.** A backup had 1,000 pending notifications, whose runs then committed. After a refill, 491 ran again.

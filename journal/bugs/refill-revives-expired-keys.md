@@ -1,5 +1,7 @@
 # A refill from another cluster's backup ignored expiry
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** A restored cluster expired all its keys. A refill from the backup that it came from brought 491 of 1,000 back, as new.

@@ -1,5 +1,7 @@
 # A refill brings back terms that a sweep of 0.6.0 deleted
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on real nodes with one replica. Under 0.6.0 it backed up 60 pages and their 60 terms, and deleted all 120 by a row prefix. After the upgrade it lost a node. The refill loaded 21 keys, where only the index's number of rows was left to load.
 
 **Cause.** A refill repeats a stored deletion under today's rule, which [spares the recipes' keys](../recipe-keys.md). Nothing said under which rule it had run. The same held for expiry rules and rewinds, and for a recovery's survivor.

@@ -1,5 +1,7 @@
 # A refill showed keys that a running deletion had taken
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, which is a model, on real processes. It was a known limit.
 
 **How it showed.** After `recover --backup`, a scan gave 125,059 keys that an earlier one had seen deleted. They were gone again 6 s later. Had the deletion been stopped, they would have stayed.

@@ -1,5 +1,7 @@
 # A refill swamped a slow link
 
+**Group.** Retries added to the load.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** Over 50 Mbit/s, an emptied node had none of its 300 MB after 165 s and 990 MB.

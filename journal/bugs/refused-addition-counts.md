@@ -1,5 +1,7 @@
 # A refused `Combiner.add` counts in part
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** In a transaction at its limit, `add` threw `LimitExceededException`. After a commit and a repeat, 21 of 40 counts were wrong.

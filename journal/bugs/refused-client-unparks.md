@@ -1,5 +1,7 @@
 # A refused command had already run all parked notifications
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes with TLS. The bug was in no release.
 
 **How it showed.** `observers parked big --run` with the client certificate said that it needs the admin one. All 20,000 were pending by then.

@@ -1,5 +1,7 @@
 # A refused `finish` had finished some items
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. `finish` of 1,000 claims threw for lack of room. The worker committed its other work, and 491 items (415 in Python) were gone with no result.
 
 **Cause.** It deleted key by key, with no undo. `Combiner.add` had the same bug in 0.3.0, and got an undo of its own, which replaced its puts by deletions. That still left their triggers and their room taken.

@@ -1,5 +1,7 @@
 # A snapshot that was too old stopped clean-up
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

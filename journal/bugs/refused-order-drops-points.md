@@ -1,5 +1,7 @@
 # A `backup --continuous` that failed took effect
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. It came from [the fix for late orders](paused-node-drops-restore-points.md), and was in no release. The place took no writes, the command failed, and the job later dropped points by its `--keep`.
 
 **Cause.** That fix had moved the only write to the place behind the order.

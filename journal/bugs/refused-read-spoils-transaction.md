@@ -1,5 +1,7 @@
 # A refused read spoiled a serializable transaction
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. After `getAll` of 100,001 keys was refused, the transaction could read no further key, and its commit conflicted on a key that it had never been shown. Python refused only at the commit.
 
 **Cause.** Keys were noted one at a time, before the read, so the first 100,000 stayed.

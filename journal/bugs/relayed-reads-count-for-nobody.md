@@ -1,5 +1,7 @@
 # Shared reads of a hot key counted for no client
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** reading, and shown in the simulator.
 
 **How it showed.** A client that read only a hot key was missing from `top --clients`, and those reads did not count against its share.

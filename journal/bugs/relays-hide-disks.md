@@ -1,5 +1,7 @@
 # With relays, the control group hardly heard of disks
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a design study, by reading.
 
 **How it showed.** Two old copies and a replica that lagged served the old value, with the control group up all the time. Their relays were down.

@@ -1,5 +1,7 @@
 # `hold release` said that there was no hold, and ended one
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** With a creation under way, the release returned false and the hold was gone, in 58 of 60 tries. `expire drop` did the same.

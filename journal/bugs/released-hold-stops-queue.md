@@ -1,5 +1,7 @@
 # Releasing a hold stopped a queue
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** After a hold over 15 million deleted columns was released, the listing of the row's head failed after 30 s. It had taken 4 ms.

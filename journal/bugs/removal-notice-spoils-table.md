@@ -1,5 +1,7 @@
 # The notice for a removed node spoiled its successor's table
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 Seed 28569 of the simulator, on 7d47b898. The code is in 0.3.0 too. It was not tried on real processes.

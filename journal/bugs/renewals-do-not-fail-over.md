@@ -1,5 +1,7 @@
 # Renewals kept going to a node that was no help
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model, reading the code.

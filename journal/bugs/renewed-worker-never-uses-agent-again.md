@@ -1,5 +1,7 @@
 # A worker with a renewed certificate never used its agent again
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester (a model), on a real node and agent.
 
 **How it showed.** After a new certificate was issued and the old one revoked, a Java worker went directly for good, and the agent counted a detour every second.

@@ -1,5 +1,7 @@
 # A node that opened its folder again left work and files behind
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on a real node whose manifest met a simulated quota.
 
 **How it showed.** With a continuous backup, six reopenings took the process from 45 to 60 threads. And 356 failed openings, one a second, left as many files in `rows/`.

@@ -1,5 +1,7 @@
 # A repair ended its bench beside a machine that had just died
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model tester, on five real nodes. In two of eight double failures, one or two buckets waited though two replicas were up. Nothing was lost.
 
 **How it showed.** In the simulator, B failed about when the repairs of A's buckets ended. In 10 of 246 runs, some bucket had begun to leave its bench, and so could not be [released](../release.md). It waited for B.

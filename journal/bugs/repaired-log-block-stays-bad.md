@@ -1,5 +1,7 @@
 # A repaired block of the log stayed bad
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, from reading.
 
 **How it showed.** In a test, a batch lost one block, and a start repaired it. After a second lost block the log counted as damaged, so the node would start as an empty disk. A torn batch that its parity had completed had no protection left either.

@@ -1,5 +1,7 @@
 # The manual's way to finish a restore could take another point
 
+**Group.** A report or advice was wrong.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** `restore --to` was interrupted before the cluster had recorded it. Run again without `--to`, as the manual said, it restored the newest point.

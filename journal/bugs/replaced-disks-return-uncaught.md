@@ -1,5 +1,7 @@
 # The former disks of refilled nodes lost commits
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model that tested [the catching of old copies](../old-copies.md) before its release. 0.5.0 has it too.
 
 **How it showed.** Two nodes got empty disks in turn, and were filled. Later both started on their former disks, and served an overwritten value, though the third had heard them since.

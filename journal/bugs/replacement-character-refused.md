@@ -1,5 +1,7 @@
 # The commands refuse valid UTF-8 that holds U+FFFD
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, before 0.4.0.
 
 **How it showed.** `get`, `delete` and `scan --after-row` refused a row that `import` had stored and `scan` had printed.

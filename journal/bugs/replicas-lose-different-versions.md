@@ -1,5 +1,7 @@
 # Replicas that have lost different things can't mend each other (partly open)
 
+**Group.** Damage cost more than it had to.
+
 **Found by** reasoning, when mending was designed.
 
 **How it showed.** In a simulation, each of three replicas lost another version of one key. All three versions counted as lost, though each had two sound copies.

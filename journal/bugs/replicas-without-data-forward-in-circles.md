@@ -1,5 +1,7 @@
 # Replicas without data passed requests among themselves
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model, during other fault tests.

@@ -1,5 +1,7 @@
 # A recovery's report advises a rule that was dropped
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on the fix, before any release had it.
 
 **How it showed.** The report said to run again an expiry rule that the operator had dropped. Running it deleted 1,000 of 1,000 keys.

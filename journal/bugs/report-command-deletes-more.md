@@ -1,5 +1,7 @@
 # A command in a recovery's report deleted other keys
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** A sweep of the prefix `site1\0` was printed with `\x00`. Bash ends a word there, so the command deleted site10 and site11 too.

@@ -1,5 +1,7 @@
 # A printed command means another prefix to a shell
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on the fix, before any release had it.
 
 **How it showed.** The report printed a rule on `content$old` in double quotes. Pasted into a shell it became one on `content`, and deleted 1,000

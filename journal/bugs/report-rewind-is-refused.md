@@ -1,5 +1,7 @@
 # A recovery's report advised a rewind that is always refused
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, on 90e707d2.
 
 **How it showed.** The printed command exited 2 with "too old", and the bad values stayed.

@@ -1,5 +1,7 @@
 # One cut link stopped splits
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model, reading the code.

@@ -1,5 +1,7 @@
 # A rewind that was run again undid itself
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** `rewind --to 60s` was interrupted, and run again to wait for it. 684 of 1,000 keys ended with their bad values, and the command exited with 0.

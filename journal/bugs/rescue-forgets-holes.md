@@ -1,5 +1,7 @@
 # `node rescue` printed values that the node had refused as lost
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester. An only replica lost a table, and later a table of its state. The rescue printed 1,500 overwritten or deleted values, and exited with 0.
 
 **Cause.** `ReadOnlyVersions.read` gave "empty" for an error, so a list of holes that was unreadable passed for no holes.

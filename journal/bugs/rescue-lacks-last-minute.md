@@ -1,5 +1,7 @@
 # `node rescue` printed overwritten and deleted values, and exited with 0
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. 1,000 keys were overwritten and 500 deleted on an only replica. The node was killed, and lost `LOG_END`. The rescue printed all the old values, though the log had the commits.
 
 **Cause.** It read only the tables, which lag behind the log by up to a minute.

@@ -1,5 +1,7 @@
 # Under a hold, `node rescue` lacked far more than a minute
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. The rescue lacked commits of 170 s before the fault, and exited with 0.
 
 **Cause.** It reads only the tables. Under a light load those were written when the safe point passed the last flush, which is after a minute only with the default retention and no hold.

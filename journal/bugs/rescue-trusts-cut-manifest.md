@@ -1,5 +1,7 @@
 # `node rescue` took a cut manifest for whole
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester. With the manifest cut short, the rescue printed 1,500 values that had been overwritten or deleted two minutes before, and exited with 0.
 
 **Cause.** RocksDB takes a cut for a torn end, and shows the tables of that time. Nothing compared those with anything else.

@@ -1,5 +1,7 @@
 # Clients swamped a slow link with copies
 
+**Group.** Retries added to the load.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** On 20 Mbit/s, 231 to 250 of 300 Python commits of 100 KB ended as unknown, and 27 to 54 of 80 Java commits of 600 KB failed. Sixteen at a time, Python committed all in 14 s.

@@ -1,5 +1,7 @@
 # A restart beside a full node stopped their buckets (partly open)
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it shows.** A full node has missed more than it has room for. Another restarts, and their buckets wait until that disk gets room, or `node trust` names the restarted node.

@@ -1,5 +1,7 @@
 # One restart beside a node on a slow link stopped buckets for minutes
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, on real processes, in 0.6.0. Nothing was lost.
 
 **How it showed.** One node's link fell to 10 Mbit/s while 200 MB were written, and another node restarted. 29 groups had no leader, the oracle among them, for over 224 s.

@@ -1,5 +1,7 @@
 # A restart forgets that much was deleted
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After 60% of the small values were deleted and the node restarted, the tables stayed at 174 MiB, against 77 without the restart.

@@ -1,5 +1,7 @@
 # A full node that restarted was never proven
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** When another node died later, their buckets had no leader, though the full one had room for what it had missed.

@@ -1,5 +1,7 @@
 # A restore that started over kept its first round's notifications
 
+**Group.** Two cases were taken for one.
+
 **Found by** seed 3400 of the simulator, on 6b04a459. It came with [the sparing of earlier notifications](abandon-clears-earlier-notifications.md), so no release has it.
 
 **How it showed.** A restored key's observer ran once more than it had changes.

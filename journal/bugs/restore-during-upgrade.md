@@ -1,5 +1,7 @@
 # A restore during an upgrade stops halfway
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With nodes of 0.2.0 left, `restore` was refused after it had loaded 5,004 of 20,000 rows, which were served.

@@ -1,5 +1,7 @@
 # A restore lost the rest of a backfill
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model tester, by reading 0.3.0.

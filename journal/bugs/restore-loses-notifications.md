@@ -1,5 +1,7 @@
 # A restore lost the notifications that were spilled before a split
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # `restore monday` loaded Sunday's backup
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester. `restore sunday` was interrupted, and `restore monday`, the next link of that chain, exited with 0 and Sunday's data. It needed no fault.
 
 **Cause.** It came with [the fix that lets a chain's restore be joined](chain-restore-cannot-be-joined.md): any place that had the running job's point joined it, and a chain has all its earlier links.

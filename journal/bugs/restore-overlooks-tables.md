@@ -1,5 +1,7 @@
 # A restore overlooked tables in two places
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model that tested tables, before the release.
 
 **How it showed.** By reading. A restore into a cluster with keys only in tables closed its buckets before it failed. And after a restore, a program with a table that the backup lacked waited out its timeout at every call.

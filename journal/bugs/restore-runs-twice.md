@@ -1,5 +1,7 @@
 # A restored cluster ran a notification twice
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model tester, on 0.3.0.

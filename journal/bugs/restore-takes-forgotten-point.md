@@ -1,5 +1,7 @@
 # A restore without `--to` took an earlier restore's point
 
+**Group.** Two cases were taken for one.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** `restore --to` was interrupted, and the cluster finished it. The keys were deleted, and `restore` without `--to` loaded the old point again.

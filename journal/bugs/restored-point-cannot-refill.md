@@ -1,5 +1,7 @@
 # A cluster could not be refilled from the point that it came from
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** After `restore --to` from a continuous backup, `recover --backup` called that place "a backup of another cluster".

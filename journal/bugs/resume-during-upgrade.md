@@ -1,5 +1,7 @@
 # An old node resumes a newer backup
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** In a mixed cluster, `backup --resume` called a sound file damaged whenever a node of 0.2.0 directed it.

@@ -1,5 +1,7 @@
 # A resumed backup keeps a damaged file
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** A backup was killed between its manifest and `SHA256SUMS`, and a file was damaged. `--resume` wrote the file again and exited 0, but the backup could not be restored.

@@ -1,5 +1,7 @@
 # `import --resume`, run as advised, went on from an abandoned import
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester. An import ended at a bad line, and its keys were deleted. A new import of the mended file failed at once, since the oracle was away, and advised `--resume`. That exited with 0, and half of the keys were missing.
 
 **Cause.** A new import replaces an older one's bookmark only once it has reached the cluster, whose generation is in the file's name.

@@ -1,5 +1,7 @@
 # A resumed import skipped lines that a restore had taken back
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. An import stopped, and the cluster was emptied and restored. `import --resume` exited with 0, and 5,000 of 10,000 keys were missing.
 
 **Cause.** The bookmark was named after the cluster's generation, which a recovery changes and a restore does not.

@@ -1,5 +1,7 @@
 # A restore that went on after a node's death left hash ranges out
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** The node that carried a restore was killed, and the continuous backup wrote its next full copy meanwhile. The restore then exited with 0, with 30,012 to 37,509 of 40,000 rows.

@@ -1,5 +1,7 @@
 # Python's resumed scan skipped the transaction's own writes
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. A scan in pieces, with `after=`, left out 19 of 100 keys that the transaction had overwritten.
 
 **Cause.** The scan gave its own writes after the last stored page. A caller who stopped early had not seen them, and the next piece dropped those before `after`.

@@ -1,5 +1,7 @@
 # A huge retention time ends the cluster
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After `init --retention 999999d`, the safe point jumped to the year 2076 at the first lull. Every read and write was too old from

@@ -1,5 +1,7 @@
 # A leader that came back expired a live worker's lock
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, by reading, before the release. The simulator showed it with the default settings.
 
 **How it showed.** A bucket's new leader was cut off before it had heard a worker's first renewal. Another took over, and the worker went on renewing. When the first led again, it rolled the transaction back at once.

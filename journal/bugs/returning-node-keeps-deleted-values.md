@@ -1,5 +1,7 @@
 # A node that had been away kept deleted values past the deadline, and was healthy
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester. 200 secrets were deleted while a node was stopped, and a hold was taken. About 170 were in its files after the deadline, and `status --check` passed.
 
 **Cause.** Four things, of which the tester named the first.

@@ -1,5 +1,7 @@
 # Another cluster at an old address of the source stopped the standby for good
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** One address of `--of` had been given to another cluster. After a restart the standby said that its source was another cluster by now, though that was well.

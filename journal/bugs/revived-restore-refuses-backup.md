@@ -1,5 +1,7 @@
 # After a revived restore has failed, its backup can't refill the cluster
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model tester of [the fix](recovery-undoes-finished-restore.md) that keeps such buckets closed, on real processes.
 
 **How it showed.** `status` advised `recover --backup`, which refused the backup that the cluster had been restored from, as another cluster's. Nothing was changed, and no answer was wrong.

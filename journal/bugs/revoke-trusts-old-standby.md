@@ -1,5 +1,7 @@
 # `revoke` took a standby of 0.5.0 to have heard
 
+**Group.** Two releases met.
+
 **Found by** a model tester who read the new wait for standbys. `revoke` succeeded, and the standby went on serving the certificate.
 
 **Cause.** Its feed's advance counted as proof, and a standby of 0.5.0 advances without reading the list.

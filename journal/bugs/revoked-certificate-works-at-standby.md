@@ -1,5 +1,7 @@
 # A revoked certificate worked at a standby and in a restored cluster
 
+**Group.** A record was missing or forgotten.
+
 **Found by** reading, and admitted in the manual. A tester (a model) showed it on a real standby.
 
 **How it showed.** At the standby, a certificate read a value that was written after the source had revoked it.

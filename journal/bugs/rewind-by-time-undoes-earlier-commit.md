@@ -1,5 +1,7 @@
 # A rewind to a time undid a commit from before it
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** After six clean restarts of the oracle's leader, `rewind --to TIME` undid a write that had been acknowledged 2 s before that time, and exited with 0.

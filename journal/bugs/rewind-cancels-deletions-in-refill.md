@@ -1,5 +1,7 @@
 # A rewind that brought back no key made a refill forget deletions
 
+**Group.** Two cases were taken for one.
+
 **Found by** a tester, which is a model, on real processes. 0.5.0 has it too.
 
 **How it showed.** A rule took all keys, and a rewind to a later time changed none. A refill exited with 0 and brought back 491 of 1,000. So it did after a `delete`, and a rewind to before the keys were written.

@@ -1,5 +1,7 @@
 # A rewind that brought back no key made a recovery forget a rule
 
+**Group.** Two cases were taken for one.
+
 **Found by** a tester, which is a model, on real processes. 0.5.0 has it too.
 
 **How it showed.** A rule took 2,000 keys, and a rewind changed none. A recovery brought back 495, and its report did not name the lost deletions.

@@ -1,5 +1,7 @@
 # A rewind whose history was gone changed some keys
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

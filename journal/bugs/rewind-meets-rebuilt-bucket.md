@@ -1,5 +1,7 @@
 # A rewind failed midway if a bucket was rebuilt during it
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model, in a review.

@@ -1,5 +1,7 @@
 # A combiner that is defined during a rewind misses additions that it puts back
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model, in reading the fix for [stranded additions](rewind-strands-additions.md), and shown in the simulator.
 
 **How it showed.** A former leader's step put a queue's record back after the bucket had the definition, and had searched its queues. Nothing was notified.

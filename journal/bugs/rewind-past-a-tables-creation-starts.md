@@ -1,5 +1,7 @@
 # A rewind to before its table was made again began, and failed
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model that tested tables, before the release.
 
 **How it showed.** It left a failed sweep and an alert, and said "The rest was rewound" of no keys.

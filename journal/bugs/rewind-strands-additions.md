@@ -1,5 +1,7 @@
 # Additions that a rewind or an import puts back are never folded
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After a hold and a rewind that named the `combiner:` rows, `awaitIdle` returned with a count of 100, not 150. Reading suggested the

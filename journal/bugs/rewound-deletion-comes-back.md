@@ -1,5 +1,7 @@
 # A recovery brought back deleted keys that a rewind had left deleted
 
+**Group.** Nothing that is left can know.
+
 **Found by** a model, by reading. The simulator showed it.
 
 **How it shows.** Keys are written after time T, and deleted by a sweep. A rewind to T brings back others, but not these. A survivor that has missed both sweeps has them all again. The report names the deletion.

@@ -1,5 +1,7 @@
 # Two `init`s both founded a cluster
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model tester, on 0.3.0.

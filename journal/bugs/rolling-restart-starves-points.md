@@ -1,5 +1,7 @@
 # A rolling restart could stop all restore points
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model's recorded loads, as gaps of minutes under constant faults, and then by reading.
 
 **Cause.** When the node that directs a continuous backup stopped, the job went to the next id. A restart in the order of ids stopped that node next, and so on through the cluster. Each new director also threw away the point that was under way.

@@ -1,5 +1,7 @@
 # One S3 answer that ended after its headers failed a backup
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, with a proxy before SeaweedFS, during work on 0.4.0.
 
 **How it showed.** `backup` exited 3 at once with a raw `ConnectionClosedException`, for a listing, a 503, or the end of an upload. Cut 60 bytes later, the same answers were asked for again.

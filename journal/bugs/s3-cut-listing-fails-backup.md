@@ -1,5 +1,7 @@
 # A listing that broke off failed a backup
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** The backup exited 3 at once with "Could not parse XML response".

@@ -1,5 +1,7 @@
 # One empty answer from S3 failed a backup
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a tester, a model, on real processes behind a proxy.
 
 **How it showed.** The end of a multipart upload got a 200 with no body, and was not carried out. The backup failed with "is not the same place for every node".

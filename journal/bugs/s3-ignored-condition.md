@@ -1,5 +1,7 @@
 # Two backups can claim one place on a server that ignores `If-None-Match`
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, reading 0.3.0.
 
 **How it showed.** By reading, and on a mock server. Both must list the empty place before either has written its plan. `manifest.json` and `SHA256SUMS` are claimed in the same way, which is worse:

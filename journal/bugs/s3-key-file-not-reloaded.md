@@ -1,5 +1,7 @@
 # An older file of S3 keys was not read
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After `mv` had put an older file in place, the node kept signing with the former keys.

@@ -1,5 +1,7 @@
 # A huge bucket's pieces for S3 were kept on the heap
 
+**Group.** Memory or size had no bound.
+
 **Found by.** A model, by reading the code.
 
 **How it showed.** A piece is 1/1500 of what has been sent, so at 100 GiB each of four parts would hold 68 MiB. No bucket of that size was run.

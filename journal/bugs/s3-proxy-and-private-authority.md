@@ -1,5 +1,7 @@
 # Backups to S3 misread proxies, and know no private authority
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, by reading.
 
 **How it showed.** `AWS_CA_BUNDLE` was ignored, and a certificate that Java did not trust was tried again until the patience of five minutes ran out. Proxies were left to the SDK's reader of the environment.

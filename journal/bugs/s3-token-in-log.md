@@ -1,5 +1,7 @@
 # An S3 session token reached the node's log
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** two model testers, on 90e707d2.
 
 **How it showed.** A file of keys had `aws_session_token: TOKEN==`, and the SDK logged the line up to its first `=`.

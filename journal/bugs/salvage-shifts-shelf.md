@@ -1,5 +1,7 @@
 # A recovery could leave a notification on the shelf for ever
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model, by reading.

@@ -1,5 +1,7 @@
 # A salvaged file of values could end the node
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, by reading, and then shown in tests of the value log. Both ways ended with "does not keep what is written", and lost nothing.
 
 **A file that was cut short.** Its lost end becomes an erased record, whose whole pages are punched and not written. If the file's length was a multiple of 4,096, nothing was written at its end, so it stayed short, also after each restart. Now a record's last page is always written.

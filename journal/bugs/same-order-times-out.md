@@ -1,5 +1,7 @@
 # A crowd that gives the same order times out
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on the fix, before any release had it.
 
 **How it showed.** 1,000 workers renewed one hold at once, or set one expiry rule, and about 450 failed after 30 s. 0.3.0 took under a second.

@@ -1,5 +1,7 @@
 # `scan` could not go on after a name that looks like an option
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, with an index of words. `scan` printed the column `--`, and refused it in `--after-column`.
 
 **Cause.** The parser of the command line takes no value that looks like an option.

@@ -1,5 +1,7 @@
 # Scans and `export` give up on a slow downlink
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, before 0.4.0.
 
 **How it showed.** At a steady 3 Mbit/s, `export` from a healthy cluster ended after 53 keys with "no answer", while its answers kept arriving.

@@ -1,5 +1,7 @@
 # A scan paged through observers' notifications
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** the simulator: seeds 25746 and 8008031, which still fail on a9e78c69 with the usual wait of 60 s. It was not tried on real processes.
 
 **How it showed.** A minute after the faults had ended, a client's scans of everything were still fetching empty pages, each in time.

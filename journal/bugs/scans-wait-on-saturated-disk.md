@@ -1,5 +1,7 @@
 # Scans timed out with no fault (no bug found)
 
+**Group.** The test was wrong.
+
 **Found by** the simulator: seed 127280 on 411215b8, during work on 0.4.0.
 
 **How it showed.** For 10 s, listings and pages of changes on one node were refused as waiting, while its commits went on.

@@ -1,5 +1,7 @@
 # The daily check read the kernel's cache, and not the disk
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, who flipped one bit of a value below the file system on each of three disks, a whole round apart. No node reported anything, and after a reboot the value was lost.
 
 **Cause.** Tables and value files were checked with ordinary reads. On a node whose data fits in memory, those never reach the disk.

@@ -1,5 +1,7 @@
 # One backup ends another's hold
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model tester, on 0.3.0. The case of two incremental backups was found by reading.
 
 **How it showed.** One snapshot was backed up to two places. The first command was killed and the second finished. `--resume` of the first was then too old.

@@ -1,5 +1,7 @@
 # A second forward stopped at a dropped table
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester's random seeds, before the release.
 
 **How it showed.** A dropped table's sweep stayed at one key for good, in a healthy cluster. The node that ran it had no replica of that key's bucket, and its first forward went to a follower.

@@ -1,5 +1,7 @@
 # After a second loss, `recover` waited for ever
 
+**Group.** Work starved, or waited in a circle.
+
 ## Found by
 
 A model tester, on 90e707d2.

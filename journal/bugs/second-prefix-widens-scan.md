@@ -1,5 +1,7 @@
 # A second prefix widened a scan
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester. `Scan.all().rowPrefix("page:99").rowPrefix("page:")` gave 1,000 keys and not 11, though each method promises a narrower scan.
 
 **Cause.** The later prefix replaced the earlier.

@@ -1,5 +1,7 @@
 # A second recovery served keys that the first had left in doubt
 
+**Group.** A record was missing or forgotten.
+
 **Found by** its author, a model, by reasoning. Another model showed it in the simulator, before any release.
 
 **How it showed.** A bucket was rebuilt from a survivor that had missed an earlier recovery's marks. A torn deletion and an overwritten torn value were then served, and not listed.

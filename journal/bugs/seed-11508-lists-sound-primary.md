@@ -1,5 +1,7 @@
 # A recovery listed a transaction whose primary's bucket was not lost
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** the simulator, on c97ef0a4.
 
 **How it showed.** Seed 11508, the only failure of the 8,000 from 10,000 on: "1887436824095490519 is listed, though its primary's bucket was not

@@ -1,5 +1,7 @@
 # A commit that a reader had seen was called uncommitted after a recovery
 
+**Group.** Two cases were taken for one.
+
 ## Found by
 
 A seed of the simulator, and then a model tester, on 0.3.0.

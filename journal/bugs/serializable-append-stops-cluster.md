@@ -1,5 +1,7 @@
 # One serializable transaction stopped the cluster
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on real nodes with default settings.
 
 **How it showed.** A transaction made 1,000 open-ended listings of a row, and 100,000 writes to it. One node after another stopped answering, and another client's updates failed after 30 s.

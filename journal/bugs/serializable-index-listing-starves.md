@@ -1,5 +1,7 @@
 # A serializable transaction that listed a busy index never committed
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester. It took 2 s, beside 200 small writes a second.
 
 **Cause.** It needed one run for each of the index's rows.

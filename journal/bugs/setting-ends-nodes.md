@@ -1,5 +1,7 @@
 # An accepted setting ends the nodes
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** `--set early-split-bytes=0` ended the control group's leader with a division by zero. Five other values ended nodes, or left the

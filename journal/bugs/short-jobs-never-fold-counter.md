@@ -1,5 +1,7 @@
 # Short jobs never folded a counter
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester. 1,000 jobs each added 20 times and closed their store. That left 20,000 columns, in both languages, and reads slowed without bound.
 
 **Cause.** One addition in 1,000 starts a fold in the background, and closing the store cancelled it.

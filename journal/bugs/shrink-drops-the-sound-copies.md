@@ -1,5 +1,7 @@
 # Fewer replicas keep only the damaged copy
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** One bit of a value flipped on the leader, and nobody read it. `configure --replicas 1` then deleted both sound copies.

@@ -1,5 +1,7 @@
 # Fewer replicas kept only the damaged copy, if its page was cached
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, who flipped a bit below the leader's file system. `configure --replicas 1` dropped both sound copies, and the value was gone after a reboot.
 
 **Cause.** `RowCheck` read the bucket by an ordinary export, which the kernel's cache or RocksDB's answered.

@@ -1,5 +1,7 @@
 # Removing a dead node took the quorum from the control group and the oracle
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model that tested the operator's tools on real processes.
 
 **How it showed.** Five nodes in the zones a, b, b, c, c. Zone c died, and the cluster served on. After `node remove 5`, which `status` advised,

@@ -1,5 +1,7 @@
 # A node takes its own loops for another cluster
 
+**Group.** Two cases were taken for one.
+
 **Found by** seed 11680 of 12,000: during a recovery, a node exited because its folder "belongs to another cluster".
 
 **Cause.** A restarted node checks its `--join` until it hears from its own cluster, and took every welcome before that for a foreigner's. Its own later loops do not end that check, since they only follow it.

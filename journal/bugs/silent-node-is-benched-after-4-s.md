@@ -1,5 +1,7 @@
 # A silent node was benched after 4 s
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** A node was cut off for 10 s, and another died just before it was back. All buckets waited for the dead one.

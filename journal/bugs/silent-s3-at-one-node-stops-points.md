@@ -1,5 +1,7 @@
 # A silent way to S3 at one node stopped all restore points
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** One node's proxy was paused. No point came for minutes, and `status` gave no reason.

@@ -1,5 +1,7 @@
 # `backup --since` followed a damaged backup
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model, by reading. The manual admitted it.
 
 **How it showed.** With one bit flipped in a full backup's file, a later `--since` succeeded. Neither it nor any that followed could be restored.

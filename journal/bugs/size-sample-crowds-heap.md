@@ -1,5 +1,7 @@
 # The sample of sizes was in no memory budget
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model, from public reports of other stores.
 
 **How it showed.** A node of 512 MiB with 8,192 buckets spent a third of an import of 3 million small keys collecting garbage, against a seventh with 64 buckets.

@@ -1,5 +1,7 @@
 # A backup with `--skip-unavailable` ended a small node
 
+**Group.** Memory or size had no bound.
+
 **Found by.** A model, by reading the code. Then on real processes.
 
 **How it showed.** With 110 values of 8 MiB, a node of 512 MiB ran out of heap in the backup's first seconds.

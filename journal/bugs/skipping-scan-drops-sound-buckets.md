@@ -1,5 +1,7 @@
 # A skipping scan with a short timeout left out sound buckets
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester. With a timeout of 5 s and 20 locked keys, it left out 91 keys of 1,000.
 
 **Cause.** A page waited until a lock was 10 s old. The client timed out first, and took the bucket for silent.

@@ -1,5 +1,7 @@
 # A node that started with a slow clock rewrote past times
 
+**Group.** A clock was trusted.
+
 - **Found** by a tester, which is a model, before the release. With one node of three down, another started ten minutes slow and led the oracle. From then on `--at`, `changes` and `rewind` took a time from before the fault for one during it.
 - **Cause.** The new node believed its own clock against one other. The timeline was searched from its newest mark, so the wrong marks hid the right ones.
 - **Fix.** A node without an agreed time takes that of a node that has one. If there is none, the marks say so: they hide no others, and their times are refused. So is a time that the clocks showed twice. See [the design](../time-of-day.md).

@@ -1,5 +1,7 @@
 # On slow disks, a bucket never returned to its preferred leader
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** reading, after a model tester's lead. The tester's script passed, with eight of nine replicas on a new node.
 
 **How it showed.** In the simulator, with syncs of 500 ms, a restarted leader had not got its bucket back after ten minutes. The balancers and the repair of zones leave such a bucket alone.

@@ -1,5 +1,7 @@
 # A start with a slow clock hid old copies
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester who read [the counter](../old-copies.md). Two old copies first started with clocks five minutes behind, ended, and were started again. The third node caught neither, and a commit was lost.
 
 **Cause.** A folder that doesn't know the start which a witness has heard must decide which of the two is the copy. It went by the length of its log: if that was longer than the other start had found, the other was the copy.

@@ -1,5 +1,7 @@
 # One slow clock silenced the standby's alert
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** One of a standby's three nodes was 30 minutes slow. 80 s after the source had died, `LhstoreStandbyBehind` was still false.

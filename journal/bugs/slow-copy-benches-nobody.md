@@ -1,5 +1,7 @@
 # A slow copy left a small group on a bench for good
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, on real processes, before the release of 0.6.0.
 
 **How it showed.** With `--replicas 1` and no fault, the cluster stayed unhealthy after a node was added: its moved buckets had "a replica benched". They served.

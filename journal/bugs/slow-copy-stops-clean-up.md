@@ -1,5 +1,7 @@
 # No space returns on a node while it sends a bucket slowly
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model, by reading, and a model tester showed it on 0.3.0.
 
 **How it showed.** A node sent two of its 16 buckets at 64 KiB/s. All keys were deleted, and 184 MiB of values stayed, with a retention time of 2 s.

@@ -1,5 +1,7 @@
 # With syncs of 280 ms, no leader was ever elected
 
+**Group.** A deadline was missing or wrong.
+
 ## Found by
 
 A model tester, on real processes of 0.4.0, with a library that delays each sync.

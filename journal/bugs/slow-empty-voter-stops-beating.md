@@ -1,5 +1,7 @@
 # A slow voter with an empty disk stops beating before it has voted
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** seed 179: three buckets had no leader for 300 s. It is what [an earlier fix](slow-voter-tells-nobody.md) left.
 
 **Cause.** One replica had restarted and one was emptied, so every vote was needed. The emptied one knew no voters, and beat to a candidate only for 4 s after its pre-vote.

@@ -1,5 +1,7 @@
 # `onSlow` blamed the function for a second behind a lock
 
+**Group.** Two cases were taken for one.
+
 **Found by** the [check of sharing](../independent-check-sharing.md).
 
 **How it showed.** A coordinated transaction waited 3 s for a lock, and its first step began after 1.02 s. Time between steps is said to be the function's own.

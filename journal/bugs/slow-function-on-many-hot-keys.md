@@ -1,5 +1,7 @@
 # A slow function on many hot keys timed out
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on ab5d6cda.
 
 **How it showed.** One function of 3 s on 8 keys, each with a fast writer, ran 10 times and timed out.

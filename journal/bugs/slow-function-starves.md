@@ -1,5 +1,7 @@
 # A slow function starved on a contended key
 
+**Group.** A deadline was missing or wrong.
+
 ## Found by
 
 Reading, when turns were built.

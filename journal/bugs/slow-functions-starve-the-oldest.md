@@ -1,5 +1,7 @@
 # Of several slow functions on one key, the oldest starved
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on ab5d6cda.
 
 **How it showed.** Three workers had functions of 3 s. The oldest ran 10 times and timed out, while the others committed.

@@ -1,5 +1,7 @@
 # A mend over a slow link never ends
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** Over 20 Mbit/s, a value of 8 MB with one flipped bit stayed unreadable. Each donor sent it about 20 times in two minutes.

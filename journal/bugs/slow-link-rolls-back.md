@@ -1,5 +1,7 @@
 # A slow link rolled back a live writer
 
+**Group.** Retries added to the load.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A combiner with a slow listener never folded
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester. At 25 ms for each change, a fold of 5,000 keys passed its deadline, and the next took the same keys.
 
 **Cause.** Folds halved only after breaking a limit.

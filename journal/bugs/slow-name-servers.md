@@ -1,5 +1,7 @@
 # A slow name server kept clients from nodes that were up
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on 0.4.0, for Python. Java's part was found by reading.
 
 **How it showed.** With the first of two name servers dead, each lookup took 5 s. A Python worker with a timeout of 10 s never connected.

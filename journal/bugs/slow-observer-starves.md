@@ -1,5 +1,7 @@
 # An observer that was slower than the store's timeout never committed on a busy key
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester. Its function took 31 s, and its deadline was ten minutes.
 
 **Cause.** Reruns ended at the store's timeout, and the next try began with no turns. Turns were also renewed for one timeout at most.

@@ -1,5 +1,7 @@
 # Slow readers held up a fast one's answers (partly open)
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** Six clients behind 4 Mbit/s fetched 8 MB each from a node of 512 MiB. A local get of 300 KB waited 27 s.

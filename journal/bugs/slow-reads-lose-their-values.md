@@ -1,5 +1,7 @@
 # A limited client's slow read came back empty
 
+**Group.** A rule missed a path or another feature.
+
 Unreleased. Answers that take long name who was in the way, so `AnswerGuard` began to clean them. It empties every field of bytes that it does not list, and no answer with a `value` had been cleaned before.
 So a get that had waited 100 ms gave a certificate with limited rights an empty value. The history checker showed it in 26 of 132 random runs with such a certificate.
 

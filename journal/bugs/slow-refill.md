@@ -1,5 +1,7 @@
 # A refill of large values over a slow link never ended
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on three real nodes. 0.5.0 has it too.
 
 **How it showed.** Four values of 8 MB fit through 20 Mbit/s in 13 s, yet an emptied node was not filled after 113 s, and 31 copies had been given up.

@@ -1,5 +1,7 @@
 # Clients kept using the only relay after it was set aside
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on a development version of 0.4.0.

@@ -1,5 +1,7 @@
 # A slow serializable transaction never committed if it read many busy keys
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester. A function of half a second read 200 keys, which others updated ten times a second in all. It ran 50 times, and failed at its timeout.
 
 **Cause.** Each conflict brought the turn of one changed read. What rescues a slow transaction took only the keys that it writes.

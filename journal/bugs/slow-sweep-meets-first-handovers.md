@@ -1,5 +1,7 @@
 # On very slow disks, a new cluster's sweep took over a minute
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** CI.
 
 **How it shows.** With syncs of 700 ms on all nodes, a deletion of ten keys ends over a minute after its order was acknowledged: 84 s in one run.

@@ -1,5 +1,7 @@
 # A slow transfer ended its client's open snapshots
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on real processes, in Java and Python.
 
 **How it showed.** A client got or put 8 MiB over 4 Mbit/s, which took 18 s. Its open snapshots that were older than the retention time were then too old.

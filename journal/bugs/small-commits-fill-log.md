@@ -1,5 +1,7 @@
 # Small commits grow the log beyond its bound
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Rewriting four tiny keys grew the log to 163 MiB, where 64 were promised, and puts stayed refused.

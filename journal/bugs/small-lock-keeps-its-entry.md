@@ -1,5 +1,7 @@
 # A small lock kept its whole log entry alive
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model, while it fixed [the counting of locks](many-small-locks.md).
 
 **How it showed.** One slow transaction of 400 small keys, beside a stream of values of 700 KB, ran a node out of heap.

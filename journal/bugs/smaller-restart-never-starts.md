@@ -1,5 +1,7 @@
 # A node with less memory crashes at every start
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** A node of 4 GiB was killed with 45,000 locks on keys of 4 KB, and started with 512 MiB. Each start ended with a full heap and exit code 3, so systemd would have tried for ever.

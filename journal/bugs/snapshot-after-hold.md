@@ -1,5 +1,7 @@
 # A snapshot died with the hold under which it was opened
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 A model tester, on 0.3.0.

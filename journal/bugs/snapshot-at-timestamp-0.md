@@ -1,5 +1,7 @@
 # `status` blamed a snapshot at timestamp 0
 
+**Group.** A report or advice was wrong.
+
 ## Found by
 
 A model tester, after a power loss.

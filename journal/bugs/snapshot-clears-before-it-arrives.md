@@ -1,5 +1,7 @@
 # A snapshot clears the last sound copy before it has arrived
 
+**Group.** Damage cost more than it had to.
+
 **Found by** reading what [the last fix](snapshot-drops-childs-last-copy.md) had left.
 
 **How it showed.** A replica that was behind accepted a snapshot and cleared its rows. One value then went bad on both other replicas, and was lost.

@@ -1,5 +1,7 @@
 # A parent's snapshot drops the last sound copy of a child's key
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a test aimed at where [the last fix](snapshot-replaces-last-sound-copy.md) meets splits.
 
 **How it showed.** Two replicas were damaged in one key, and the third had missed the split that took the key to another bucket. It accepted the parent's snapshot, which cleared both halves.

@@ -1,5 +1,7 @@
 # A snapshot during a drop had the observer with part of its backlog
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 A model, in a review.

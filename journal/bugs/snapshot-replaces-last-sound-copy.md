@@ -1,5 +1,7 @@
 # A snapshot replaces the last sound copy of a key
 
+**Group.** Damage cost more than it had to.
+
 **Found by** `lhstore chaos`, with bits flipped on two nodes and faults on top.
 
 **How it showed.** Two replicas were damaged in one key. The third had been paused for 11 s, and needed a snapshot. The leader called the key lost, a scan was refused, and the snapshot then put the hole in place of the sound copy.

@@ -1,5 +1,7 @@
 # Sound processes are set aside, one after another
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, in the simulator, before the release. Each of seven machines paused at random, for 4 to 11% of its time. Leaders changed hands 84 to 157 times in two minutes, for nothing. Nothing was lost.
 
 **Cause.** [A process was compared](../prompt-leaders.md) with the median of one moment, which is 0 when pauses are brief. That median had other flaws too:

@@ -1,5 +1,7 @@
 # Spark wrote a frame with `Column` and `Value` to the wrong keys
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real Spark, before the data source's release.
 
 **How it showed.** The fields `row`, `Column` and `Value` were written as two columns of those names, with no error. Three smaller bugs came with it:

@@ -1,5 +1,7 @@
 # A backlog on disk still filled the heap
 
+**Group.** Memory or size had no bound.
+
 ## Found by
 
 A model tester, on 0.3.0.

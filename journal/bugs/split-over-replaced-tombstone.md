@@ -1,5 +1,7 @@
 # A split cleared its child's rows over the tombstone of another history
 
+**Group.** Two cases were taken for one.
+
 ## Found by
 
 A model, by reading 0.3.0.

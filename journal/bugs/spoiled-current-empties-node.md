@@ -1,5 +1,7 @@
 # One bit in `rows/CURRENT` emptied a node
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model, by reading, while giving the log and the manifest their parities.
 
 **How it showed.** RocksDB said "CURRENT file corrupted", which makes a node set all its data aside. On two replicas at once, that costs a recovery.

@@ -1,5 +1,7 @@
 # A transaction commits from a stale backward listing
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, on real nodes. Its script showed it only once.
 
 **How it showed.** Serializable transactions listed a row backwards, got values that were over a minute out of date, wrote from them, and committed. Accounts that were owed nothing were paid.

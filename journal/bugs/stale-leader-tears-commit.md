@@ -1,5 +1,7 @@
 # A deposed leader showed half of a committed transaction
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A long round trip was never forgotten
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** seeds 5979 and 9612, two of 12,000, just after waits had begun to [grow with slow links](../slow-pace.md).
 
 **How it showed.** After a recovery, buckets stayed at one replica for over a minute on a fast cluster. Their possible hosts were shunned for twice the patience of a move, and that had grown from 3 s to 39.

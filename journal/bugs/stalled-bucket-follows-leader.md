@@ -1,5 +1,7 @@
 # A recovery stood still, since a stalled bucket's host followed another leader
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 Seed 1499 of the simulator.

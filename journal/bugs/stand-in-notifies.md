@@ -1,5 +1,7 @@
 # An observer ran for the reserved primary of a large transaction
 
+**Group.** A rule missed a path or another feature.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # A standby's changes lacked the deletions from before its first copy
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** `changes --from T` said "complete" and left out a key that was deleted between T and the first copy.

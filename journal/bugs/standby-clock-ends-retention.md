@@ -1,5 +1,7 @@
 # One fast clock ended a standby's retention time
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** The clock of a standby's oracle was 15 minutes fast for five seconds. A minute later a cursor of 15 s was too old, under a retention time of 40 s.

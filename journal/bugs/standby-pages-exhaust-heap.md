@@ -1,5 +1,7 @@
 # A burst of large values killed every node of a small standby
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model that tested the standby on real processes.
 
 **How it showed.** The source took 80 values of 8 MiB from six threads. All three nodes of its standby, with 512 MiB each and 96 buckets, ran out of heap.

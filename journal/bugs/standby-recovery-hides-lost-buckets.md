@@ -1,5 +1,7 @@
 # A standby's recovery hid the buckets that had no survivor
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real processes.
 
 **How it showed.** `recover` and `recover --open-empty` exited with 0. `status` named no lost range, and advised a promotion.

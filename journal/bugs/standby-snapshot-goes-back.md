@@ -1,5 +1,7 @@
 # A standby's snapshot went back at a failover of its oracle
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model that reasoned about [an earlier fix](standby-snapshots-go-back.md). A model tester then saw it on real processes, in 3 of 24 failovers.
 
 **How it showed.** One thread read a counter as 1426, and then as 1401 in a new snapshot.

@@ -1,5 +1,7 @@
 # A standby answered for timestamps between its snapshots
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** A transaction committed at the source at c. The standby, which was past c, gave the older value at c + 1.

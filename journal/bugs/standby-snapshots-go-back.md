@@ -1,5 +1,7 @@
 # A standby's snapshots go back, or are too old at once
 
+**Group.** Damage cost more than it had to.
+
 **Found by** [a model that followed a standby's changes](../independent-check-standby.md).
 
 | cause | fix |

@@ -1,5 +1,7 @@
 # `standby start` joined a standby that was being abandoned
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** It printed "abandoned" and exited with 0. The cluster then followed nothing.

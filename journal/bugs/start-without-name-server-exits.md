@@ -1,5 +1,7 @@
 # A node exits if its name can't be looked up at its start
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model, from reading. A script then showed it on a real node.
 
 **How it showed.** A node restarted while its host name was unknown for 45 s, and exited with 3 after 30.

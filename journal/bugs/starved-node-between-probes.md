@@ -1,5 +1,7 @@
 # A starved node was named late if its few timed answers were prompt
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** `SlowNodesTest.aStarvedNodeIsNotTakenForOneWithTooMuchToDo`, which failed after a change that only shifted the clients' timers.
 
 **How it showed.** A node that ran for a fifth of each 100 ms was set aside after 2.7 s, where the test allows 2. Over 120 seeds that took 0.8 to 2.5 s before the

@@ -1,5 +1,7 @@
 # `status` advised orders that are refused
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, during work on 0.4.0.
 
 **How it showed.** With one node of three down it advised `node remove`, which says "add a node first". For a restore that was opening its buckets it advised `restore --abandon`, which is refused by then.

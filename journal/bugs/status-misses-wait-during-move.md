@@ -1,5 +1,7 @@
 # `status` said "electing a leader" of a bucket that waited for an operator
 
+**Group.** A report or advice was wrong.
+
 ## Found by
 
 The simulator, once its operator ran `node trust` only where `status` advised it. Until then it had trusted every disk every 2 s.

@@ -1,5 +1,7 @@
 # A recovery brought back all keys that a stopped deletion had taken
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model, by reading. The simulator showed it.
 
 **How it showed.** A survivor that had missed a `delete` had all its keys again, if that had been stopped, however far it had come.

@@ -1,5 +1,7 @@
 # A repeated deletion that was stopped left its keys on the disks
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model, by reading, during work on 0.4.0.
 
 **How it showed.** In the simulator: a recovery [repeats a deletion](swept-keys-come-back.md), and the control group is recovered before that ends. The keys stayed, hidden. An operator's stop was accepted too.

@@ -1,5 +1,7 @@
 # A stopped standby kept its hold, and `status` gave wrong advice
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, by hand.
 
 **How it showed.** A standby that stopped in its first copy held up its source's clean-up for 30 minutes, and was told to promote, which it can't.

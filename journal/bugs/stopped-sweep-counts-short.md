@@ -1,5 +1,7 @@
 # A stopped sweep's count was short after a crash
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model, by reading. It was a known issue.
 
 **How it showed.** On real processes, a stop said 116,590 keys where 117,990 were gone.

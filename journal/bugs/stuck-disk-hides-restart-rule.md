@@ -1,5 +1,7 @@
 # Beside a stuck disk, `status` did not name the restart rule
 
+**Group.** A report or advice was wrong.
+
 **Found by** a model tester, in a recorded load on real processes, at ff2e1b40, and then twice by a script. Nothing was lost.
 
 **How it showed.** One node restarted while another's disk hung. Their buckets rightly waited, but `status` said only "electing a leader", and `node trust --all` trusted nobody. It was the same beside a node that lagged, and beside a cut link.

@@ -1,5 +1,7 @@
 # Ten items that stayed in a queue undid the jump over old deletions
 
+**Group.** Work starved, or waited in a circle.
+
 ## Found by
 
 A model tester, on e1b9a144. No release has it.

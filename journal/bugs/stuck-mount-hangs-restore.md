@@ -1,5 +1,7 @@
 # One node's stuck mount hangs a backup or restore
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, while 0.4.0 was being made.
 
 **How it showed.** One node's opens in the shared folder blocked. The node still answered, so its parts were never handed on, and the command waited for ever.

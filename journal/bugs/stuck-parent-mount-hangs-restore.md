@@ -1,5 +1,7 @@
 # A chain's restore hung on one node's mount of an earlier link
 
+**Group.** A deadline was missing or wrong.
+
 **Found by** a model tester, on the fixes for 0.3.0.
 
 **How it showed.** The restore stood still for the 120 s that it was watched, and named no node.

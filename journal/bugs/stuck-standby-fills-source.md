@@ -1,5 +1,7 @@
 # A stuck standby filled its source's disk
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** One node of a standby with one replica died. The source then had 656 MB for 20 MB of keys, and refused writes.

@@ -1,5 +1,7 @@
 # A stale leader or candidate added up the answers of two successive old disks
 
+**Group.** A quorum was miscounted.
+
 ## Found by
 
 A model of the restart rule, during work on 0.5.0. No seed and no real run had shown it.

@@ -1,5 +1,7 @@
 # A combiner's number and a `Counter` wrap round
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model's reading of 0.3.0.
 
 **How it showed.** By reading, and then in a test: `Long.MAX_VALUE` plus 2 read as a large negative number.

@@ -1,5 +1,7 @@
 # Swapped folders of 0.1.0 started where every node holds every group
 
+**Group.** Nothing that is left can know.
+
 ## Found by
 
 A model tester, on 0.3.0.

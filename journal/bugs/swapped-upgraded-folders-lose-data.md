@@ -1,5 +1,7 @@
 # Upgraded folders that were swapped deleted their replicas
 
+**Group.** Two cases were taken for one.
+
 ## Found by
 
 A model tester, on 0.3.0.

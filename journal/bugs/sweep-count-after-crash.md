@@ -1,5 +1,7 @@
 # A sweep's count was short after a crash, and a backfill notified twice
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model, in a test of 0.3.0.

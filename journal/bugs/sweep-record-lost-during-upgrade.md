@@ -1,5 +1,7 @@
 # During an upgrade, a sweep's caller can lose its record
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on real processes, during work on 0.4.0.
 
 **How it showed.** Eight threads ran deletions during an upgrade from 0.3.0. In three runs of eight, `Sweeps.run` threw "the cluster has no record of a sweep N", or "of job N any more", for a deletion that the cluster had accepted.

@@ -1,5 +1,7 @@
 # A sweep was refused just as the upgrade ended
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model tester, on real nodes, in 3 of 11 upgrades.
 
 **How it showed.** `Sweeps.start`, `await` and `list` threw "finish upgrading the nodes" just after the last node was upgraded. Once the deletion had been accepted already.

@@ -1,5 +1,7 @@
 # A sweep rested for as long as a fault had lasted
 
+**Group.** Work starved, or waited in a circle.
+
 Seed 179 failed with "a sweep has not ended": one bucket's part took no step for 50 s after the faults had healed, while its laps went on.
 
 A part whose step fails rests for the time that the step took, for each unfinished part, so that the others get a turn. That counted the part itself. So by our reading, a step that had waited

@@ -1,5 +1,7 @@
 # A sweep that waited for a refill did not act on its keys
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on real nodes.
 
 **How it showed.** A backfill that was ordered while a bucket awaited its data notified of 1,496 keys of 2,000, and exited 0. A `delete` removed all 2,000,

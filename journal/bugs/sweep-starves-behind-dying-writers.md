@@ -1,5 +1,7 @@
 # A sweep starves behind a key whose writers keep dying
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a tester, a model, on a real cluster.
 
 **How it showed.** One writer after another locked a key and died. A backfill had not ended after 30-60 s in 4 runs of 4, and ended about 2 s after the writers stopped. `delete` did the same on 0.3.0.

@@ -1,5 +1,7 @@
 # A sweep stops at a value that no replica has
 
+**Group.** Damage cost more than it had to.
+
 **Found by** reading where holes meet sweeps.
 
 **Cause.** Its scan was refused at the hole, though it wants no value.

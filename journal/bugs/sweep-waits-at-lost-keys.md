@@ -1,5 +1,7 @@
 # Sweeps and notifications waited at lost keys
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model that read the code for mending. The simulator confirmed it.
 
 **How it showed.** A rewind stopped at a value that no replica had, and any sweep at such a stretch of keys. The rest of that bucket was never done. Workers got none of the notifications that waited on the disk beyond the stretch.

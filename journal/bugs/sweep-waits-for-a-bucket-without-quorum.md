@@ -1,5 +1,7 @@
 # A sweep's step held up a node's other buckets
 
+**Group.** Work starved, or waited in a circle.
+
 **Seen** when [mates](../mates.md) changed the placements in `SweepFaultsTest`: after 10 s, a `delete` had not touched a sound bucket.
 
 **Cause.** A node takes one step at a time. It began one in a bucket whose followers had just died, and that step waited for a quorum. In the test's old placements nothing showed it.

@@ -1,5 +1,7 @@
 # Keys that a finished sweep deleted came back after a recovery
 
+**Group.** A record was missing or forgotten.
+
 ## Found by
 
 A model, in the manual's caveats of 0.3.0.

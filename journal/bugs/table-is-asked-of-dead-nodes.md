@@ -1,5 +1,7 @@
 # A client asked dead nodes for a newer table, and not the live one that told of it
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 Seed 323761 of the simulator, on eff362f8.

@@ -1,5 +1,7 @@
 # One node got few of the table's pages, and fell ever further behind
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** the simulator: seed 20520 on 7d47b898, during work on 0.4.0.
 
 **How it showed.** With 296 buckets and no fault left, the cluster was not at rest after four minutes. Hand-overs were called off again and again, which looked like the cause.

@@ -1,5 +1,7 @@
 # With small pages of the table, moves never ended
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester's random runs (seed 1000000500288 at afdbb2ea). An idle cluster of over 400 buckets was still moving them after 300 s. Nothing was lost.
 
 **Cause.** A node got one page of the table's changes with each report. The run had drawn a tiny `batch-bytes`, so the changes took some 25 pages, or 5 s. That was as long as its `move-patience-millis`. Moves were given up just as their nodes heard of them, and the new orders kept the changes long.

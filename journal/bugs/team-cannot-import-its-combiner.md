@@ -1,5 +1,7 @@
 # A team could not import its own combiner's queues
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester (a model), on real nodes.
 
 **How it showed.** With the rights that the manual gives, `import` of an exported queue and `import --finish` were forbidden.

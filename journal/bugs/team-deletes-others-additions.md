@@ -1,5 +1,7 @@
 # A team read and deleted another's queued additions
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a tester (a model), on real nodes.
 
 **How it showed.** Two limited certificates shared a combiner. One added 100 to `a:total`. The other, with no right to that row, exported the queue, and imported deletions of its records. The total stayed 0.

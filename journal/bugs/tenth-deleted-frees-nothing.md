@@ -1,5 +1,7 @@
 # Deleting a tenth frees nothing on a full disk
 
+**Group.** Disk space was not counted or not freed.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** 76 MiB of large values were deleted, and not a byte returned. Small values had the same fault, below a fifth.

@@ -1,5 +1,7 @@
 # A `TestCluster` could not come back from an outage
 
+**Group.** The test was wrong.
+
 **Found by** a model tester. After two of three nodes were killed, `restart` blocked for a minute and threw.
 
 **Cause.** It waited for its node to catch up, which needed the next restart.

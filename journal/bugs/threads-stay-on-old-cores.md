@@ -1,5 +1,7 @@
 # A node's threads stayed on their old cores when its cpuset changed
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model, on a real node in a cgroup. No release had it.
 
 **How it showed.** A loop had [taken a core](../loop-cores.md) and given it back. Then the cpuset went from cores 12-13 to 12-15, and to 13-15. Of 68 threads, 66 were left on core 13.

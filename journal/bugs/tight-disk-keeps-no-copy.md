@@ -1,5 +1,7 @@
 # A disk that is short of room gives up the last sound copy
 
+**Group.** Damage cost more than it had to.
+
 **Found by** reading what [the last fix](snapshot-clears-before-it-arrives.md) had left.
 
 **How it showed.** A nearly full replica cleared its rows for a snapshot, and kept no copy. One value then went bad on both other replicas, and was lost.

@@ -1,5 +1,7 @@
 # On a tight disk, overwrites of pages stall most of the time
 
+**Group.** Disk space was not counted or not freed.
+
 **Open.** Seen by the author of [the benchmark with real pages](../real-pages.md), and traced by a model tester.
 
 One node on a tmpfs, with 30,000 pages that take 1,275 MiB, was offered 200 commits a second, which write about 10 MB. These are single runs on crowded cores, and every answer was right.

@@ -1,5 +1,7 @@
 # An order that timed out took effect after a later one about another thing
 
+**Group.** Late, repeated or concurrent work.
+
 ## Found by
 
 A model, in a review.

@@ -1,5 +1,7 @@
 # One request, hold or clock can use up the timestamps
 
+**Group.** A clock was trusted.
+
 **Found by** a model's reading of 0.3.0.
 
 **How it showed.** By reading, and then in tests. An order to advance the oracle to just below 2^62 was accepted, after which every timestamp is

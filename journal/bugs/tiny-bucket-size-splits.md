@@ -1,5 +1,7 @@
 # A bucket size of 256 bytes was accepted
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** `configure --bucket-size 256B` split a store of 20 rows into hundreds of buckets, which never merge.

@@ -1,5 +1,7 @@
 # More buckets than memory holds end the nodes
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on 0.5.0.
 
 **How it showed.** `init --buckets 100000` was accepted on three nodes of 512 MiB, and they ran out of heap.

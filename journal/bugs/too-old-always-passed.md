@@ -1,5 +1,7 @@
 # The fault tests accepted "too old" anywhere
 
+**Group.** The test was wrong.
+
 ## Found by
 
 A model, by reading the tests.

@@ -1,5 +1,7 @@
 # A commit on a snapshot that was too old ended as unknown, for good
 
+**Group.** Nothing that is left can know.
+
 **Found by** a model tester. A worker was paused for longer than the retention time. Nothing was locked or written, but `outcome` could only say "too old".
 
 **Cause.** Only the primary may say that a commit through a coordinator has failed, and it says nothing about a start that clean-up has passed.

@@ -1,5 +1,7 @@
 # Two nodes that traded IP addresses stopped the cluster
 
+**Group.** Two cases were taken for one.
+
 **Found by** model testers, on real processes of 0.6.0, after public reports about other stores on Kubernetes.
 
 **How it showed.** Two of three named nodes restarted, each with the other's IP address. No group had a leader 95 s after the names were right. In another run a node had called itself, and 23 groups stayed short of a replica.

@@ -1,5 +1,7 @@
 # `transact` returned, and nothing was committed
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester. A function near its 64 MiB caught the `LimitExceededException` of `putBack`, as the manual allows, and returned. None of its 670 pages was stored.
 
 **Cause.** `putBack` is a deletion and a put. When only the first fitted, it rolled the caller's transaction back, so as not to lose the item. `transact` took that for the function's own rollback.

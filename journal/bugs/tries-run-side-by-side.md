@@ -1,5 +1,7 @@
 # One node ran several tries of a job at once
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, in a [check of continuous backup](../continuous-backup-check.md).
 
 **How it showed.** After a recovery that left one storage node, `--every 5s` gave three points in each 5 s until it was stopped. All were whole.

@@ -1,5 +1,7 @@
 # `node trust --all` missed a group with shared votes
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, soon after [moves began to share votes](../shared-votes.md).
 
 **How it showed.** All nodes lost power as the oracle moved to three control nodes, and one never returned. `status` said "electing a leader", and `node trust --all` did not help.

@@ -1,5 +1,7 @@
 # Trust in an old disk lost commits
 
+**Group.** A record was missing or forgotten.
+
 **Found by** a model's [check of the promises](../promises-0.5.0.md), with `trust-disk=1`.
 
 **How it showed.** One old disk gave 140 lost commits. `node trust` could do the same, and a disk that was declared `--lost` counted again as soon as it was heard.

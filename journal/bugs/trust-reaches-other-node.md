@@ -1,5 +1,7 @@
 # `node trust` trusted another node at the same address
 
+**Group.** Two cases were taken for one.
+
 ## Found by
 
 A model tester, on 0.3.0.

@@ -1,5 +1,7 @@
 # `node trust` ended a node if it let a split commit
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** the simulator, with seed 6390 at 808f8ab1. It was not tried on real processes.
 
 **How it showed.** All holders of a bucket had restarted with a split at the end of their logs. Trust in the leader's disk committed it, and the node ended with a `ConcurrentModificationException`.

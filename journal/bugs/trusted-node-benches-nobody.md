@@ -1,5 +1,7 @@
 # A node with --trust-disk benched nobody
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** Beside a dead node, a clean restart of the third stopped the groups that it led.

@@ -1,5 +1,7 @@
 # Many turns were taken one by one, and held while their holder queued
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, in [the fix for slow functions on many hot keys](slow-function-on-many-hot-keys.md), before any release had it.
 
 **How it showed.** In three ways, with no loss of data.

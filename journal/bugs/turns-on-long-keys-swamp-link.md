@@ -1,5 +1,7 @@
 # Turns on many long keys swamped the client's link
 
+**Group.** Retries added to the load.
+
 **Found by** a model tester, in [the fix for slow functions on many hot keys](slow-function-on-many-hot-keys.md), before any release had it.
 
 **How it showed.** Ten threads on a link of 100 Mbit/s each wrote 1,000 long keys of their own, in a function of 5 s that met one conflict.

@@ -1,5 +1,7 @@
 # An overtaken process served beside an emptied partner
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model, by reasoning, and then scripted in the simulator.
 
 **How it showed.** A was cut off and benched. C was cut off too, and a second process started on a copy of its disk, and committed x with B. Then that process went, and B returned empty. A and the first process elected a leader that lacked x.

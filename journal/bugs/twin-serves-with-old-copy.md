@@ -1,5 +1,7 @@
 # An overtaken process served with an old copy of its partner
 
+**Group.** A stale or partial view was trusted.
+
 **Found by** a model, by reasoning, and then scripted in the simulator.
 
 **How it showed.** One replica was benched. A second process took the place of one of the pair, and committed with the other. That one then returned with an old copy of its disk.

@@ -1,5 +1,7 @@
 # Two flipped bits cost buckets their majority
 
+**Group.** Damage cost more than it had to.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** One bit flipped in a cold value on each of two nodes of five. `verify` read both, and 6 of 16 buckets had no leader until `recover --accept-loss`,

@@ -1,5 +1,7 @@
 # Two cut-off members of the oracle ended an open snapshot
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on a development version of 0.4.0.

@@ -1,5 +1,7 @@
 # Two shortened logs of five lose commits
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** Nodes 4 and 5 of five replicas were down during some commits. Then 1 and 2 lost the newest file of their logs, and all but 3 started.

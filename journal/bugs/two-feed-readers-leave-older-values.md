@@ -1,5 +1,7 @@
 # Two readers of one part of a feed left older values in their copy
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a design study, in the manual's own warning. Both readers get a key, at different snapshots. If the one with the older value writes last, the copy keeps that, since the other's acknowledgement has moved the feed past the change.
 
 **Fix.** [A lease keeps readers apart, and an acknowledgement that has missed another's moves the feed back](../feed-readers.md).

@@ -1,5 +1,7 @@
 # Two recoveries gave their generations one number
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 Seed 8160 of the simulator, on e2ab588.

@@ -1,5 +1,7 @@
 # After a recovery, two nodes got one id
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 A model tester, on 0.3.0, and the simulator's seed 262245.

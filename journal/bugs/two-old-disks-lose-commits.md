@@ -1,5 +1,7 @@
 # Two old disks of three lost commits unnoticed
 
+**Group.** A record was missing or forgotten.
+
 **Found by** reasoning, and [known since 0.3.0](two-old-disks-or-a-second-restart.md). A model that reviewed 0.5.0 saw that most cases have a witness.
 
 **How it showed.** A and B committed a write while C was down, and returned with old copies. The three served the older value.

@@ -1,5 +1,7 @@
 # Two old disks lose commits, and a second restart stops a bucket (no fix)
 
+**Group.** Nothing that is left can know.
+
 Both were known in 0.3.0, and `LostNodesIssuesTest` has each as expected to fail. They are the two sides of the [restart rule](../restarts.md).
 
 **One replica is down, and another restarts.** Take replicas A, B and C. In one run A and B commit x while C is cut off, A stops, and B returns from a copy that lacks x.

@@ -1,5 +1,7 @@
 # Two releases of one hold both said that they ended it
 
+**Group.** Late, repeated or concurrent work.
+
 **Found by** a model, by reading. It was a known issue.
 
 **Cause.** A sender goes by the table that it saw before its order. That holds only if no other order came between, but [equal orders share an answer](same-order-times-out.md).

@@ -1,5 +1,7 @@
 # One process had two of a bucket's four votes
 
+**Group.** A quorum was miscounted.
+
 **How it showed.** A model tester killed one of three processes while a replica moved between two of its loops. The bucket stopped, and with an empty disk `status` said that a majority was lost.
 
 **Cause.** A move adds a voter before it removes one, and the balancer and repair could choose the sibling of a holder. The simulator spared a process's disks during such a move.

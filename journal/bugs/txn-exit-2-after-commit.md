@@ -1,5 +1,7 @@
 # Exit codes that tell the wrong thing
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** With its output on a full disk, `txn` committed and exited 2, the code of a rollback. By reading, any unexpected error exited 1,

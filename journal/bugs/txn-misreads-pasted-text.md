@@ -1,5 +1,7 @@
 # `txn` wrote other keys for text that was pasted from a document
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model, with variants of a script as people save them. Of 43 variants of an import file and 23 of a script, only this one hid a misreading or its cause.
 
 **How it showed.** A statement with no-break spaces was refused with the list of statements, and it looked like one of them. With only one, as in `put bob note hello`, it has a word fewer and is still valid: the empty column gets `note hello`.

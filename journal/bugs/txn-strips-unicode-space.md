@@ -1,5 +1,7 @@
 # `txn` cuts a wide space off the last word
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** `delete tokyo` followed by U+3000 deleted the row `tokyo`, and `put` stored a shorter value.

@@ -1,5 +1,7 @@
 # A worker with the largest concurrency took no work
 
+**Group.** Input was misread or not checked.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** `run(name, Integer.MAX_VALUE, ...)` did nothing, with no error.

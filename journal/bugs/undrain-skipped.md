@@ -1,5 +1,7 @@
 # `node undrain` succeeded and did nothing
 
+**Group.** A stale or partial view was trusted.
+
 ## Found by
 
 A model, in a review of 0.3.0.

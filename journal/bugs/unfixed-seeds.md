@@ -1,5 +1,7 @@
 # Seeds that failed, and why
 
+**Group.** Work starved, or waited in a circle.
+
 A seed is exact only on its commit, so each was traced there, and its case then scripted on the newest code.
 None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page of their own.
 

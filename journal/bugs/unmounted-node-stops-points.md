@@ -1,5 +1,7 @@
 # One node without the shared folder stopped all restore points
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** One node of three restarted before its folder was mounted. No point came any more.

@@ -1,5 +1,7 @@
 # Work that needs no permit starved its name's transactions
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** seeds 20585, 30389 and 41390 at 30fd3a53: the observers had work left after 240 calm seconds.
 
 **How it showed.** Nodes gave out a permit every few seconds, and observers' runs failed for want of one. Under the same name, an operator polled the backlog without a break.

@@ -1,5 +1,7 @@
 # A log that nobody reads stops the cluster
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester, on 0.4.0.
 
 **How it showed.** Three nodes logged into pipes whose collectors had stopped reading. After the next election no commit went through.

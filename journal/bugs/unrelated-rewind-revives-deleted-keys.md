@@ -1,5 +1,7 @@
 # A rewind of other columns made a refill forget a deletion
 
+**Group.** Two cases were taken for one.
+
 **Found by** a tester, which is a model, on real processes.
 
 **How it showed.** A site was deleted by its row prefix, and the columns `links:` were rewound to before that. A refill brought back 491 of the site's 1,000 keys, none of which the rewind matched.

@@ -1,5 +1,7 @@
 # The shelf's serials differ between replicas after an upgrade
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on the fix, before any release had it.
 
 **How it showed.** A 0.3.0 cluster was restored, grew, and was upgraded. Once a backlog reached the shelf and a node was stopped, 1,564 of 20,343 keys

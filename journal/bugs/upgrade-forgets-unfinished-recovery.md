@@ -1,5 +1,7 @@
 # An upgrade forgets an unfinished recovery
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After an interrupted `recover --backup` of 0.2.0 and an upgrade, the cluster was healthy, and a scan gave 75,051 of 100,000 keys. Nothing could fill the rest.

@@ -1,5 +1,7 @@
 # An upgrade forgets an unfinished restore
 
+**Group.** Two releases met.
+
 **Found by** a model tester, on 0.3.0.
 
 **How it showed.** After an interrupted restore of 0.2.0 and an upgrade, `status --check` passed, and 16,384 of 60,000 keys were served.

@@ -1,5 +1,7 @@
 # One conflict made the frames between busy nodes urgent for good
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model, which doubled the spacing of syncs under `crawl` and saw as many syncs as before: 0.15 a commit.
 
 **How it showed.** Only as cost. An urgent frame ends a loop's waits for 3 ms, and may skip the gap between writes.

@@ -1,5 +1,7 @@
 # Serializable workers that shared only an index ran one at a time
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester. Each of 100 workers listed and wrote its own terms, and read busy keys of its own. In 50 s there were 348 commits and 21 timeouts, against 1,809 and none with the client of 0.5.0. It was never released.
 
 **Cause.** The fix for [starving readers](slow-serializable-reader-starves.md) took turns on all reads, and a listing's turn is its whole row. So each worker took all rows of the index, and one of them for itself alone.

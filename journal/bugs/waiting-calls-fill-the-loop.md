@@ -1,5 +1,7 @@
 # A node that was behind spent its time looking at what waited
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a profile of two of forty machines, while [another bug](new-bucket-is-excused.md) overloaded them. The cluster stayed at a fifth of its rate for half a minute after the cause had passed.
 
 **Cause.** At every tick, a hundred times a second, the router looked at each waiting call to see if it was overdue. With a million locks held, most of those were the nodes' own questions about locks.

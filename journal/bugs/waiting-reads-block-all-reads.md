@@ -1,5 +1,7 @@
 # Reads that waited for a lock stopped all reads of their client
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model tester. One Python store read values of 2.2 MB in 32 tasks, while 20 waited for a locked key. Then even reads of a free key of one byte timed out. It was never released.
 
 **Cause.** A part of the fix for [bursts of large reads](burst-of-large-reads-collapses.md). Behind 8 MiB of large answers, a coordinator began each read only once it had room for a guessed size.

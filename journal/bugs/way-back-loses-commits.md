@@ -1,5 +1,7 @@
 # A fast clock at the source hid how far behind its standby was
 
+**Group.** A clock was trusted.
+
 **Found by** a model tester, on real processes of 0.5.0.
 
 **How it showed.** One clock of the source was 15 minutes fast for five seconds. Later the sites were cut apart. After 80 s the standby was still healthy and showed a snapshot from the future, so a planned switch lost ten commits.

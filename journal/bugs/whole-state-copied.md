@@ -1,5 +1,7 @@
 # Sending, installing or rebuilding a bucket copied all its locks
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model, by reading. For installing it was a known issue.
 
 **How it showed.** A node of 512 MiB with 64 MB of locks in one bucket had no room for their second and third copy.

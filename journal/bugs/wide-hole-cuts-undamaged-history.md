@@ -1,5 +1,7 @@
 # A wide hole cuts the history of an undamaged key
 
+**Group.** Memory or size had no bound.
+
 **Found by** a model tester, on three real nodes.
 
 **How it showed.** A node lost a table that had only other keys. Its mend removed the old versions of a long history under a hold, and it then called them lost.

@@ -1,5 +1,7 @@
 # A write stays stalled after a full disk has room again
 
+**Group.** Work starved, or waited in a circle.
+
 **Found by** a model, running `FullDiskTest` on a tmpfs of 400 MiB on a busy machine, during work on 0.4.0.
 
 **How it showed.** In `writesWaitForRoomWhileReadsGoOn` the drain was still inside `RocksDB.write` over eight minutes after the room had come back.

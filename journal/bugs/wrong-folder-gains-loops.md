@@ -1,5 +1,7 @@
 # A start on another node's folder gives it more loops
 
+**Group.** A rule missed a path or another feature.
+
 **Found by** a model tester, on 0.5.0.
 
 **How it showed.** A node with `--loops 2` was started on the folder of one with `--loops 1`. It said "Nothing was changed", and the owner no longer started.

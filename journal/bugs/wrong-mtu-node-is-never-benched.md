@@ -1,5 +1,7 @@
 # A node with a wrong MTU was never benched
 
+**Group.** No way round a silent node or a cut link.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** A clean restart of another node then stopped all buckets.

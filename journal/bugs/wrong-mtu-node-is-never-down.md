@@ -1,5 +1,7 @@
 # A control node with a wrong MTU stayed up
 
+**Group.** Two cases were taken for one.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** It was never replaced, and p99 was about 1.5 s.

@@ -1,5 +1,7 @@
 # A cut between two zones stopped an observer's workers
 
+**Group.** No way round a silent node or a cut link.
+
 ## Found by
 
 A model tester, on real processes, during work on 0.4.0.

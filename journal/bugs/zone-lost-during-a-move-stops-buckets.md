@@ -1,5 +1,7 @@
 # The loss of a zone stopped the buckets that moved within it
 
+**Group.** A quorum was miscounted.
+
 **Found by** a model tester, on real processes, in 0.5.0.
 
 **How it showed.** One zone of three was lost during a drain. Up to five buckets stopped, though two of their three replicas were up.

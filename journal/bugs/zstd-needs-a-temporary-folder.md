@@ -1,5 +1,7 @@
 # zstd stopped programs that had no usable temporary folder, or an older zstd-jni
 
+**Group.** A library or the system did something unexpected.
+
 **Found by** a model tester, before the release. With a read-only or `noexec` temporary folder, a Java program that 0.6.0 served could neither write nor read a large value.
 With zstd-jni 1.4.9 or 1.5.2 earlier on its class path, it got a `NoSuchMethodError`, though the manual says that our libraries don't clash.
 
