@@ -37,3 +37,27 @@ The 0.1.0 client against three nodes of 512 MiB on eight shared cores, one run e
 A thousand clients under `ulimit -n 1024` stopped every node, at its next log segment. A limit at `accept` would have kept out restarted
 peers and health checks too, which use the same port. So a connection is a stranger until its first frame, strangers have a small share in which
 the oldest makes way, and the limit on clients applies at the first request. That also lets the node answer with the reason.
+
+## Limits on connections, at 0.5.0
+
+| what | limit | beyond it |
+|---|---|---|
+| Clients | 20,000 (`--max-connections`), and half of the limit on open files | A new one is told `OVERLOADED`, with the reason, and closed. Peers and HTTP still get in. |
+| Connections that have asked nothing yet, and HTTP | The clients' free places, and a quarter as many again | The oldest is closed. |
+| Time to finish the TLS handshake | 10 s | Closed. |
+| Unfinished handshakes | half as much as the network's memory, on the heap: 1,200 ordinary ones on the smallest node | The oldest is closed. |
+| Time to send a first byte | 60 s | Closed. |
+| A pause in the middle of a frame | 10 s | Closed. |
+| One frame | 32 MiB, and 1,048,576 messages | Closed. |
+| Unfinished frames of all clients | half of the network's memory, and one long frame | The connection that adds to them is closed. |
+| Answers over 4 KiB on their way | 2 MiB to one client or peer, a quarter of the network's memory to all | More are held back. |
+| Answers that one client has not read | 4 MiB; any, once all clients' fill half of the network's memory | The node stops reading its requests. |
+| Frames waiting for peers | a quarter of the network's memory for one peer, half for all | More are dropped, and sent again on a retry. |
+
+| event | what a node does |
+|---|---|
+| It has sent a peer nothing for 1 to 2 s | Sends an empty frame. |
+| It has heard nothing from a peer for 5 s, or the kernel has had no acknowledgement for 4 s | Closes the connection. |
+| A request that it forwarded got no answer | Pings that peer, and goes round it until an answer comes promptly. Any code will do. |
+| A connection to a peer has carried only empty frames for 60 s | Closes it. |
+| It has a frame for a peer and no connection | Connects, at most every 50 ms, and holds up to 1 MiB meanwhile. |

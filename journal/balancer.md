@@ -72,3 +72,15 @@ move would hold up the fixed order.
 | 5 to 20 | 2,100 | about 2 min | 4,479 | 1.04, 1.05 | 19 |
 | 12 to 96 | 6,000 | about 2 min | 17,386 | 1.04, 1.04 | 22 |
 | 100 to 101 | 6,000 | under 1 min | 139 | 1.02, 1.01 | 29 |
+
+## The rules in detail, at 0.5.0
+
+Of equally good places for a replica:
+
+- A zone with too few nodes to be among everybody's neighbours is used only by its own.
+- With up to 15 nodes that have equally many loops, loops of the same index are chosen. No replica is moved just for that, or for mates.
+- Replicas stay while the data grows by a tenth in 3 s. A group drops its silent voters first.
+
+## A huge row
+
+Replicas are spread by bytes. A bucket with one huge row counts for at most a fifth of all others, so that its nodes keep a share of the requests.

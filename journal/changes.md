@@ -71,7 +71,7 @@ chain of backups does. To mark the generation in a timestamp's low bits would ha
 
 ## Measured
 
-[The manual](../docs/changes.md#what-it-costs) has the main figures. These are from a machine that others were using too.
+The main figures are [below](#what-it-costs-at-050). These are from a machine that others were using too.
 
 - After a full compaction, 34,812 changes cost the nodes 1.4 to 2.5 s of CPU, against 0.1 to 0.2 s before it and 11 to 15 s for a scan. So each changed row then costs 40 to 70 µs, which is a seek into a block that is not cached.
   The time meets its tenth because changes are read on all nodes at once, and a scan mostly one page at a time. The CPU is at a tenth to a sixth.
@@ -85,3 +85,16 @@ chain of backups does. To mark the generation in a timestamp's low bits would ha
 
 In half of the seeds a client keeps a copy by changes alone, and the history checker takes the copy for a scan. I expected that to cover holds too, but in 400 seeds only 2 of 1,740 rounds began below the safe point. So holds have scripted tests.
 So has the horizon, whose planted bug survived 700 seeds: a restored key looks like any change, and beside a recovery the client's own refusal comes first.
+
+## What it costs, at 0.5.0
+
+The index reaches back at least 9 to 36 million changed rows, for a stage of 48 to 192 MiB, and takes at most seven stages of disk. Further back, the node passes over all its keys.
+Reads of more than the last few seconds share `bulk-percent` with scans and backups.
+
+| on one machine of 32 cores | measured | how |
+|---|---|---|
+| The command, with 1.1% of 27 million keys (9.4 GiB) changed | 1.8 to 1.9 s. A sixteenth of the export takes 5.5 s. | Four nodes and one replica, otherwise idle. Three runs, each with over a second for the command's start. |
+| The Java call, with 1% of 3.5 million keys (2 GiB) changed | 0.04 to 0.35 s, against 10.0 s for a scan | `bin/lab changes --pages 700000 --memory 2GiB`, beside other work |
+| The same, once every table has been compacted | 0.50 to 0.62 s, against 9.8 s | The same run |
+| A follower's lag, beside 12,000 `crawl` transactions a second | p50 95 ms, p99 164 ms, longest 206 ms | `bin/lab follow --pages 100000 --peak 24000 --seconds 30`: one run with three nodes on 10 cores, beside other work |
+| A follower of 2,048 idle buckets | 0.04 cores. Three nodes use 0.34 to 0.47 cores with it, and 0.16 to 0.34 without. | Samples of 10 s, beside other work |

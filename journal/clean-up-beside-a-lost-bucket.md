@@ -67,3 +67,11 @@ In both, over nine tenths of the pairs were given up, far more than the lost buc
 new build alone gave up two fifths, all but one for a bucket with no leader.
 
 `CleanUpFaultsTest` catches twelve planted bugs, one for each rule. Seeds reach excusals too, since their `repair-millis` is short.
+
+## The rules in detail, at 0.5.0
+
+The fence passes an ended hold only on an offer made after that end, so that it counts the snapshots which were opened under the hold.
+
+A bucket that has had no leader for 30 to 70 s, or that waits for a full replica, is *excused*: the safe point waits neither for it nor for locks whose primaries are in it.
+Its locks may yet ask about commits, so each node first leaves a *commit marker* for each recent version. A later commit gets one only if it may have a lock in an excused bucket.
+The markers go when all buckets are back. With over 1,024 such buckets, clean-up waits.

@@ -72,3 +72,21 @@ Stores share eight event loops, connect when first needed, and close a connectio
 job stops when it has nothing to do. A thousand stores with five connections each took 37 KiB of heap a store, the
 stand-in's ends included, and 0.5% of a core while idle. Two thousand ran the test process out of file descriptors,
 which showed a bug: Netty reports a socket that it could not create on its global thread, not on the channel's loop.
+
+## The rules in detail, at 0.5.0
+
+A Java store uses up to four network threads. It tries another replica when a connection breaks, or when a node has answered neither requests nor pings for 400 ms.
+If all its answers come late, it allows every node twice that lateness on top, up to 3 s.
+
+- A store with large, slow commits opens a second connection to the node, so that the renewals of its locks don't wait behind its values.
+- A page of a scan gets up to 16 times the timeout while answers are still arriving. For its first 2.5 s, only those from its own node count.
+- Neither client repeats a request that is still being sent (in Java, one of 4 KiB or more) while the link carries data, unless three quarters of its time are gone and it would arrive too late.
+  Only Linux tells how much has arrived. Elsewhere, Python counts what has left the event loop's buffer.
+
+**Large commits.** A store sends commits of 1 MiB or more in order, up to 24 MiB at a time or one alone, counting 320 bytes more for each key. Unless it only deletes, such a commit then waits for
+room at a node, oldest first, before it sends its values. A writer that dies holds its room for up to 3 s. These waits are part of the timeout.
+
+| if | then |
+|---|---|
+| Your server reloads classes | Close every store. The client's threads end with the last one, and its class loader can go. |
+| Name servers are slow or down | A new connection waits 0.25 s for them, and then uses the addresses that the name last had. Nodes and the Python client do the same. |

@@ -91,3 +91,10 @@ That was not timed on S3 again. A restore still reads so, which is why files are
 - A fold starts over if its carrier dies or a point fails.
 - Each point has all pending notifications, so a large backlog is written every minute.
 - Nothing reads the full copy between folds. Only `restore --check` finds damage there.
+
+## The rules in detail, at 0.5.0
+
+The nodes merge the points' changes within the place, without reading the cluster, so a restore reads a few dozen pieces at most. The place holds a full copy, the changes of all kept points, and those again for each sixteenfold of their number: up to four times in all by default.
+The full copy is written anew once the changes of dropped points reach half of its size, or span 30 days. Leave room for those changes and for two full copies. A deleted key stays in the place until then.
+
+A restore or an export leaves a mark in the place, and its point and files stay until it ends, or for 30 minutes after it has died. A reader that may not write gets a warning. Its files stay for six hours after their point is dropped, or for the `--keep` time if that is less.

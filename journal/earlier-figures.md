@@ -150,6 +150,13 @@ These [experiments](../docs/internals/benchmarks.md#experiments) ran on such a m
 | Buckets split and move under 20,000 locks (this release, three runs at once on 10 cores each) | The longest `crawl` transaction took 0.7, 0.8 and 0.9 s. None failed. |
 | Workers die on the hottest row, one every 3.6 s (0.2.0, once) | The row's next commit came within 2.5 s. The longest transaction in its queue took 11 s. |
 
+## TLS
+
+TLS adds about a tenth to the servers' CPU on `crawl`: 864 against 783 µs a commit, and 981 against 879 in a second run.
+Each run had two clusters of three 512 MiB nodes side by side on one overloaded 32-core AMD EPYC VM, one of them from
+`cluster up --tls`, under `bench crawl --pages 100000 --rate 3000`. The JIT compiler's time is left out. Batches are small
+at that rate, so both figures are far above a busy cluster's.
+
 ## From the manual, before 0.7.0's release
 
 Figures that name no version are of 0.5.0 or earlier. In 0.6.0, an import [took 2.4 times as long](costs-0.6.0.md), and a crawl's p99.9 was 1.5 times as high.

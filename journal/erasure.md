@@ -83,3 +83,15 @@ A first test had 16 steps of two calls each, and so measured a step's fixed call
 `damaged/` stays until the node is refilled, since it may be the only copy of something. A copy of a bucket gets new stamps, so its old versions are [pruned](bugs/copy-under-hold-keeps-values.md).
 A step counts only up to the time at which the node [had last caught up](bugs/returning-node-keeps-deleted-values.md).
 The gauge covers the tables and the value files. The log and the tails have none of their own.
+
+## The rules in detail, at 0.5.0
+
+| where it was | how it goes |
+|---|---|
+| Checkpoints, which hold the values of locks | There is a new one at least every 6 hours, and each step compacts the old ones away. |
+| The log | At least every 6 hours, and within a minute of a start, it goes on in new files and deletes the old ones. |
+| `spill/` | Entries are dropped after 6 to 18 hours. A replica that still needed them gets a snapshot. The rows of a snapshot go as they are sent. |
+| `damaged/` | It is deleted after 18 hours, but only once each of the node's buckets is refilled and has no hole. On a full disk it goes at once, if each is refilled or has a proven, current majority without this node. Until then, and after a recovery or a new `init`, it may be the last copy of other values, and stays until you delete it. |
+
+A deleted key's name goes in the same way, from RocksDB's manifest too, once no hold keeps the record of its deletion. So a chain of
+incremental backups keeps names until its next link. A replica that is copied during a hold keeps them until that ends.

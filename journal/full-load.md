@@ -240,3 +240,8 @@ So we suspect that one thread, and a ration's aim of 3 ms, which [cost little on
 - **One starved workers' machine in forty decides p99,** and the cluster can do nothing for it. Each whole run had one, whose own p99 was over 400 ms.
 - The hottest score bounds the crawl at about 170,000 a second with 2 billion scores. The hottest policy would bound it at about 650,000.
 - 600 loops on one machine were not run.
+
+## Reading the report
+
+`bin/lab full-load` and `beside-floor` print where the time went: each step of a commit, each kind of machine's cores and threads, and the machines for which the slowest 1% waited.
+A coordinated commit's start counts as its read, and its decision as its lock. Figures for cores are the whole host's, so they need separate machines.

@@ -55,3 +55,12 @@ Peak resident memory of one node under `crawl` at 3,000 a second, with TLS:
 
 Halving RocksDB's share was the obvious step and did nothing that could be seen: the excess was the allocator's slack.
 A heap of 192 MiB was tried too, and ran out under twelve writers of 8 MiB values. At 208 MiB that load is at the edge.
+
+## The rules in detail, at 0.5.0
+
+The node's limits on locks, backlog and retained log follow the heap. Writers wait when they are reached. The
+smallest node has peaked at about 370 MiB with transactions of 64 MB, and at 490 MiB under 48 writers of 8 MiB values.
+A transaction of 8,000 keys of 8 KiB took it to 400 MiB, and lasted 4 to 5 s on a busy machine.
+
+With G1 the heap has a fixed size. Once an eighth of it is in use, garbage included, a background thread makes all of it resident
+(from Linux 5.14 on), since first touches would otherwise stall the node. If you override `-Xmx`, give the same `-Xms` too.

@@ -59,3 +59,15 @@ The cost is 11 bytes in a frame between nodes that carries Raft or a report, and
 
 On real processes, a twin on an empty folder took over, and the older exited 9 s after the twin was launched. A twin that peers never answer, because
 their connections lead to the older, does not join, and the older goes on.
+
+## The rules in detail, at 0.5.0
+
+| at the first contact | does |
+|---|---|
+| a node of an earlier generation | adopts the new one, or exits with its folder untouched if it was given up. Nodes keep greeting members that are down or draining, so that contact comes within a second or so of the network allowing it. |
+| a client of an earlier generation | adopts it, and fails its open snapshots and transactions as too old. From then on it refuses nodes of earlier generations, and tells them unless TLS limits it to a client's role. |
+| a node of a *rival*, which another recovery started from the same parent | is ignored, and `status` warns of it. Neither side deletes anything. |
+
+A rebuilt group's log indexes and terms jump to the next multiple of 2^40. A replica of the old history is therefore behind every new one,
+whatever it had. It wins no vote, and is replaced by a snapshot or deleted. A bucket that only the old history split off is not in the table.
+It goes by the bucket that has its range there, and is deleted too.

@@ -76,3 +76,15 @@ Resends are now read from each of the node's own sockets, at most once for each 
 
 - The exception for a node that helps a neighbour, and the rule by which a recovered node gave up its place. Relief and the larger limit replace them.
 - The doubling of a move's patience ([why](moves-that-settle.md)).
+
+## The rules in detail, at 0.5.0
+
+| a node is busy | it |
+|---|---|
+| over 80% | hands leaders to other replicas, up to a tenth of them at a time, until it is at 75% or has a seventh of the mean share |
+| 70 to 80% | neither gives nor takes |
+| under 70%, and has not been over 80% for 20 s | takes leaders from those, up to 1.5 times the mean share |
+| under 50%, likewise | also takes leaders until the shares are even |
+
+A busier node makes larger batches, so 70% is normal under load. `status` shows how many buckets each node leads, and `top` how busy it
+is. The metric `leader_transfers_total` stays flat once the shares have settled. If all nodes are over 70%, leaders move only from a node with a queue to those without: add machines.

@@ -36,3 +36,16 @@ The first version passed at once, which proved little. Its own counts showed wha
 
 Partitions are made by proxies that read each frame's sender. They never drop a frame from the middle of a connection,
 since TCP can't: a connection that has lost one stays silent in that direction until healing closes it.
+
+## Each promise's own tests, at 0.5.0
+
+| promise | its own tests |
+|---|---|
+| P1 | `CrashTest`, `DiskFaultsTest`, `SegmentedLogTest`, `TransactionFaultsTest` |
+| P2 | `ServingTest`, `StoreTest`, `SplitFaultsTest`, `TransactionFaultsTest`, `LeaseFaultsTest`, `EarlyTimestampFaultsTest` |
+| P3 | `ServingTest`, `StoreTest`, `TransactionFaultsTest` |
+| P4 | `LhTest`, `ServingTest`, `ControllerTest` |
+| P5 | `LeaderFaultsTest`, `SplitFaultsTest` |
+| P6 | `CrashTest`, `LeaderFaultsTest`, `OracleTest` |
+| P7 | `RaftSimulationTest`, `DiskFaultsTest`, `LostMajorityFaultsTest`, `CrashTest` |
+| Erasure | `ErasureTest` and `DeletedMeansGoneTest`, which search the files |

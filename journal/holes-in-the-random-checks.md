@@ -35,3 +35,16 @@ A later run, at 33073b6a, caught 363 of 365. The tests of the other two passed w
 
 - `standby-keeps-later-deletions` had relied on 16 seeds, whose course has changed. `StandbyFaultsTest.soItDoesHalfOfADeletion` scripts the case.
 - `restarted-node-keeps-its-tail`: its test spilled the entries before the node had dated them, and that step drops what is on disk. A further case spills them afterwards.
+
+## What the aimed seeds demand, at 0.7.0
+
+| situation | what is demanded, besides right answers |
+|---|---|
+| A zone is lost at a step of a move | Every group serves without it. |
+| The node with the most loops dies | Its buckets are rebuilt, with no wait for its zone. |
+| An old disk returns beside an emptied one and a node that lags | The true disk brings every commit back. |
+| Old copies of two or three disks return while the control group restarts, with and without relays | The same. |
+| A node is refilled or mended over links that are slow, but lose nothing | It gets whole in a time that fits their rate, and no part of a snapshot is sent twice. |
+| The oracle fails over, timestamps jump, and one clock is off by a second or more | Times and timestamps fit each other to 250 ms. |
+| A node restarts beside one that lags or hangs | Every bucket serves within 15 s. |
+| One node gets no table while buckets split and move | No request needs a third forward. |

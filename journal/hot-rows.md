@@ -99,3 +99,12 @@ round has no hop in it but the one to a standby, since the whole function runs o
 For a row that only adds, `recipes.Counter` has no round at all. `bench counter --rate 10000 --seconds 20` on the same
 machine: 9,994 a second, p50 6 ms, p99 59 ms, no rerun of an increment, and the total was right. Its weak side is the
 read, which walks past the folded deltas until they leave the retention time.
+
+## The rules in detail, at 0.5.0
+
+| case | what happens |
+|---|---|
+| The holder dies or is paused | Its turns pass on after 1 s. |
+| A run takes three times as long as all earlier runs together | It may hang, so its turns pass on 1 s later. |
+| A transaction has run for 1 s in all, and meets a conflict | It takes turns on all the keys that it wrote, if those are at most 1,024 and have at most 64 KiB. That size grows fourfold with each further conflict, so 1 MiB of hot keys takes four runs. Until then it takes turns only where it has met others. |
+| It needs several turns | It holds none while it queues behind an older transaction. While it waits for a younger holder, it keeps the others for 1 s, and twice as long at each further try. |

@@ -74,3 +74,17 @@ cluster out of a load balancer a month early.
 Protobuf, Netty with its native library, and hash4j are relocated. LZ4 is not, since its native code names its classes. The
 server and the simulator pass protobuf messages to the client's engine, so the build's own modules keep the plain jar, and
 only what is installed or released is the relocated one.
+
+## The rules in detail, at 0.5.0
+
+A node's log names its cluster and its id. An empty node first asks its `--join` addresses which cluster they are in, and
+takes a table from that one only. `init` collects a durable pledge from every node before the cluster exists. A folder
+is pledged to one cluster at a time, and of rival `init`s the one with the lowest cluster id holds out. Once all have pledged, each
+binds itself until the founder releases it. A node that a running cluster calls pledges nothing.
+
+| mistake | what happens |
+|---|---|
+| A node starts on an empty or old disk, with its clock set back to before its last start | It may exit with 1 once, after which systemd starts it again. |
+| Several `init`s run at once | One creates the cluster, and the others exit with 2. If a first node is lost for good in the last moment of its `init`, the next one names the folders to empty. |
+| `init` is given an address that a running cluster still calls | It exits with 2. Give an emptied member a `--join` that names a live node. To use the address in a new cluster, `node remove` it from the old one first. |
+| The name in `--listen` does not resolve yet | The node tries for 30 s, and then exits with 3, after which systemd starts it again. |

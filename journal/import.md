@@ -10,7 +10,7 @@ a commit, two answers and two commands in the log. The aim was four times the ra
 ## The design
 
 An import's writes are blind, and need not commit together. So the importer sorts a batch, and sends each bucket a *page*. The leader asks the oracle for a timestamp of its own, and logs the page as one command.
-It is a transaction like any other to observers, feeds, backups and the history checker. [The manual](../docs/internals/commit.md#in-one-phase) has the rules.
+It is a transaction like any other to observers, feeds, backups and the history checker. [The rules](#the-rules) are below.
 
 | option | why it lost |
 |---|---|
@@ -68,3 +68,10 @@ and the way there is closed: [RocksDB ingests no such table](rows-again.md#what-
 
 The seeds mix pages of one key into all their faults, since the checker can't judge a page of which an unknown part was written. `ImportFaultsTest` has pages of several, and three plants.
 On real nodes of 512 MiB with TLS and buckets of 2 MiB, 900,000 lines with repeats, deletions, a wide row and large values were imported while the importer and then a node were killed. The export matched.
+
+## The rules
+
+`import` sorts its keys into *pages*, one for each bucket. The leader takes a commit timestamp itself, and logs the page as one command, with no locks. It leaves out each key that is in use,
+may have changed since the page's start, or was read above that timestamp. So a late copy undoes nothing, and the importer writes the rest again, in the end by an ordinary transaction. Readers wait until the rows show the page.
+
+From 0.6.0 on, `import` uses ordinary transactions again.

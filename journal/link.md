@@ -66,3 +66,15 @@ In front of a cluster of 0.4.0, all went directly, and each node logged one line
 
 - **That a test with three nodes would show a hung agent.** It passed with the watch taken out: the worker tried a node to which it had no route, and that one forwarded. The test now has one node.
 - **That twelve failed seeds were the agent's.** The check for invented data watches who sends a prewrite, and had been shown the agent and not the worker.
+
+## The rules in detail, at 0.5.0
+
+| when | the worker |
+|---|---|
+| The agent has 4 MiB waiting for a node, or 1 MiB and the frame is over 16 KiB | goes directly to that node for a second. |
+| A node is not upgraded yet, or the agent can't reach it | goes directly to that node. |
+
+Large answers come through the agent in pieces, and small ones overtake them. Nodes keep them back for a worker that has stopped reading, which the agent drops after 5 s.
+The agent holds at most 128 MiB of frames. Above half of that, it drops a worker that has more than an equal share.
+
+On Linux, an agent at a loopback address also listens on an abstract Unix socket, which is cheaper. Java workers use that if they write the address as `--listen` does.

@@ -40,3 +40,17 @@ A hot row's node keeps 2 buckets of 11. The thresholds come from the late machin
 
 One run of three real nodes had 2,000 clients read one row, 37,000 times a second. After a minute `status` named the row, and its node led 2 buckets of 24. One other node was set aside during the run, as starved: it got 23% of a core.
 Nodes and clients shared three cores of a machine that other work had overloaded, so that run proves little either way. The 10 machines have not been measured again for this entry.
+
+## The rules in detail, at 0.5.0
+
+To measure lateness, nodes that serve requests time round trips through a peer's network, thread and disk: 8 a second, and 50 while anything seems late. Each also reports its resent TCP segments, since one costs a client 200 ms.
+The limit is `slow-millis` as a root mean square, or four times the median node's lateness if that is more. A node is too late after about 5 s over the limit, 2 s at twice the limit,
+or 1 s if its own thread is also held up a third of the time. One that stands still for most of the time is set aside after half a second. One pause, however long, does not count.
+
+| so that | the rule is |
+|---|---|
+| the others are not overloaded | Up to two nodes in five may be set aside at a time, and one that is keeping up again gives its place to one that is slow. None is judged while more than that are short of processor time. |
+| leaders don't flap | It gets a share of leaders again once it has kept up for 20 s (`probation-millis`). Each relapse doubles that, up to 21 minutes. |
+| overload is not taken for illness | A node that is over 75% busy and under four times the limit is not judged while it has leaders to hand over. |
+| a hot row is not taken for illness | A node that is saturated by one row keeps that row's bucket, and gives up most others. `status` warns of a row that gets over half of a node's requests, and at least 500 a second. |
+| cold code is not blamed | A node is not judged in its first 10 s. |

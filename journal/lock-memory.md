@@ -30,3 +30,14 @@ Without it, [large transactions starved small ones](bugs/bulk-writers-starve-sma
   One store's large commits [wait in the store](bugs/many-large-commits-time-out.md), and those of many [at a node](bugs/large-commits-collapse.md), unless they only delete.
 - A node [closes a connection](bugs/large-frames-get-resets.md) whose unfinished frame has no room, where it should give it a turn.
   Leaving it unread would not do, since the sender's kernel ends a connection that takes nothing for 4 s.
+
+## The rules in detail, at 0.5.0
+
+A lock counts with 320 bytes for its objects. From half of `lock-bytes` on, younger transactions wait for older ones. Beyond it only the oldest goes on, and a node that is behind catches up one bucket at a time.
+If the oldest stands still for half a second, the others get a conflict. Transactions with up to 16 KiB of locks go out of turn, within a 32nd of the limit for each node's leaders. One transaction may always take 103 MiB, which is room for the largest.
+
+A coordinator takes no work beyond `request-limit` keys or `backlog-bytes`, and no reads beyond half of that. Its commits share the memory for locks, and a
+long one that does not fit is refused before it is parsed.
+
+On a full disk, and for keys of over 1 KiB, a rollback leaves no marker unless it ends a lock or decides a transaction. Nodes have room for such keys only once, so the log names just their lock,
+and their secondary commits and rollbacks are answered before they are applied.

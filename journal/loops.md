@@ -107,3 +107,12 @@ A shared vote has the lesser of its voters' standings. The quorums are then exac
 The entry says who shares, since leaders' tables differ. A group is never benched and sharing at once.
 
 Of 600 seeds with loops wherever the cluster was small enough, one failed: the simulator checked observers while a late write of its own was still being handled.
+
+## The rules in detail, at 0.5.0
+
+- **One connection** joins two processes, or a client and a process, and each frame names its loops. Socket threads have all connections, so a stuck loop holds up
+  other threads' loops for 0.1 s at most. Frames for it are dropped once they fill its part of the network's memory.
+- **Siblings beat in the same tick,** so their heartbeats to one process share a packet. A heartbeat wakes no loop: it waits for the next tick.
+- **Threads:** one for each loop, up to one for every three cores. Further loops share those, and their wake-ups.
+- **Between siblings** a frame is handed over as an object. Passing a request to a sibling is no forward, unless it has just come from one.
+- **A client that names no loop** is served by one that its connection picks, which passes requests on and gathers observers' work from all. It gets a table with plain addresses.

@@ -55,3 +55,9 @@ With zones of three, one and one nodes, the oracle's five voters were all five n
 tolerates the loss of any zone where five tolerated two nodes. The controller builds three candidate sets (five, three, three
 without regard to dedicated nodes) and takes the first with no majority in a machine or zone. `ZonesTest` failed seven of its
 nine cases before. For buckets of five replicas, a zone's majority now weighs more than a shared machine.
+
+## The rules in detail, at 0.5.0
+
+An emptied node may have forgotten that its group has moved to others. So it counts as down until a quorum of the control group has confirmed its table since it started, and never counts among
+members that this table has replaced. Until the table records the end of a move, the replicas that it lists count as the group's. The same goes for an unproven replica of a group that a recovery
+has left with one or two voters, and fewer than `--replicas`, and of any such bucket in a cluster of three nodes or more, since the group may have grown. If that is the control group, nobody can confirm the table, so it waits for `lhstore node trust`.

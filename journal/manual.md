@@ -14,7 +14,7 @@ and many sentences were too terse to follow. Words such as *bench*, *proven* and
 and the byte layouts. The glossary now explains the words that `status` prints, since an operator can't avoid those. Pages and most headings kept their names, because code and the journal link to them.
 
 **Nothing was deleted.** A script compared each old paragraph, list item and table row with the new pages. Unless one new section had all its numbers and code spans and nine tenths of its words, the passage went
-to [details/](details/README.md) as it was. That errs towards keeping, so those files also repeat some of the manual. The tutorial, the concepts, the glossary and the modelling guide were only reworded, and have no such file.
+to a folder `details/` as it was. That errs towards keeping, so those files also repeat some of the manual. The tutorial, the concepts, the glossary and the modelling guide were only reworded, and have no such file.
 
 **Checks.** A model wrote the pages, and compared their commands, options and defaults with `--help`. `ManualTest` checks the links, `SettingsPageTest` the settings, and `UsageTest` the list of commands.
 The tutorial's code blocks were run in order as one script, on other ports, and gave what the page says.
@@ -33,3 +33,12 @@ Every step ended as the manual says. All 501 keys outlived the kill, and `change
 | The way back did not say what `SNAPSHOT` is, or what keeping the old disks "apart" means. | It says so. |
 
 It found no bug. One message is clumsy, and was left: an import that reaches no node says "everything before line 1 was imported".
+
+## The details went stale
+
+By 0.7.0, `details/` was a second manual of 34,000 words that nobody kept up. It still had entries going to one follower, two syncs for a batch and two deleted regulators, and the manual linked to it for "the full table".
+So it was deleted. A model read it all, and moved about 8,000 words of rules, limits, methods and measurements to the ends of the entries on their subjects, mostly under headings that name 0.5.0.
+It left out what the manual has and what it knew to be outdated. It compared some of the moved numbers with the constants in the code, and not all.
+
+The internals were shortened at the same time. The byte layouts of the data folder, the link agent's records and the exact rules of a bench went beside the code that they describe, in its `package-info.java`.
+The formats that somebody without the source needs stayed in the manual: thin clients, values, queues, indexes and backup files.

@@ -143,3 +143,15 @@ Writes were 3 to 8% dearer in each pair. These runs are too short and too noisy 
 - A key's history [travels in parts](mends-of-any-size.md), and is written in one step. It needs room on the disk twice, and the node's other writes wait for that step.
 - A node of the last release does not answer, so during an upgrade a mend waits for a second new replica. Below level 5, a replica that has missed a split does not ask before it gives up its rows.
 - Sectors of a table that can be neither read nor rebuilt [stop the node](bad-sectors.md), with its data kept.
+
+## The rules in detail, at 0.5.0
+
+| damaged, beyond any parity | the hole | the file |
+|---|---|---|
+| A value | Its key, up to its commit. Over 2,048 in one file become one hole. | The damaged bytes become an erased record. |
+| A block of a table's data or index | From the key before the block to the key after it | The block is written over with an empty one. |
+| A block of a table's filter | None | The block is written over with zeros. |
+| A table's footer or properties, while the node runs | None | The table is rewritten. |
+| The same at a start, or a table that is missing | All of the table's keys | The table is dropped. |
+
+Later writes are stored and read as usual. A hole is saved with the rows, and goes along in a snapshot only if no replica can mend it.

@@ -123,3 +123,20 @@ Until it has looked, a bucket reports one lock more, which `awaitIdle` of either
 A worker renewed the ticket of a hung run for ever. The worker now ends the run, and not the node: only the worker can also give up the
 snapshot, which held back clean-up. The run's place is freed although its thread may never return. Otherwise one key that hangs its
 function would take every place of every worker in turn, and stop the observer. The cost is a thread for each try, if the function ignores interrupts.
+
+## The rules in detail, at 0.5.0
+
+**Leaders hand out the work.** A worker leaves one request waiting at each of its nodes, and gets an answer as soon as there is work, or after 2 s. It waits at 8 nodes, or at more if there are too few
+workers for each node to have three. Workers learn their share from the control group, and keep it while that is down. If a worker can't reach one of its nodes, another passes its requests on.
+
+A run that passes its deadline has failed too. Its thread is interrupted, and its transaction is rolled back unless its commit has begun. A function that ignores the interrupt
+costs only its thread. Once two threads hang on one key, the worker waits three deadlines before it tries that key again, and about four times as long for each further one.
+
+Each run has a platform thread, and a worker at most 4,096, unless the `Store` has an executor.
+
+A combiner:
+
+- A number is stored as decimal text, and 0 as no value. While it is beyond a `long`, `get` throws `ArithmeticException`.
+- A fold has up to 5,000 keys, and is halved if it breaks a transaction's limit.
+- A listener that throws holds up the additions in its fold. While two folds of a queue have each run for over 5 s, the worker fails that queue's others, to leave room for the rest.
+- While the combiner's observer is dropped, additions are refused. Queued ones are folded once it is defined again, and also after a restore. Imported ones wait for `import --finish`.

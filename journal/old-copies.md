@@ -67,3 +67,8 @@ Another model tried to refute these, by reasoning alone. The first, third, fifth
 
 `OldCopiesTest` has the scripted cases. Every random run fails if more folders were caught than were rolled back or declared lost. In half of the runs with old disks the frames are stripped of this evidence, so that the restart rule stays under test.
 `lhstore chaos` also makes copies that the lagging node can't tell.
+
+## The rule in short
+
+Frames name their sender's folder and its last synced batch, and each node logs what it has heard. It drops the frames of a new start until that holds this batch.
+A folder that lacks it is an old copy, and all its replicas count as emptied. So does a former folder, in the groups in which a later one was proven.

@@ -35,3 +35,24 @@ used since 0.2.0, with no early commit timestamp and no request for room. 28 of 
 The same work divided eight packages by subject. A tool on the compiler's own tree found the 848 members that had to become public, so no logic was touched by hand.
 That is the price: Java has no visibility between a package and its children. `client.engine` could only be cut below `Engine`, since its transactions all refer back to it, and
 `client.admin` keeps its documented names, so it is still large.
+
+## What older folders lack
+
+The code must allow for folders that lack these:
+
+| where | what |
+|---|---|
+| Rows and log, before format 3 | Commit markers, and some kinds of log records |
+| The control group, before feature level 4 | The `Archive` of receipts and ended jobs |
+| A bucket, before feature level 4 | A `SweepLedger` for each recent sweep. A sweep's tally is the deletion of an internal key of kind `C`. |
+| The placement table | `Listing`s, the pieces of recoveries' long lists, and `RetiredJob`s, a copy of the archive's jobs |
+| The log | `UNLOCK`, the rollback of a long key, which names only its lock |
+| A standby | `COPY` commands in the log, and a `CopyProgress` in the restore step of each bucket |
+| An import | `PUT` commands in the log, each a page of keys that had no locks |
+| A set of observers | The version at which each was defined |
+| A restore's step | Whether its bucket had served until then |
+
+Ordinary compactions merge format 1's tables into levels, a few at a time. Its value files have no range: they count as holding all
+positions, and the cleaner empties them one after another, when their garbage is due.
+
+Folders of format 3 or older may have a backlog in pages at its bucket's first position. Those stay there until workers have brought them back, can be for keys of other buckets, and are lost if that bucket is.

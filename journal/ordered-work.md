@@ -60,3 +60,8 @@ Terms are spread by CRC-32, which every language has. Dividing by ranges of term
 ## Testing
 
 The recipes block, so the simulator takes their steps itself, on the recipe's own `QueueColumn`. It writes a ledger in the same transactions, and each audit compares the two in one snapshot. `DueQueue` itself is tested on real nodes.
+
+## The rules in detail, at 0.5.0
+
+- A claim takes the earliest items of one row. So the order is only near: under `bench queue`, 99% of the items come within 1.5 s of work of their place, or 3.5 s with 128 rows.
+- Finished items don't slow later claims down. After a restart or a change of leader, the first claim from a row passes those of the retention time once.

@@ -121,3 +121,16 @@ Erasure, burials and far commits were only read. So were two more things:
 
 - A start forgets that a table was salvaged. A blanked block then reads as empty or ends in doubt. The ledger still guards its keys, and a mend gives a tombstone to each key that any table has there.
 - Only memory bounds the second descriptor of each table. No node was run near its limit on open files.
+
+## The memory, at 0.5.0
+
+| part of the storage budget | takes |
+|---|---|
+| Two stages for recent writes, a batch, and RocksDB's memtables | Seven times a stage, which has 1/12 of the budget up to 48 MiB, or 1/18 if that is more, and at most 192 MiB or a 64th of the disk |
+| The cache of newest versions | Half of the rest, and at most 4 GiB. A quarter if the rest is under 256 MiB, or the tables are ten times as large. |
+| A filter over all keys | Up to 32 MiB, and nothing on a node with too many keys for it |
+
+The tables' indexes and filters get most of what remains, and RocksDB's block cache the rest.
+
+Large values are cached only by the kernel. A read that the cache or the filter can answer is made on the node's own
+thread, and so is one of a value up to 16 KiB that the kernel holds, if the file system supports `RWF_NOWAIT`.

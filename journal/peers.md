@@ -92,3 +92,13 @@ A newer PgBouncer would do a little better; the direct pool is its ceiling.
 
 So in the user's shape the first release was slower than the peer that it beat threefold from two clients. Its search takes coarse steps
 at that point, so its true limit lies between those figures and about 8,000.
+
+## Running the comparison
+
+`bin/compare` installs PostgreSQL 18 and etcd from conda-forge with micromamba. It then gives each system a turn in each
+of three rounds: start on cores 0 to 11, load, wait until the servers are quiet, warm up, search, audit, delete. The
+generator runs on the other cores. It prints a table, and leaves latency against load in `build/compare` as CSV and SVG. `seconds.csv` has each second of each open-loop run.
+Only ratios within a round are comparable. `bin/compare --systems lhstore --rounds 1` gives one figure; `--help` has the rest.
+
+A fresh virtual machine's first touch of each memory page is slow, which can double any system's cost at random. Fill and
+free the memory once before you compare, for instance with files in `/dev/shm`.

@@ -65,3 +65,8 @@ Each row is one run. The later p99 leaves out the fault's first 2 s.
 No transaction failed in the runs that ended, and no request needed a third forward during the pauses. In the first run p99 was back after 3 s, where 2 are the target. The experiment has yet to run on unshared cores.
 
 In about five minutes of such load, one node was set aside that had no fault. It was 44 ms late, at a load average of about 100.
+
+## The limits
+
+A process is *set aside* within about a second if it stands still for 15% of the time or answers over `slow-millis` late, and is three times as bad as the usual storage process, and worse than that one's recent worst.
+That applies to one process in six. Beyond those, and in a smaller cluster, it must stand still for half of the time, or for 15% of some ten seconds while the others have room.

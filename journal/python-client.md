@@ -40,7 +40,7 @@ Twenty rounds of the mixed test, each with a killed node and a killed Python wor
 
 ## Speed
 
-`python/bench/compare` makes the comparison with psycopg. Its three rounds gave 2.2, 2.0 and 2.8 times a PostgreSQL transaction, and 0.65, 0.45 and 0.79 times a single `UPDATE`.
+The comparison with psycopg is [below](#beside-postgresql-before-050). Its three rounds gave 2.2, 2.0 and 2.8 times a PostgreSQL transaction, and 0.65, 0.45 and 0.79 times a single `UPDATE`.
 No quiet machine was to be had: that one's virtual CPUs waited 567 s for their host while they ran for 675 s. Single pairs on another overloaded machine were worse:
 
 | lhstore's nodes | lhstore | PostgreSQL transaction | ratio | client CPU, µs |
@@ -51,3 +51,19 @@ No quiet machine was to be had: that one's virtual CPUs waited 567 s for their h
 
 In all of them psycopg used most of a core, and lhstore's client under half of one: with 64 in flight, its rate is set by the cluster's latency. The client's profile is flat, with no function above 6% of its work, so it was
 not tuned. It takes two requests an update, and all those of one turn of the loop share a frame and a system call.
+
+## Beside PostgreSQL, before 0.5.0
+
+One process with asyncio keeps 64 updates in flight. Each reads one of 100,000 counters, adds one, and writes it. Three nodes, or PostgreSQL 18 with two standbys
+and psycopg 3's C extension, have 12 cores of the same machine, with fsync on. `python/bench/compare --seconds 8` runs them in turn, three times.
+
+| | updates a second | client CPU for one |
+|---|---|---|
+| lhstore | 1,589 to 1,927 | 244 to 266 µs |
+| PostgreSQL, a transaction that reads and then writes | 699 to 808 | 934 to 1,139 µs |
+| PostgreSQL, one `UPDATE` that adds on the server | 2,454 to 3,641 | 225 to 296 µs |
+
+In the worst round, lhstore did 2.0 times the first of those, and 0.45 times the second. The machine was a virtual one on a crowded host, so the rates are low, and the ratios
+vary with what else runs: they have been lower where the servers had only a few cores. Start a process for each core that you want to use.
+
+`python/bench/features.py` and `Features.java` time listings, recipes and observers in both languages.

@@ -110,3 +110,14 @@ An independent reading found six more, which no seed had reached. `RecoveryRaces
 its stale rows for proof, and so tore a transaction.
 
 Two of our scripted tests at first passed with their bugs planted. The client had refused the old snapshot by itself, so no node was asked.
+
+## The first steps of `--accept-loss`, at 0.5.0
+
+1. **The named nodes that are down are removed.** If one ever returns, it exits with its folder untouched. Add others if too few are left, with a `--join` that names a remaining member.
+   A new node that nobody answers exits with 1 after 5 minutes.
+2. **The control group and the oracle are rebuilt,** if they are lost. Neither needs a survivor. If the node that rebuilt the control group restarts, it needs `node trust`.
+3. **Every open transaction is ended,** since it may have lost a lock. `transact` runs it again, but a commit in flight can end as unknown.
+   This step waits for any other bucket that has no leader, so follow the advice of `status`.
+4. **Each lost bucket is rebuilt from its survivor.** It serves within seconds, on that one replica, and repair then adds the others.
+
+What follows them has been replaced by [keys in doubt](keys-in-doubt.md).

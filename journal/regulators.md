@@ -41,3 +41,37 @@ adapting period and 15.5 without. In the simulator, whose disks take a milliseco
 
 `CatchUp` and `Backlog` were the two ends of one rule: a replica that lags is sent at most twice what its writers write, and in the end at least four thirds. They shared their input and their
 heartbeat. The merge removed a class and no behaviour. The third run without the pace was already slow before its pause ended, so its 189 ms is not all the catching up's.
+
+## The regulators of 0.7.0
+
+Each decision has one owner. The gauges are metrics, unless they name something else.
+
+| regulator | goes by | decides | gauge | why |
+|---|---|---|---|---|
+| `Shares` | How long work waits in a node, and what each name asks | How many transactions a name may have under way, and the pace of batch work | `permit_wait_seconds`, `top --clients`; `Statistics.delayedMillis` | [shares](shares.md) |
+| `Pace` | How long syncs and round trips take | How long nodes wait for each other | `slow_pace_beats_total` | [slow pace](slow-pace.md) |
+| `Restraint` | A store's waits for turns | That its new transactions wait up to 50 ms beside a hot row | `Statistics.queuedMillis` | [hot rows](hot-rows.md) |
+| `ReadRates` | How often a key is read | How many nodes share its reads | `relayed_reads_total` | [shared reads](shared-reads.md) |
+| `Lag` | How late all of a store's answers come | How soon it pings a node, goes round it, or renews a lock | `Statistics.allowanceMillis` | [falling behind](falling-behind.md) |
+| `ThreadNeed` | How busy the threads of a store or a link agent are | How many it uses | `Statistics.threads`, `link_threads` | [crowd](crowd.md) |
+| `LoopCores` | Whether a loop is busy, and whether another program uses its core | Whether it has a core to itself | `loop_cores` | [loop cores](loop-cores.md) |
+| `SpareCores` | Whether that work starves | Whether flushes and compactions get only cores that nobody else wants | `compactions_yield`, `row_writes_yield` | [spare cores](spare-cores.md) |
+| `Pacing` | How busy a thread with a crowd of clients is, and how long it waits for a core | How far apart its turns and syncs are | `core_pressure_percent` | [batching](batching.md#one-policy) |
+| `FlushPolicy` | What packets cost a network thread | How far it spaces its writes to other machines | `flush_pressure_percent` | [gap](gap.md) |
+| `SocketThreads` | How busy the sockets' threads are | Which threads serve the sockets | `socket_threads` | [crowd](crowd.md) |
+| `PagesInFlight` | The table's pages that wait in a node's send queues | Whether a node that asks for a large page gets it now | `network_queued_bytes` | [founding at size](founding-at-size.md) |
+| `CatchUp` | A bucket's writes, and a lagging replica's progress | How fast the replica gains on the writers | `catch_up_pauses_total`, `refusals_total` | [failover](failover.md), [tails on disk](tails-on-disk.md) |
+| `CopyRegulator` | How long a process's locks take to be logged | How fast its loops send and take snapshots | `snapshot_limit_bytes` | [copy pace](copy-pace.md), [for a process](copies-for-a-process.md) |
+| `BulkQueue` | Whether transactions run | The disk's time for wide scans and loads, and by the same rule the time for sweeps | `bulk_yield_ticks_total` | [storage's regulators](storage-regulators.md) |
+| `CompactionRoom` | Free space | How large compactions are, and that one without room is done in pieces | `rows_first_level_bytes`, `rows_compaction_pieces_total`, `rows_compactions_abandoned_total` | [tight disk](tight-disk.md) |
+| `Reserve` | What a full disk has left, and what the log has taken of it | When deletions wait, and how far replicas catch up | `refusals_total` | [the reserve](reserve.md) |
+| `CachedPages` | A miss in the page cache | That the next values are left to the reading threads | `rows_value_reads_untried_total` | [storage's regulators](storage-regulators.md) |
+| `ValueCleaner` | Garbage and free space | When value files are cleaned, and how fast | `rows_value_excess_bytes` | [storage's regulators](storage-regulators.md) |
+| `LeaderBalancer` | Each node's headroom | Which nodes lead | `leaders` | [headroom](headroom.md) |
+| `WarmUp` | A node's own catching up | When it is handed leaders | `settling` | [cold and silent](cold-and-silent.md) |
+| `SlowNodes` | How late a node answers its peers | That it is relieved, set aside or replaced | `impaired` | [headroom](headroom.md) |
+| `Absences` | A node's silences | That one which flaps leads nothing | `impaired` | [slow nodes](slow-nodes.md) |
+| `Balancer` | Each node's bytes, and how fast the data grows | Which replicas move | `replicas` | [balancer](balancer.md) |
+| `Repair` | A move's progress | When it gets another target | `held_up_seconds` | [moves that settle](moves-that-settle.md) |
+
+Other limits are plain bounds, which only count.

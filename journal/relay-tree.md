@@ -63,3 +63,15 @@ In the last run four nodes were over 70%, as many as it has appointed relays. Th
 - A row that a share of all transactions read had only its leader, until [shared reads](shared-reads.md).
 - The control group's leader still reads every report, and a hub an eighth of them. Only their frames and the table's changes are bounded.
 - Every client holds the whole table, and state for each node.
+
+## The rules in detail, at 0.5.0
+
+| the cluster has | who relays |
+|---|---|
+| nodes with `--role relay` | They do, for all clients. |
+| over 32 loops | Those also relay for the nodes, and each node's first loop does for its others. |
+| over 32 nodes | There is at least one for every 32 nodes: the storage nodes with the lowest ids make up the number. With no dedicated relay, each client asks a node of its own choice. |
+| over 8 relays | The first eight are *hubs*, which relay for the others. |
+
+Each step adds a round trip to a timestamp. Dedicated relays save clients one of those, and spare storage nodes the work: start one for every 32 nodes, or for every 20,000 requests a second if that is more.
+Nodes go round a relay that fails within a second, before the control group misses them.

@@ -15,7 +15,7 @@ C has every commit, so it could go on with A. The danger comes afterwards: C ret
 | A token at a clean stop, or a witness in the machine's memory | The first does not help long restarts. The second loses commits to a folder that was left behind. |
 | **The control group records the term in which C goes on** | Chosen. It is Vertical Paxos for the second failure only, and adds nothing to a commit. |
 
-[The architecture](../docs/internals/architecture.md#quorums) has the rule.
+[The `raft` package](../raft/src/main/java/io/lhstore/raft/package-info.java) has the rule.
 
 ## What the model changed
 

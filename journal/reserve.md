@@ -15,3 +15,12 @@ A full node needs room to free space. `Reserve` limits the two kinds of work tha
 ## Not bounded yet
 
 - A restart gives catching up, and the pass that marks commits, a new quarter of what is free. A new leader has a new share for rollback markers.
+
+## The rules in detail, at 0.5.0
+
+- Locks will take room again for their commits and for a checkpoint. That counts as taken once it is over half of the reserve.
+- Deletions and rollbacks each have a share. Once it is taken, further ones wait until it is won back.
+- Deletions free space by rewriting tables, for which `spare` holds the room. Beyond that, the node needs room for one flush and a table of 4 MiB.
+- A full node catches up only until half of its reserve is left. If it has missed more, its buckets need their other nodes, or the room that clean-up frees meanwhile.
+- It deletes each replica whose bucket has shrunk by a third meanwhile, if a majority is current without it and no hold keeps old versions, and takes a new copy later.
+- A node takes several copies at once only while twice their size is free beyond the reserve.

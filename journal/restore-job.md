@@ -104,3 +104,20 @@ A restore thus reads each file three times, and not twice. The times above are f
   bucket, so this one opened empty beside the restored ones. The loss was within the period in doubt, but a restore is to be whole. A rebuilt bucket that never took a finished restore's steps now awaits its data.
 - **Seed 203166.** An abandoned restore cleared a bucket and raised its horizon. A transaction that had begun just before locked a key in another bucket, and its primary's answered
   "too old" for ever. No lock outlives a restore's closing, so a lock that is held later belongs to no commit that was cleared, and can be rolled back.
+
+## The rules in detail, at 0.5.0
+
+| phase | |
+|---|---|
+| Closing | Each bucket stops serving, lets the commits that are under way end, and makes sure that it has no key. If one has, all serve again, and nothing is restored. |
+| Loading | The nodes check every file, and then send pages of keys to the buckets' leaders. The files of a chain are merged on the way, so each key is loaded once. A page is one log entry, with no lock and no check for each key. |
+| Opening | Each bucket serves again. From here on the restore can't be abandoned. |
+| Undoing | After `--abandon`, each bucket drops what it was sent and serves again. The observers that the restore defined are dropped. |
+
+Each bucket's leader logs its step (closed, opened or released) as the last entry of its tenure, and reports it. The job goes on when the reports cover its hash ranges.
+The keys' one timestamp is taken once all buckets are closed and all earlier leases are over. It becomes each bucket's *horizon*, below which it answers "too old".
+
+| if | then |
+|---|---|
+| The job is done already | It exits 0, and says that it loaded nothing now. But if a command has reported that end and the cluster has been written to since, it is refused as not empty. |
+| A file turns out to have changed since its check, or `recover` rebuilds a bucket meanwhile | The job drops all that it has loaded, and starts over. |

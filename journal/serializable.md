@@ -54,3 +54,9 @@ weighs as much as the isolation does. So only the pairs with the serializable ru
 | `crawl --pages 20000 --clients 200 --concurrency 128` | 5,281 / 5,853; 6,156 / 6,574; 6,139 / 6,222 | 6,118 / 4,553; 6,447 / 5,658; 5,969 / 5,659 |
 
 Snapshot isolation sends nothing new, and passes a few tests for an empty list. It was not timed against the code before.
+
+## Which turns it takes
+
+A serializable transaction takes the turn of a changed read at its third such conflict. It takes those of all its reads if it is slow and yet another one has changed, or from its second conflict on if time is running out.
+That includes the rows that it lists only once a listing has changed, or eight have if it also writes in such a row.
+A turn on a key or row that it only reads is shared: it keeps writers away, but no other reader.

@@ -140,3 +140,10 @@ the [spells of the large runs](full-load.md). A trace of such a spell on 24 mach
 - The batch share is a fixed amount of work that shrinks as a queue forms. A light crawl leaves more over than batch work gets.
 - Reruns need no permit. The hottest score can't take its part of twice the peak, so some of its transactions fail at their deadline.
 - Python's transactions wait only for their coordinator's own ration, and not for the leaders'.
+
+## The rules in detail, at 0.5.0
+
+A transaction needs a permit of the busiest rationing node that has its first keys, and waits for it before it takes a snapshot. One that meets such a node only later goes to the front.
+Each read of a snapshot needs a permit. Reruns need none. Python's transactions wait at their coordinator.
+
+A node tells 128 names apart, and calls the rest `(others)`.

@@ -33,3 +33,14 @@ The record that a run leaves for earlier snapshots is such a row too. Splits, mo
 - Pages that 0.3.0 spilled stay as they are until workers bring them back. Until then they have the old faults, but for those that a restore mends.
 - A backup `--at` a snapshot in the middle of a backfill that has ended since lacks the rest of that backfill: the table does not record when a job ended.
 - Buckets stamp a drop each by itself. A snapshot that is taken while `drop` is under way may have the observer with a part of its backlog, or with the notification of a run whose lock was still there.
+
+## The rules in detail, at 0.5.0
+
+**A large backlog goes to disk.** Each bucket has a part of `notification-bytes`, up to 4 MiB, and each observer an equal share of that. What does not fit goes to the bucket's *shelf*:
+a row for each notification, beside its key, which splits, moves and recovers with it. While workers are present, the leader goes round the bucket's keys and brings the rows back. A key that changes
+again meanwhile is pending twice, and counts twice in the backlog. After a split or a restore the leader counts the rows anew, and `backlog` and `status` wait for that, for up to half of the timeout.
+
+If many keys fail, they make way for those on the shelf. They keep their age, and rest between the leader's rounds, but only those in memory count as `FAILING`. For the shelf, `AGE` may be too high by up to two rounds.
+
+**Snapshots have notifications too.** `observers().pending(snapshot)` lists those that were pending at its timestamp, also for an observer that was dropped since. A snapshot from the middle of a `drop` has only a part of that backlog, even if the name is being defined again, so `pending` refuses it, and a backup leaves that observer out. A backup takes all others along.
+It reads all keys of a bucket whose shelf is not empty, without their values.

@@ -56,3 +56,9 @@ On three real nodes, with one stopped under load, a minute gave 195 commits with
 - Beyond 10 s for a batch or a round trip, allowances grow no more.
 - A node of 0.4.0 tells no pace and allows for none.
 - Restores and observers ran only among the slow seeds, where they need not end before the slowness does. Recoveries and backups were not tried.
+
+## The rules in detail, at 0.5.0
+
+Beats also time each link, and tell how long a batch of each node's log takes. Beyond 100 ms, whatever waits for an answer waits longer in proportion:
+votes, hand-overs, snapshots, forwards, orders, moves, the oracle's ceiling and a sweep's lease. The heir's wait for its leader's next heartbeat does not grow, so a dead one is noticed as soon as ever.
+A disk that is far slower than most counts as stuck, and a link that is far slower than another is gone round. With syncs of a second or more, clients need a longer timeout to sit out a change of leader.

@@ -124,3 +124,14 @@ A warm-up of 5 s is short for 2,000 new clients, which may inflate the open loop
 - Since 0.6.0, [timestamps between two rounds are refused](bugs/standby-snapshot-lacks-commit.md), and [a promotion finishes backfills](bugs/promotion-drops-backfill.md).
 - Notifications in format 3's pages are refused. That path has no test.
 - Nobody but its author has reviewed it.
+
+## What it costs, at 0.5.0
+
+Little memory adds to the lag: a node of 512 MiB copies for 2 buckets at a time, and one with the full default of `backlog-bytes` for 30.
+
+| | measured | how |
+|---|---|---|
+| The lag beside 600 `crawl` transactions a second | p50 0.8 s, longest 1.1 s | 100 samples of the metric in one run. Two clusters of three nodes and the load shared three busy cores, with no delay between the sites. |
+| The lag with a round trip of 80 ms between the sites, and an observer | longest 1.7 s | `StandbyFaultsTest`, in simulated time, with a light load |
+| `standby promote` with the source gone, the command's start included | 2.0 s and 2.8 s | One run each, on the same cores, with under 100 MiB of data |
+| The same in the middle of catching up on 120,000 new pages of `crawl` | 7.8 s, and about 80 s more of taking back | One run, with all nodes on two overloaded cores |

@@ -159,3 +159,17 @@ Single runs with the small pages of `crawl`, on releases up to 0.6.0.
 | One of three nodes is away for five minutes, at 750 commits a second | It caught up from the others' disks in 40 s, with no snapshot. |
 | 1.9 GiB of small rows are imported four times over on 5,300 MiB, with a retention time of 10 s | The disk held 4,160 MiB at most. |
 | A row of 5 GB on nodes of `--memory 512MiB` is imported, listed and moved, with a crash between | No node held over 391 MiB. |
+
+## The rules in detail, at 0.5.0
+
+The positions are divided into **shards** by halving, as buckets are, until each holds at most a 128th of the node's large
+values, but between 16 and 256 MiB. Each shard appends to a file of its own, and a file holds keys of one range only.
+
+A range is compacted on its own once the floor has passed its removal, as after a move. So is a row that has gathered 2,048 deletions, and all tables in turn once deletions add up to a quarter of what is left, or to anything on a full disk.
+
+The space of what was deleted or moved away comes back after the retention time. While the disk has room, that waits until it is a sixth of a range's
+large values or a fifth of the tables. On a full disk any amount comes back, if there is room to rewrite a table. A
+snapshot that is held open keeps every version that was written since. Sizing turns this into disk sizes.
+
+A bucket's size counts only each key's newest version. It is estimated from a sample of keys. Up to 1,024 buckets a
+node, the standard error for an average bucket is about 3% at most, and values larger than the sample's unit count exactly.

@@ -48,3 +48,12 @@ at three quarters of what the follower takes. The same run then catches up under
 
 The first version never fired. It counted a follower as behind only while the leader was not probing it, and each reordered
 frame began a probe, and the 20 s, anew. It has not been measured on real processes.
+
+## The rules in detail, at 0.5.0
+
+A replica that was away is sent the entries that it missed at twice the rate of its bucket's writes, or at 16 MiB/s from each
+leader if that is more. So under load it takes about as long to catch up as it was away. If commits are waiting for it, there
+is no limit. The entries wait in memory, and then in temporary files. One that has missed more than the others
+keep gets a snapshot.
+
+On disk, the entries take at most half of the free space. Beyond `tail-disk-bytes`, those replicas need snapshots. Beyond a sixteenth of it, a node that is down is owed no more of a bucket's log than the bucket's size. The rows of a slow snapshot wait on the disk only while they leave three times this much free.

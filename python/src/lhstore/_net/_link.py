@@ -1,4 +1,4 @@
-"""A connection to one node by way of this machine's link agent. docs/internals/wire-format.md describes its records."""
+"""A connection to one node by way of this machine's link agent. Java's io.lhstore.transport.link has its records."""
 
 import asyncio
 import contextlib

@@ -29,7 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 
-/** A node's folder, held against any second user until it is closed. The layout is in docs/internals/disk-format.md. */
+/** A node's folder, held against any second user until it is closed. The package's comment has the layout. */
 public final class DataFolder implements AutoCloseable {
     /** The least memory that the rows work in. */
     public static final long MIN_MEMORY_BYTES = 16 << 20;

@@ -40,7 +40,7 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Fills the file system that {@code SMALL_DISK} names, which must be its own. CI mounts one, and docs/internals/disk-format.md says how. */
+/** Fills the file system that {@code SMALL_DISK} names, which must be its own. CI mounts one, and docs/internals/testing.md says how. */
 @EnabledIfEnvironmentVariable(named = "SMALL_DISK", matches = ".+")
 @Timeout(120)
 @Execution(ExecutionMode.SAME_THREAD)

@@ -4,7 +4,27 @@ import com.google.protobuf.ByteString;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Writes steps and their answers as the records of {@code Frame.steps}, which docs/internals/wire-format.md lays out. */
+/**
+ * Writes steps and their answers as the records of {@code Frame.steps}, from feature level 7.
+ *
+ * <p>Each stands for a request that has been forwarded once. Its answer is a record too, or an ordinary
+ * {@code Response} with its id. A record begins with a byte for its kind. Numbers have 8 bytes. A key, a tag and a
+ * footprint follow their length (2 bytes), and a value follows its own (4 bytes, or -1 for none).
+ *
+ * <ul>
+ *   <li>1 client: The tag for the steps that follow
+ *   <li>2 primary: The primary key and the footprint for the locks that follow
+ *   <li>3 get: id, snapshot, key
+ *   <li>4 lock: id, start, key, link, value
+ *   <li>5 decide: id, start, key, commit, excusal
+ *   <li>6 commit a secondary: start, key, commit
+ *   <li>7 found: id, value
+ *   <li>8 locked: id, read mark, excusal, and a byte for {@code may_linger}
+ *   <li>9 decided: id, commit
+ * </ul>
+ *
+ * <p>A node logs a warning at a malformed record, and drops it with those that follow. They count as lost.
+ */
 public final class StepWriter {
     static final byte CLIENT = 1;
     static final byte PRIMARY = 2;

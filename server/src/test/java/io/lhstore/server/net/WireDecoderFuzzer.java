@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A target for Jazzer. docs/internals/wire-format.md has the command. */
+/** A target for Jazzer. docs/internals/testing.md has the command. */
 public final class WireDecoderFuzzer {
     private WireDecoderFuzzer() {}
 

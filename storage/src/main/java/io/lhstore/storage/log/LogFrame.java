@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  * <p>A frame is repaired whenever it can be, even if it was torn. A torn one that was dropped at one start and repaired
  * at a later one would compete with the batch that took its sequence.
  *
- * <p>The layout is in docs/internals/disk-format.md.
+ * <p>The package's comment has the layout.
  */
 public record LogFrame(long sequence, int length, int checksum, Layout layout) {
     enum Layout {

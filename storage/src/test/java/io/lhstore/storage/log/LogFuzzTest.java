@@ -21,7 +21,7 @@ import net.jqwik.api.constraints.Size;
 
 /**
  * Whatever the segments hold, a replay either reports damage, or gives batches in sequence and leaves a log that can go
- * on. {@link #fuzzerTestOneInput} is the target for Jazzer; docs/internals/disk-format.md has the command.
+ * on. {@link #fuzzerTestOneInput} is the target for Jazzer; docs/internals/testing.md has the command.
  */
 public class LogFuzzTest {
     private static final long SALT = 7;

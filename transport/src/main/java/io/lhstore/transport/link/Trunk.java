@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One end of a connection to a link agent, which carries many <em>routes</em>, each between a worker and a node's
- * process. Its bytes are records, as docs/internals/wire-format.md describes them. A record's checksum is made by its first sender
+ * process. Its bytes are records, as the package's comment describes them. A record's checksum is made by its first sender
  * and checked by its last receiver, so the agent only copies bytes.
  */
 public abstract class Trunk {
