@@ -42,3 +42,24 @@ It left out what the manual has and what it knew to be outdated. It compared som
 
 The internals were shortened at the same time. The byte layouts of the data folder, the link agent's records and the exact rules of a bench went beside the code that they describe, in its `package-info.java`.
 The formats that somebody without the source needs stayed in the manual: thin clients, values, queues, indexes and backup files.
+
+## The rewrite for 0.7.0
+
+**The problem.** The users' pages had grown back to 33,300 words. Many sentences were too compressed to follow, and used words that only this project knew: a *place* was a backup's location, an *order* an admin command,
+and a *table* one of three things. What to do about a failure was spread over the operations, monitoring and promises pages.
+
+| option | verdict |
+|---|---|
+| Rename commands, metrics and `status` to match the plain words | No. Programs and alert rules depend on them. |
+| Keep our words, and enlarge the glossary | No. A reader would have to look up several in one sentence. |
+| A folder for each part: tutorial, guides, reference | No. Unit files, tests and the journal name the pages. The README's table gives the parts instead. |
+| The field's words, with ours only where the product prints them | Chosen. The users' pages have about 27,500 words. |
+
+**Words.** Backup location, restore point, admin command, garbage collection, surviving replica and "detected" replace place, point, order, clean-up, survivor and "caught".
+Bucket, hold, sweep, feed, loop, benched, unproven, refill, in doubt and parked stay, because commands or `status` use them. The glossary translates what the product still prints.
+
+**What moved or went.** [The runbook](../docs/runbook.md) is new, and starts from symptoms. The tables behind the sizing rules are in [sizing-runs.md](sizing-runs.md), and older timings in [earlier-figures.md](earlier-figures.md).
+The manual no longer repeats the options that `--help` lists, the thresholds in `alerts.yml`, Java's errors on the Python page, or the arguments of [beyond-any-fix.md](beyond-any-fix.md).
+
+**Checks.** A model rewrote the pages. It ran the tutorial's code blocks as one script, and on three bare nodes it followed the runbook for a replaced disk, a power loss from which one node stayed away, and two lost disks.
+All ended as the manual says. The other examples were not run again, apart from those that tests run.
