@@ -26,6 +26,6 @@ The import's own commits count as changes. It remembers their timestamps, so tha
 
 I had guessed that a row's changes cost what its listing does. In the first build each such request passed all versions that the node had in memory since the hold. The second looks in the row, unless the changes are those of the last 5 s.
 
-## What it leaves
+## Whole rows and prefixes
 
-`deleteRow` and sweeps delete the keys that they find, so they leave no record for a key that the import has yet to bring. A record for a whole row would show in every feed and observer, and would have to conflict with each import of that row.
+`deleteRow` and sweeps delete only the keys that they find, so they needed [records of their own](bugs/import-revives-deleted-rows.md).

@@ -1,16 +1,23 @@
-# An import brings back deleted rows and prefixes
+# An import brought back deleted rows and prefixes
 
 **Group.** A record was missing or forgotten.
 
-**Open.** The fix is `import-revives-deleted-rows.patch`, beside this entry. It came after the release was frozen, and no second model has attacked it.
+**Cause.** [`import --unless-changed-since`](../moving-in.md) looked for a change of each key. `deleteRow` and sweeps delete only the keys that they find, so a key that was yet to come had none.
 
-**Cause.** [`import --unless-changed-since`](../moving-in.md) looks for a change of each key. `deleteRow` and sweeps delete only the keys that they find, so a key that is yet to come has none.
+**Fix.** Ordinary commits do nothing new.
 
-**The patch.**
+| since the hold | the import |
+|---|---|
+| `deleteRow` | Leaves the row out. `deleteRow` also deletes two internal keys in the row's bucket. Holds keep the first, which the import reads. The import writes the second too, so the two conflict in either order. Below feature level 7, where it could leave no mark, `deleteRow` is refused. |
+| A finished deletion by prefix | Leaves its keys out, by the cluster's record of sweeps. |
+| An expiry rule that has reached keys as old as the hold | Leaves its keys out. Keys that it has already brought count as written then, and expire later. |
+| A deletion that runs, was stopped, failed or was rewound, or a rule that was dropped in the middle of that pass | Stops before a key that matches. |
+| A table's drop, a restore, a recovery, or more sweeps than the cluster remembers | Stops at once. |
 
-- From feature level 7, `deleteRow` in Java, Python and the command also deletes two internal keys in the row's bucket. Holds keep the first, and the import leaves out the rows that have it. The import writes the second too, so the two conflict in either order. No scan, feed, export or observer shows them, and no other transaction writes them. The gateway deletes only by name, and is unchanged.
-- The import reads the cluster's record of sweeps. It leaves out what a finished deletion or a rule's whole pass would have taken. It stops before a key of a deletion that runs, was stopped, failed or was rewound, and at once if the record no longer reaches back to the hold.
-- A sweep spares what is written after it began. So the import first takes a short hold of its own, under which the cluster refuses to begin a deletion in that table.
+A sweep spares what is written after its sender took a timestamp. So the import takes a short hold of its own, under which the control group begins no deletion in that table.
+A whole import could still run between that timestamp and the order's arrival. The order therefore names a version of the table from before its timestamp. If an import's hold was in that version or a later one, or the leader can't tell, the sender takes a new timestamp.
+An order of 0.6.0 names none, and is refused for a minute after an import.
+If the import's hold is released, or ends in a pause of ten minutes, the import looks for deletions that began meanwhile, every 10 s and at its end. It then fails, and names the one to repeat.
 
 | option that lost | why |
 |---|---|
@@ -18,18 +25,17 @@
 | A stand-in key as the mark | A limited certificate may write only those of its own name, so the two sides would share none. |
 | Look for sweeps before each batch, and refuse none | One can begin between the look and the commit. |
 | Look after each commit, and delete again | The keys show meanwhile, and stay if the import dies. |
+| The deletion's sender looks for imports | A whole import fits between its look and its order. |
+| Let `deleteRow` go without a mark during an upgrade | The import could not tell, and holds don't record a feature level. |
 
-**Costs.** With TLS the import needs the admin certificate. `deleteRow` takes two of a transaction's keys, and writes even if the row is empty. A killed import keeps deletions by prefix out for up to ten minutes.
-On three nodes of a crowded machine, 100,000 keys in 10,000 rows took 2.3, 1.8 and 2.0 s plainly, and 4.2, 3.7 and 3.6 s with the hold, in turns. The unpatched code was not timed beside it.
-While a Python loop deleted those same rows without a pause, the conflicts stretched the import to 43 s.
+**Costs.** With TLS the import needs the admin certificate. `deleteRow` takes two of a transaction's keys, writes even if the row is empty, and is committed by its client. A killed import keeps deletions by prefix out for up to ten minutes. Each running import takes one of the 100 holds.
+On three nodes of a crowded machine, 100,000 keys in 10,000 rows took 2.3, 1.8 and 2.0 s plainly, and 4.2, 3.7 and 3.6 s with the hold, in turns. The code without marks was not timed beside it.
+While a Python loop deleted those same rows without a pause, the conflicts stretched the import to 43 s. None of 6,281 deleted rows came back, and all 37,190 other keys arrived.
 
-**What was run.** `MovingInTest`, whose known issue now passes, with six new tests. New cases in `LateSweepOrderTest`, `RowsContract` for both stores, `RightsTest` and Python's `test_tables.py`. `KeyKindTest`, `KeptDeletionsTest`, `SweepCommandsTest`, `ManualTest`, Error Prone and `bin/lint`.
-Once each, outside the tests: `--all-columns` on a row of 100,001 columns, and the race above, in which none of 6,281 deleted rows came back and all 37,190 other keys arrived.
-
-**Not run.** The whole suite, random faults with marks, a planted bug, an upgrade, a recovery, a standby, and an import after a stopped or forgotten sweep.
+**Tests.** `MovingInTest`, `LateSweepOrderTest`, `OldNodesTest`, `RowsContract`, `RightsTest` and Python's `test_tables.py`. No random seed writes marks.
 
 **What it leaves.**
 
-- A deletion still spares an import's keys if that whole import runs between the deletion's last look at the holds and the arrival of its order. So it may if the import's hold ends, or is released, between a batch's look and its commit.
-- A `deleteRow` below feature level 7 leaves no mark, and the import can't tell. The manual says to take the hold after the upgrade.
+- An import that has lost its hold, and is then killed before its next look, doesn't name the deletion, and nor does its resumption.
+- A deletion of 0.6.0 spares an import's keys if its order is overtaken by the import's end, and is then delayed for a minute or by a change of the control group's leader.
 - A rewind takes no mark back, so the row stays left out, as a key does that was deleted by its name.

@@ -129,3 +129,22 @@ def test_a_row_is_deleted_and_a_value_has_its_commit(store, name, row, table):
 
     with store.snapshot() as now:
         assert (list(now.list(row, table=table)), now.get(row + "1", "b", table=table)) == ([], b"value")
+
+
+def test_an_import_leaves_out_a_row_that_was_deleted_before_it_came(cluster, store, name, row, tmp_path):
+    dump = tmp_path / "dump.jsonl"
+    dump.write_text("".join(f'{{"row":"{dumped}","value":"old"}}\n' for dumped in (row, row + "1")))
+    at = f"--cluster={cluster.addresses}"
+    cluster.run("hold", "create", row, "--for=1h", "--deletions-only", at)
+    for table in (None, name):
+        with store.begin() as tx:
+            assert tx.delete_row(row, table=table) == 0
+            assert [key for key in tx.scan(table=table) if key[0] == b"\xfflhnote\xff"] == []
+            tx.commit()
+
+        into = [f"--table={table}"] if table else []
+        cluster.run("import", dump, f"--unless-changed-since={row}", f"--state={tmp_path}", *into, at)
+
+        with store.snapshot() as now:
+            assert [now.get(dumped, "", table=table) for dumped in (row, row + "1")] == [None, b"old"]
+    cluster.run("hold", "release", row, at)

@@ -43,6 +43,7 @@ T = TypeVar("T")
 _ROWS_FOR_PERMIT = 16
 
 _COUNTS_LEVEL = 7
+_ROW_MARKS_LEVEL = 7
 _READ_KEYS = 1024
 _PARALLEL_READS = 8
 #: With turns, so many failures on keys that it had already met are bad luck. More call for backing off too.
@@ -221,8 +222,7 @@ class Attempt:
         scan = Scan(self.tables.known(table), row_prefix, column_prefix, **options)
         if not self._own_writes_in(scan):
             await self.start()
-            if self._cluster.level < _COUNTS_LEVEL:
-                raise RefusedError("this needs feature level 7: finish upgrading the nodes")
+            self._require_level(_COUNTS_LEVEL)
             return await scan.count(self._page)
         keys, rows, last = 0, 0, None
         async for row, _, _ in self.scan(row_prefix, column_prefix, {**options, "keys_only": True}, table):
@@ -269,13 +269,21 @@ class Attempt:
         self._open_writes().set(self._key(row, column, table), None)
 
     async def delete_row(self, row: Name, table: In) -> int:
-        refuse_reserved(self._key(row, b"", table)[0])
+        scoped_row = self._key(row, b"", table)[0]
+        refuse_reserved(scoped_row)
         listing = self.list_row(encode(row), Columns(keys_only=True, limit=MOST_KEYS + 1), table)
         columns = [column async for column, _ in listing]
+        self._require_level(_ROW_MARKS_LEVEL)
         with self.all_or_none():
             for column in columns:
                 self.delete(row, column, table)
+            self._writes.mark_deleted(scoped_row)
         return len(columns)
+
+    def _require_level(self, level: int) -> None:
+        """The answer with the transaction's start has told the cluster's."""
+        if self._cluster.level < level:
+            raise RefusedError(f"this needs feature level {level}: finish upgrading the nodes")
 
     def trigger(self, observer: str, row: Name, column: Name, table: In = None) -> None:
         self._open_writes().trigger(observer, self._key(row, column, table))

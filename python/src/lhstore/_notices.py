@@ -51,6 +51,12 @@ def trigger(observer: str, key: Key) -> Key:
     return OBSERVERS_ROW, b"".join((about[:8], _INTERNAL_ROW, b"T", len(name).to_bytes(), name, about[8:], bytes(8)))
 
 
+def row_marks(row: bytes) -> list[Key]:
+    """What a deletion of that whole scoped row leaves for imports, as the Java side's `RowMarks` makes it."""
+    about = encoded((row, b""))
+    return [(OBSERVERS_ROW, b"".join((about[:8], _INTERNAL_ROW, b"D\1", name, about[8:]))) for name in (b"d", b"g")]
+
+
 def stamped(unstamped: Key, start: int) -> Key:
     """With its transaction's start, so that no two triggers conflict."""
     return OBSERVERS_ROW, unstamped[1][:-8] + start.to_bytes(8)

@@ -7,7 +7,7 @@ from zlib import crc32
 
 from lhstore._encoding import VALUE_BYTES, Key, scoped, unscoped
 from lhstore._errors import LimitError
-from lhstore._notices import OBSERVERS_ROW, stamped, trigger
+from lhstore._notices import OBSERVERS_ROW, row_marks, stamped, trigger
 
 #: A value or a commit that is so long waits for room before it is sent.
 LARGE_BYTES = 1 << 20
@@ -60,6 +60,10 @@ class Writes:
 
     def clear(self, notice: bytes) -> None:
         self._write((OBSERVERS_ROW, notice), None)
+
+    def mark_deleted(self, row: bytes) -> None:
+        for mark in row_marks(row):
+            self._write(mark, None)
 
     def trigger(self, observer: str, key: Key) -> None:
         unstamped = trigger(observer, key)

@@ -3,14 +3,22 @@ package io.lhstore.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import io.lhstore.client.Key;
+import io.lhstore.client.RefusedException;
+import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
 import io.lhstore.client.Table;
+import io.lhstore.client.Transaction;
+import io.lhstore.client.admin.Holds;
+import io.lhstore.client.admin.Sweep;
+import io.lhstore.client.admin.SweepGuard;
+import io.lhstore.client.admin.Sweeps;
 import io.lhstore.client.testing.Crashes;
-import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Timestamps;
+import io.lhstore.protocol.table.ImportHolds;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +29,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -109,7 +119,7 @@ class MovingInTest {
         assertThat(contents(table)).isEqualTo(expected);
     }
 
-    @KnownIssue("the rows that were deleted")
+    @Test
     void rowsThatWereDeletedWholeStayDeleted() {
         Table table = held("whole");
         store.transact(tx -> tx.deleteRow(table, "row"));
@@ -119,6 +129,170 @@ class MovingInTest {
                 .ok();
 
         assertThat(contents(table)).as("the rows that were deleted").isEmpty();
+    }
+
+    @Test
+    void onlyWhatWasDeletedSinceTheHoldIsLeftOut() {
+        Table table = store.admin().tables().create("exact");
+        Table other = store.admin().tables().create("beside");
+        store.transact(tx -> tx.deleteRow(table, "early"));
+        store.admin().sweeps().run(Sweep.Task.delete().table(table).rowPrefix("early"));
+        store.admin().holds().keepDeletions("exact", store.timestamp(), Duration.ofHours(1));
+        cli.run("delete", "row", "--all-columns", "--table=exact", tls).ok();
+        put(table.key("row", "new"));
+        store.transact(tx -> tx.deleteRow(other, "row1"));
+        store.admin().sweeps().run(Sweep.Task.delete().table(table).columnPrefix("gone"));
+        store.admin().sweeps().run(Sweep.Task.delete().table(table).dryRun());
+        store.admin().advanceOracle(store.timestamp() + Timestamps.ofMillis(6000));
+
+        String dump = line("early", "", "dumped")
+                + line("row", "a", "dumped")
+                + line("row1", "gone", "dumped")
+                + line("row1", "a", "dumped");
+        assertThat(importInto(table, dump).err()).contains("imported 2 keys", "left out 2");
+        // An import's own marks are no deletions.
+        importInto(table, line("row1", "b", "dumped")).ok();
+
+        assertThat(contents(table))
+                .containsOnlyKeys(
+                        table.key("early"), table.key("row", "new"), table.key("row1", "a"), table.key("row1", "b"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRowsDeletionAndAnImportConflictInEitherOrder(boolean importsFirst) {
+        Table table = held("order-" + importsFirst);
+        long since = store.timestamp();
+        Key key = table.key("row", "a");
+        Function<Transaction, Integer> deleting = tx -> tx.deleteRow(table, "row");
+        Function<Transaction, Integer> importing = tx -> {
+            if (tx.inRowsDeletedSince(since, List.of(key)).isEmpty()) {
+                tx.put(key, new byte[1]);
+            }
+            return 0;
+        };
+        AtomicInteger attempts = new AtomicInteger();
+
+        store.transact(tx -> {
+            int result = (importsFirst ? deleting : importing).apply(tx);
+            if (attempts.incrementAndGet() == 1) {
+                store.transact(importsFirst ? importing : deleting);
+            }
+            return result;
+        });
+
+        assertThat(attempts).hasValueGreaterThan(1);
+        assertThat(contents(table)).isEmpty();
+    }
+
+    @Test
+    void aRowsMarksShowNowhere() {
+        store.observers().define("everything", "");
+        long since = store.timestamp();
+        store.transact(tx -> {
+            tx.deleteRow("absent");
+            tx.inRowsDeletedSince(since, List.of(Key.of("another")));
+            assertThat(tx.scan(Scan.all()).map(entry -> entry.key())).allMatch(key -> key.row()[0] == 'e');
+            return 0;
+        });
+
+        try (Snapshot now = store.snapshot()) {
+            assertThat(now.changes(since, Scan.all())).isEmpty();
+        }
+        assertThat(store.observers().backlog("everything")).isZero();
+        store.observers().drop("everything");
+    }
+
+    @Test
+    void aScanShowsNoneOfItsTransactionsTriggers() {
+        Table table = store.admin().tables().create("triggering");
+        try (Transaction tx = store.begin()) {
+            tx.trigger("any", Key.of("row"));
+            tx.trigger("any", table.key("row"));
+
+            assertThat(tx.scan(Scan.all()).map(entry -> entry.key())).allMatch(key -> key.row()[0] == 'e');
+            assertThat(tx.scan(table.scan())).isEmpty();
+        }
+    }
+
+    @Test
+    void noDeletionByPrefixBeginsBesideAnImport() {
+        Table table = held("busy");
+        Table other = held("idle");
+        Sweeps sweeps = store.admin().sweeps();
+        try (SweepGuard _ = sweeps.guard(table, store.timestamp())) {
+            assertThatThrownBy(() -> sweeps.start(Sweep.Task.delete().table(table)))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining("nothing was deleted");
+            sweeps.start(Sweep.Task.delete().table(other));
+        }
+        importInto(table, line("a", "", "dumped") + "bad\n").fails(2, "line 2");
+
+        assertThat(sweeps.run(Sweep.Task.delete().table(table)).keys()).isEqualTo(1);
+    }
+
+    @Test
+    void aDeletionThatBeganOnceTheImportsHoldWasReleasedIsReported() {
+        Table table = held("released");
+        SweepGuard guard = store.admin().sweeps().guard(table, store.timestamp());
+        importHolds().forEach(store.admin().holds()::release);
+        store.admin().sweeps().start(Sweep.Task.delete().table(table));
+
+        assertThatThrownBy(guard::close).hasMessageContaining("run that deletion again");
+        assertThat(importHolds()).isEmpty();
+    }
+
+    @Test
+    void whatARuleWouldHaveExpiredIsLeftOut() {
+        Table table = held("expired");
+        Sweeps sweeps = store.admin().sweeps();
+        Key old = table.key("row", "old");
+        long id = sweeps.start(Sweep.Task.expire("old", Duration.ofDays(1))
+                        .table(table)
+                        .columnPrefix("old"))
+                .id();
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> sweeps.list().stream().anyMatch(rule -> rule.id() == id && rule.timestamp() != 0));
+
+        long longAgo = Timestamps.ofMillis(
+                System.currentTimeMillis() - Duration.ofDays(2).toMillis());
+        try (SweepGuard early = sweeps.guard(table, longAgo);
+                SweepGuard late = sweeps.guard(table, store.timestamp())) {
+            assertThat(early.swept(List.of(old, table.key("row", "new")))).containsOnly(old);
+            assertThat(late.swept(List.of(old))).isEmpty();
+        }
+    }
+
+    @Test
+    void anImportStopsAtTheKeysOfADeletionThatWasRewound() {
+        Table table = store.admin().tables().create("rewound");
+        put(table.key("site/here"));
+        long before =
+                store.admin().holds().create("rewound", Duration.ofHours(1)).timestamp();
+        Sweeps sweeps = store.admin().sweeps();
+        Sweep.Task deletion = Sweep.Task.delete().table(table).rowPrefix("site/");
+        List<Key> dump = List.of(table.key("site/page"), table.key("else"));
+        sweeps.run(deletion);
+        sweeps.run(Sweep.Task.rewind(before).table(table));
+
+        try (SweepGuard guard = sweeps.guard(table, before)) {
+            assertThatThrownBy(() -> guard.swept(dump)).hasMessageContaining("can't be known whether sweep");
+        }
+        sweeps.run(deletion);
+        try (SweepGuard guard = sweeps.guard(table, before)) {
+            assertThat(guard.swept(dump)).containsOnly(dump.getFirst());
+        }
+    }
+
+    @Test
+    void nothingIsImportedIntoATableThatWasDroppedSinceTheHold() {
+        held("dropped");
+        store.admin().tables().drop("dropped");
+        Table again = store.admin().tables().create("dropped");
+
+        importInto(again, line("row", "", "dumped")).fails(2, "dropped and created again");
+
+        assertThat(contents(again)).isEmpty();
     }
 
     @Test
@@ -178,6 +352,20 @@ class MovingInTest {
             assertThatThrownBy(() -> now.changedSince(now.timestamp() + 1, asked))
                     .isInstanceOf(IllegalArgumentException.class);
         }
+    }
+
+    private static List<String> importHolds() {
+        return store.admin().holds().list().stream()
+                .map(Holds.Hold::name)
+                .filter(name -> ImportHolds.prefixOf(name) != null)
+                .toList();
+    }
+
+    private static void put(Key key) {
+        store.transact(tx -> {
+            tx.put(key, "live".getBytes(UTF_8));
+            return true;
+        });
     }
 
     private static Table held(String name) {

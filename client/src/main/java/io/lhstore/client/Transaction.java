@@ -1,9 +1,8 @@
 package io.lhstore.client;
 
 import io.lhstore.protocol.Keys;
-import io.lhstore.protocol.Limits;
-import io.lhstore.protocol.ReservedRows;
-import java.util.List;
+import java.util.Collection;
+import java.util.Set;
 
 /**
  * A snapshot, and writes that commit together or not at all. Its reads see its own writes. Of two concurrent
@@ -23,18 +22,13 @@ public interface Transaction extends Snapshot {
     /**
      * Deletes the columns that the row has in this transaction, and returns their number. It lists them without their values. A
      * column that another transaction adds meanwhile stays, unless this one is {@linkplain Isolation#SERIALIZABLE
-     * serializable}, in which case they conflict.
+     * serializable}, in which case they conflict. It also leaves a hidden record for {@link #inRowsDeletedSince}, which counts as
+     * two keys. So two concurrent deletions of one row conflict, even if it is empty.
      *
      * @throws LimitExceededException if the transaction has no room for all of them. Then none is deleted.
+     * @throws RefusedException until all nodes have been upgraded from 0.6.0
      */
-    default int deleteRow(Table table, byte[] row) {
-        ReservedRows.refuse(table.key(row).encoded());
-        List<Key> keys = list(table, row, Columns.all().keysOnly().limit(Limits.TRANSACTION_KEYS + 1))
-                .map(Entry::key)
-                .toList();
-        allOrNone(() -> keys.forEach(this::delete));
-        return keys.size();
-    }
+    int deleteRow(Table table, byte[] row);
 
     default int deleteRow(Table table, String row) {
         return deleteRow(table, Keys.utf8(row));
@@ -47,6 +41,13 @@ public interface Transaction extends Snapshot {
     default int deleteRow(String row) {
         return deleteRow(Table.DEFAULT, row);
     }
+
+    /**
+     * Those of the keys whose rows {@link #deleteRow} has deleted since that timestamp, whatever columns they had. A hold
+     * must have the timestamp. This transaction then conflicts with a concurrent {@code deleteRow} of the other rows, and
+     * with others that call this for them, at the price of one hidden key for each. It needs the right to read all rows.
+     */
+    Set<Key> inRowsDeletedSince(long sinceTimestamp, Collection<Key> keys);
 
     /**
      * Notifies the observer of the key if and when this transaction commits, without writing the key. Any number of

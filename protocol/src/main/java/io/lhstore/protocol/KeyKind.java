@@ -22,6 +22,8 @@ public enum KeyKind {
     BACKFILL('T'),
     /** The primary of a sweep's transaction, which says how many keys that has. */
     TALLY('C'),
+    /** One of a row's two {@link RowMarks}. */
+    ROW_MARK('D'),
     /** A standby's record of a notification that is pending at its source. No tag lies between its own and the next. */
     REMINDER('R'),
     /** A notification that is not in memory. */
@@ -73,6 +75,7 @@ public enum KeyKind {
             case 'N' -> NOTICE;
             case 'T' -> -Keys.longAt(key, key.size() - Long.BYTES) > 0 ? BACKFILL : TRIGGER;
             case 'C' -> TALLY;
+            case 'D' -> ROW_MARK;
             case 'R' -> REMINDER;
             case 'S' -> SHELVED;
             case 'L' -> PAGE;
@@ -86,7 +89,7 @@ public enum KeyKind {
         return Keys.startOf(position).concat(AFTER_INTERNAL_ROW);
     }
 
-    /** Whether it is an observer's or a sweep's, and so has no row and column of a user's form. */
+    /** Whether it is an observer's, a sweep's or a row's mark, and so has no row and column of a user's form. */
     public boolean isInternal() {
         return this != USER && this != STAND_IN;
     }

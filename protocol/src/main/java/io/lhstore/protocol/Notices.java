@@ -53,7 +53,7 @@ public final class Notices {
         return key.substring(NAME_AT, restAt(key)).toString(ISO_8859_1);
     }
 
-    /** The user's key that a notice or a trigger is about. */
+    /** The user's key that a notice, a trigger or a row's mark is about. */
     public static ByteString subject(ByteString key) {
         int end = key.size() - (KeyKind.of(key).notifies() ? Long.BYTES : 0);
         return key.substring(0, Keys.POSITION_BYTES).concat(key.substring(restAt(key), end));
@@ -65,7 +65,8 @@ public final class Notices {
             return false;
         }
         return switch (KeyKind.of(key)) {
-            case NOTICE, TRIGGER, BACKFILL -> !KeyKind.of(subject(key)).isInternal() && Keys.isValid(subject(key));
+            case NOTICE, TRIGGER, BACKFILL, ROW_MARK ->
+                !KeyKind.of(subject(key)).isInternal() && Keys.isValid(subject(key));
             case PAGE -> key.size() == restAt(key) + Long.BYTES;
             case TALLY -> key.size() == NAME_AT + SweepMarks.TALLY_BYTES;
             case USER, STAND_IN, REMINDER, SHELVED, OUTCOMES, UNKNOWN -> false;

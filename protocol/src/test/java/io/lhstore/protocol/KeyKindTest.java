@@ -18,6 +18,7 @@ class KeyKindTest {
             Map.entry(KeyKind.TRIGGER, Notices.trigger("watch", KEY, 7)),
             Map.entry(KeyKind.BACKFILL, SweepMarks.trigger("watch", KEY, 7)),
             Map.entry(KeyKind.TALLY, SweepMarks.tally(1, 2, 3, 4, 5)),
+            Map.entry(KeyKind.ROW_MARK, RowMarks.deletion(KEY)),
             Map.entry(KeyKind.REMINDER, Notices.reminder(NOTICE)),
             Map.entry(KeyKind.SHELVED, new Shelved(NOTICE, 1, 2, 3).key()),
             Map.entry(KeyKind.PAGE, Notices.page(0, "watch", 7)),

@@ -32,11 +32,13 @@ final class Loader implements AutoCloseable {
         Duration took = Duration.ZERO;
         List<Cell> written = List.of();
 
-        Batch(List<Cell> cells, Window.@Nullable End end) {
+        /** With {@code guardsRows} it writes a hidden key of each row, so a shared row is a shared key. */
+        Batch(List<Cell> cells, Window.@Nullable End end, boolean guardsRows) {
             this.cells = cells;
             this.end = end;
             hashes = cells.stream()
-                    .mapToLong(cell -> Keys.hashOfRow(cell.key().encoded().toByteArray()))
+                    .map(cell -> cell.key().encoded())
+                    .mapToLong(key -> guardsRows ? Keys.position(key) : Keys.hashOfRow(key.toByteArray()))
                     .sorted()
                     .toArray();
             bytes = cells.stream().mapToLong(Cell::bytes).sum();
@@ -103,7 +105,8 @@ final class Loader implements AutoCloseable {
                 while (batches.hasNext() && !windows.isClosed()) {
                     send(new Batch(
                             batches.next(),
-                            batches.hasNext() ? null : taken.window().end()));
+                            batches.hasNext() ? null : taken.window().end(),
+                            live != null));
                 }
                 if (taken.isAwaited()) {
                     commits.drain();

@@ -22,6 +22,7 @@ import io.lhstore.cli.text.BadInputException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.Table;
 import io.lhstore.protocol.rights.Rights;
 import io.lhstore.protocol.table.Catalog;
 import io.lhstore.protocol.wire.TableEntry;
@@ -233,8 +234,11 @@ public final class BulkCommands {
 
         private void load(InputStream in, Scan rows, Bookmark bookmark, Store store) throws IOException {
             Progress progress = new Progress(System.err, "imported");
-            LiveWrites live = hold == null ? null : LiveWrites.since(hold, store);
-            boolean hasAdditions = JsonLines.load(in, table.in(store), rows, bookmark, live, store, progress);
+            Table into = table.in(store);
+            boolean hasAdditions;
+            try (LiveWrites live = hold == null ? null : LiveWrites.since(hold, into, store)) {
+                hasAdditions = JsonLines.load(in, into, rows, bookmark, live, store, progress);
+            }
             System.err.println(progress);
             if (hasAdditions && !finish) {
                 System.err.println("a combiner's additions were among them, and wait: run `lhstore import --finish`"

@@ -203,6 +203,8 @@ public final class KeyCommands {
                 for (List<Key> done = delete(store, table, row, piece); done.size() == PIECE_COLUMNS; ) {
                     done = delete(store, table, row, piece.after(done.getLast().column()));
                 }
+                // Only this keeps an import from bringing more, and takes what one has brought meanwhile.
+                store.transact(tx -> tx.deleteRow(table, row));
             }
         }
 

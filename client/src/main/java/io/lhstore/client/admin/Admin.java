@@ -229,7 +229,7 @@ public final class Admin {
     }
 
     public Sweeps sweeps() {
-        return new Sweeps(cluster);
+        return new Sweeps(cluster, holds());
     }
 
     public Restores restores() {

@@ -7,6 +7,7 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Jobs;
 import io.lhstore.client.engine.Orders;
 import io.lhstore.protocol.RecipeKeys;
+import io.lhstore.protocol.RowMarks;
 import io.lhstore.protocol.table.Deletions;
 import io.lhstore.protocol.table.ExpiryRules;
 import io.lhstore.protocol.table.FeatureLevel;
@@ -46,8 +47,10 @@ public final class Sweeps {
 
     private final Cluster cluster;
     private final Jobs jobs;
+    private final Holds holds;
 
-    Sweeps(Cluster cluster) {
+    Sweeps(Cluster cluster, Holds holds) {
+        this.holds = holds;
         this.cluster = cluster;
         jobs = new Jobs(cluster);
     }
@@ -62,7 +65,8 @@ public final class Sweeps {
      * Has the cluster record the sweep, or joins the same one if that runs. A deletion or a rewind touches no key that is
      * written after this call has failed, even if its order arrives later.
      *
-     * @throws RefusedException if a rewind's history is gone, another rewind of some of its keys runs, or there is no such observer
+     * @throws RefusedException if a rewind's history is gone, another rewind of some of its keys runs, there is no such observer,
+     *     or it is a deletion in a table with an open {@link SweepGuard}
      * @throws UnavailableException if other clients' jobs overtake it for the store's whole timeout
      */
     public Sweep start(Sweep.Task task) {
@@ -78,18 +82,17 @@ public final class Sweeps {
                 ? narrowed(task.wire, cluster.confirmedLayout())
                 : task.wire;
         long command = new SecureRandom().nextLong();
-        JobOrder.Builder submit = JobOrder.newBuilder()
-                .setSubmit(ClusterJob.newBuilder()
-                        .setCommand(command)
-                        .setSweep(SweepPlan.newBuilder().setTask(wanted).setWrittenBefore(bound(wanted))));
         boolean replaces = SweepPlans.isRule(wanted);
         List<ClusterJob> all = jobs.order(JobOrder.newBuilder());
         Runnable overtaken = jobs.patience();
         while (true) {
             List<ClusterJob> rivals = running(all, other -> SweepPlans.areRivals(other, wanted));
             if (replaces || rivals.isEmpty()) {
-                all = jobs.order(submit.setRound(
-                        all.stream().mapToLong(ClusterJob::getRound).max().orElse(0)));
+                all = jobs.order(submission(wanted, command)
+                        .setRound(all.stream()
+                                .mapToLong(ClusterJob::getRound)
+                                .max()
+                                .orElse(0)));
                 rivals = running(all, other -> SweepPlans.areRivals(other, wanted));
             }
             Optional<ClusterJob> found = Stream.concat(
@@ -109,9 +112,29 @@ public final class Sweeps {
         }
     }
 
-    /** An order can arrive after its sender has died, and must not undo what has been written since. */
-    private long bound(SweepTask task) {
-        return SweepPlans.countsFromOrder(task) ? cluster.timestamp() : 0;
+    /** For a program that loads older data into the table, and must not bring back what sweeps have deleted since then. */
+    public SweepGuard guard(Table table, long sinceTimestamp) {
+        if (cluster.confirmedLayout().featureLevel() < RowMarks.LEVEL) {
+            throw new RefusedException(FeatureLevel.advice(RowMarks.LEVEL));
+        }
+        return new SweepGuard(cluster, holds, table, sinceTimestamp);
+    }
+
+    /**
+     * An order can arrive after its sender has died, and must not undo what has been written since. So it has a timestamp,
+     * and a deletion's has the version by which the cluster tells that no import has written since then either.
+     */
+    private JobOrder.Builder submission(SweepTask task, long command) {
+        JobOrder.Builder order = JobOrder.newBuilder();
+        if (task.getAction() == SweepTask.Action.DELETE) {
+            order.setMadeAfter(cluster.confirmedLayout().version());
+        }
+        order.getSubmitBuilder()
+                .setCommand(command)
+                .getSweepBuilder()
+                .setTask(task)
+                .setWrittenBefore(SweepPlans.countsFromOrder(task) ? cluster.timestamp() : 0);
+        return order;
     }
 
     /** To the observer's own table and columns. */

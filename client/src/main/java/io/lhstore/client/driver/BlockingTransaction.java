@@ -27,9 +27,13 @@ import io.lhstore.client.engine.Writes;
 import io.lhstore.client.engine.reads.Reads;
 import io.lhstore.client.process.StackRoom;
 import io.lhstore.client.process.Threads;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Limits;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.RowMarks;
 import io.lhstore.protocol.RowOrder;
 import io.lhstore.protocol.RowSpan;
 import io.lhstore.protocol.ScanFilters;
@@ -37,11 +41,14 @@ import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.Response;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -293,7 +300,8 @@ public final class BlockingTransaction implements Transaction {
                                         scan.positions().orElse(Range.ALL).first())
                                 : scan.from(),
                         key -> scan.positions().isPresent() && !ScanFilters.isBeyond(scan.filter(), key),
-                        key -> ScanFilters.accepts(scan.filter(), key)
+                        key -> KeyKind.of(key) == KeyKind.USER
+                                && ScanFilters.accepts(scan.filter(), key)
                                 && (!scan.isInOrder() || first.isEmpty() || RowOrder.KEYS.compare(key, first) >= 0))
                 .stream()
                 .sorted(Map.Entry.comparingByKey(Listing.orderOf(scan)))
@@ -308,6 +316,38 @@ public final class BlockingTransaction implements Transaction {
 
     @Override
     public Map<Key, Long> changedSince(long sinceTimestamp, Collection<Key> keys) {
+        Map<Key, Long> commits = new HashMap<>();
+        commitsSince(sinceTimestamp, keys.stream().map(Key::encoded).toList())
+                .forEach((key, commit) -> commits.put(Key.decode(key), commit));
+        return commits;
+    }
+
+    @Override
+    public Set<Key> inRowsDeletedSince(long sinceTimestamp, Collection<Key> keys) {
+        requireRowMarks();
+        List<ByteString> marks =
+                keys.stream().map(key -> RowMarks.deletion(key.encoded())).toList();
+        Map<ByteString, Long> deletions = commitsSince(sinceTimestamp, marks);
+        Set<Key> deleted = new HashSet<>();
+        allOrNone(() -> keys.forEach(key -> {
+            if (deletions.containsKey(RowMarks.deletion(key.encoded()))) {
+                deleted.add(key);
+            } else {
+                writes.delete(RowMarks.guard(key.encoded()));
+            }
+        }));
+        return deleted;
+    }
+
+    /** The answer with its start has told the level. */
+    private void requireRowMarks() {
+        checkOpen();
+        if (session.awaitInTime(engine -> txn.start().thenApply(start -> engine.featureLevel())) < RowMarks.LEVEL) {
+            throw new RefusedException(FeatureLevel.advice(RowMarks.LEVEL));
+        }
+    }
+
+    private Map<ByteString, Long> commitsSince(long sinceTimestamp, List<ByteString> keys) {
         checkMayReadChanges(sinceTimestamp);
         ScanPages.requireOrder(sinceTimestamp, timestamp());
         return readChanges(() -> KeyChanges.find(session, sinceTimestamp, timestamp(), keys));
@@ -394,6 +434,22 @@ public final class BlockingTransaction implements Transaction {
     public void delete(Key key) {
         checkOpen();
         writes.delete(key.encoded());
+    }
+
+    @Override
+    public int deleteRow(Table table, byte[] row) {
+        ByteString first = table.key(row).encoded();
+        ReservedRows.refuse(first);
+        requireRowMarks();
+        List<Key> keys = list(table, row, Columns.all().keysOnly().limit(Limits.TRANSACTION_KEYS + 1))
+                .map(Entry::key)
+                .toList();
+        allOrNone(() -> {
+            keys.forEach(this::delete);
+            writes.delete(RowMarks.deletion(first));
+            writes.delete(RowMarks.guard(first));
+        });
+        return keys.size();
     }
 
     @Override

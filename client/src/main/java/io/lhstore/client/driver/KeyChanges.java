@@ -1,7 +1,6 @@
 package io.lhstore.client.driver;
 
 import com.google.protobuf.ByteString;
-import io.lhstore.client.Key;
 import io.lhstore.client.engine.Engine;
 import io.lhstore.client.engine.calls.Batch;
 import io.lhstore.client.engine.calls.Calls;
@@ -26,13 +25,13 @@ final class KeyChanges {
     private KeyChanges() {}
 
     /** See {@code Snapshot.changedSince}. */
-    static Map<Key, Long> find(Session session, long since, long timestamp, Collection<Key> keys) {
+    static Map<ByteString, Long> find(Session session, long since, long timestamp, Collection<ByteString> keys) {
         Map<ByteString, NavigableSet<ByteString>> byRow = new HashMap<>();
-        for (Key key : keys) {
-            byRow.computeIfAbsent(RowSpan.rowOf(key.encoded()), row -> new TreeSet<>(Keys.ORDER))
-                    .add(key.encoded());
+        for (ByteString key : keys) {
+            byRow.computeIfAbsent(RowSpan.rowOf(key), row -> new TreeSet<>(Keys.ORDER))
+                    .add(key);
         }
-        Map<Key, Long> commits = new HashMap<>();
+        Map<ByteString, Long> commits = new HashMap<>();
         List<NavigableSet<ByteString>> rows = new ArrayList<>(byRow.values());
         while (!rows.isEmpty()) {
             session.awaitInTime(engine -> Batch.run(
@@ -67,10 +66,10 @@ final class KeyChanges {
                         .setLimit(open.size()));
     }
 
-    private static void settle(NavigableSet<ByteString> open, Response page, Map<Key, Long> commits) {
+    private static void settle(NavigableSet<ByteString> open, Response page, Map<ByteString, Long> commits) {
         for (Response.Entry entry : page.getEntriesList()) {
             if (open.remove(entry.getKey()) && !(entry.getDeleted() && Plants.isOn("import-revives-deleted-keys"))) {
-                commits.put(Key.decode(entry.getKey()), entry.getCommit());
+                commits.put(entry.getKey(), entry.getCommit());
             }
         }
         (page.getResume().isEmpty() ? open : open.headSet(page.getResume())).clear();

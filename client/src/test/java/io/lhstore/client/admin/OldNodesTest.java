@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Scan;
 import io.lhstore.client.Store;
+import io.lhstore.protocol.RowMarks;
 import io.lhstore.protocol.table.FeatureLevel;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.Frame;
@@ -59,6 +60,16 @@ class OldNodesTest {
                             .next())
                     .isInstanceOf(RefusedException.class)
                     .hasMessageContaining(ADVICE);
+        }
+    }
+
+    /** It could leave no mark, and an import after the upgrade would bring the row back. */
+    @Test
+    void noRowIsDeletedWholeBeforeTheUpgradeHasEnded() {
+        try (Store store = cluster(FeatureLevel.OLDEST, FeatureLevel.SUPPORTED)) {
+            assertThatThrownBy(() -> store.transact(tx -> tx.deleteRow("row")))
+                    .isInstanceOf(RefusedException.class)
+                    .hasMessageContaining(FeatureLevel.advice(RowMarks.LEVEL));
         }
     }
 

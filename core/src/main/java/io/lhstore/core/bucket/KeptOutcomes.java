@@ -37,7 +37,7 @@ public final class KeptOutcomes {
 
     /** Observers and sweeps never ask, since they find out by running again. */
     public static boolean lists(KeyKind primary) {
-        return !primary.isInternal();
+        return !primary.isInternal() || primary == KeyKind.ROW_MARK;
     }
 
     /** No commit of a transaction that started at this or later has been cleared with an undone restore. */

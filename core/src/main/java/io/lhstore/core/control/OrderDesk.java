@@ -38,6 +38,7 @@ final class OrderDesk {
     private final Receipts receipts;
     private final OrderAnswers answers;
     private final KnownAges ages;
+    private final ImportGate imports;
     private final List<Waiting> undrafted = new ArrayList<>();
     private final List<Waiting> drafted = new ArrayList<>();
     private final List<Call> acknowledgements = new ArrayList<>();
@@ -52,6 +53,7 @@ final class OrderDesk {
         receipts = new Receipts(layout, archives);
         answers = new OrderAnswers(controller.roster, tenure::confirm);
         ages = new KnownAges(layout, tenure);
+        imports = new ImportGate(layout, controller.holds);
     }
 
     Moment moment() {
@@ -120,6 +122,7 @@ final class OrderDesk {
     }
 
     void tick(long now) {
+        imports.watch(now);
         takeAcknowledgements(now);
         if (answers.isAnyHeld()) {
             controller.reviewBarrier();
@@ -151,7 +154,9 @@ final class OrderDesk {
 
     private Response.Builder carryOut(AdminRequest order) {
         if (order.hasJob()) {
-            return Receipts.answer(controller.jobs.grant(order.getJob()));
+            Response.Builder stopped =
+                    imports.stop(order.getJob(), tenure.context().now());
+            return stopped != null ? stopped : Receipts.answer(controller.jobs.grant(order.getJob()));
         } else if (order.getFeed().hasCreate() && controller.jobs.isStandby()) {
             return Receipts.answer("this cluster is a standby: create the feed at its source");
         } else if (order.hasFeed()) {

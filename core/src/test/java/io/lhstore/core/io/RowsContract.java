@@ -14,6 +14,7 @@ import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.RowMarks;
 import io.lhstore.protocol.RowSpan;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -198,6 +199,17 @@ public abstract class RowsContract {
         rows.collect(1L << 40);
 
         assertThat(drain(rows.export(Range.ALL))).containsExactly(deletion);
+    }
+
+    @Test
+    void aHoldOfDeletionsKeepsTheMarkOfARowsDeletionButNotItsGuard() {
+        Version mark = version(RowMarks.deletion(KEY), 30, null);
+        write(mark, version(RowMarks.guard(KEY), 30, null));
+        rows.keepDeletionsFrom(20);
+        rows.flush();
+        rows.collect(1L << 40);
+
+        assertThat(drain(rows.export(Range.ALL))).containsExactly(mark);
     }
 
     @Test

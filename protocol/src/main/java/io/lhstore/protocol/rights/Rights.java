@@ -66,7 +66,8 @@ public record Rights(String name, List<ByteString> read, List<ByteString> write)
         return isIn(
                 switch (KeyKind.of(key)) {
                     case USER -> Scopes.ofKey(key);
-                    case NOTICE, TRIGGER -> Keys.isValid(key) ? Scopes.ofKey(Notices.subject(key)) : ByteString.EMPTY;
+                    case NOTICE, TRIGGER, ROW_MARK ->
+                        Keys.isValid(key) ? Scopes.ofKey(Notices.subject(key)) : ByteString.EMPTY;
                     default -> ByteString.EMPTY;
                 },
                 prefixes);

@@ -14,6 +14,7 @@ import io.lhstore.protocol.CombinerQueues;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.ReservedRows;
+import io.lhstore.protocol.RowMarks;
 import io.lhstore.protocol.request.ClientTag;
 import io.lhstore.protocol.request.Operation;
 import io.lhstore.protocol.wire.AdminRequest;
@@ -43,6 +44,13 @@ class RightsTest {
 
     private final RequestGuard requests = new RequestGuard(RIGHTS);
     private final AnswerGuard answers = new AnswerGuard(RIGHTS);
+
+    @Test
+    void aRowsMarksTakeTheRightToWriteThatRow() {
+        assertThat(ALL)
+                .filteredOn(row -> RIGHTS.mayWrite(RowMarks.deletion(Keys.encode(Keys.utf8(row), new byte[0]))))
+                .isEqualTo(WRITE);
+    }
 
     private record Case(List<String> passes, String request) {}
 

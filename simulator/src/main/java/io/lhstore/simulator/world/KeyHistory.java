@@ -4,7 +4,7 @@ import io.lhstore.core.io.RowChange;
 import io.lhstore.core.io.RowChange.CommitMarker;
 import io.lhstore.core.io.RowChange.RollbackMarker;
 import io.lhstore.core.io.RowChange.Version;
-import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.RowMarks;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +71,7 @@ record KeyHistory(List<Version> versions, List<RollbackMarker> markers, List<Com
         kept.removeIf(version -> version.commit() < safePoint
                 && (!version.equals(oldestNeeded)
                         || (version.value() == null
-                                && (version.commit() < deletionsFrom
-                                        || KeyKind.of(version.key()).isInternal()))));
+                                && (version.commit() < deletionsFrom || RowMarks.isNeverAskedFor(version.key())))));
         List<RollbackMarker> keptMarkers = new ArrayList<>(markers);
         keptMarkers.removeIf(marker -> marker.start() < safePoint);
         return new KeyHistory(

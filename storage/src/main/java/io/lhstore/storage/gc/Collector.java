@@ -1,6 +1,6 @@
 package io.lhstore.storage.gc;
 
-import io.lhstore.protocol.KeyKind;
+import io.lhstore.protocol.RowMarks;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.storage.memory.SizeSample;
 import io.lhstore.storage.names.NameKeys;
@@ -95,10 +95,9 @@ public final class Collector {
             notes.seek(cursor);
             for (int seen = 0; seen < NOTES_PER_CALL && room > 0 && Database.hasEntry(notes); seen++, notes.next()) {
                 Note note = Note.decode(notes.key());
-                // No read of changes gives an internal key.
                 long keptFrom = switch (note.kind()) {
                     case COMMIT -> commitsFrom;
-                    case DELETION -> KeyKind.of(note.key()).isInternal() ? floor + 1 : deletionsFrom;
+                    case DELETION -> RowMarks.isNeverAskedFor(note.key()) ? floor + 1 : deletionsFrom;
                     case ROLLBACK -> safePoint;
                 };
                 if (note.time() >= keptFrom) {
