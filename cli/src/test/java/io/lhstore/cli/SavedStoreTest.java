@@ -86,6 +86,7 @@ class SavedStoreTest {
                 "5-2877d852",
                 "5-6d6db948",
                 "5-9668958a",
+                "5-ee9e101f",
                 "5-zstd"
             })
     void aSavedBackupBringsItsObserversAndWhatWasPending(String format) throws IOException {
