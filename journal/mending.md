@@ -84,7 +84,7 @@ unless that node's frames say that it is strained. They now do, until it is mend
 What failed on the way:
 
 - A block of zeros passes as empty for iterators, but a `Get` then crashed the process: RocksDB leaves that iterator half made. An empty block needs a restart point, so its length must divide by four,
-  or an empty hash index must fill the rest. That index exists only up to 64 KiB. [Now all get the index](rocksdb-upgrade.md).
+  or an empty hash index must fill the rest. That index exists only up to 64 KiB. [Now all up to that length get the index](rocksdb-upgrade.md), and longer ones [zeros that no `Get` meets](bugs/long-blocks-cannot-be-blanked.md).
 - After a compaction has met a bad checksum, RocksDB refuses all writes. Only a listener of the C interface can take the error back. With that listener, the tests' JVM hung at its exit. It no longer does since
   a second listener detaches RocksDB's thread from the JVM.
 - RocksDB parses a table's properties before it checks them. 70 flips gave "properties unsorted" with no file's name, so a start then looks for the table itself.

@@ -15,14 +15,15 @@ The library's machine code shows that 11.14 checks those: they must rise, so a b
 |---|---|
 | Values that no key uses, as in RocksDB's layout with keys and values apart | It would fit any length. But a seek then reads a first key that is not there: ten tests failed. |
 | A zstd frame that decoders skip | Not built. As far as we know, a table in which no block shrank has no decoder. |
-| **An empty hash index,** as the other lengths had | Kept. It ends at 64 KiB. So a bad block above that, which takes keys of over 1 KiB, now always costs its table, where it did three times in four. |
+| **An empty hash index,** as the other lengths had | Kept. It ends at 64 KiB. A longer block [gets zeros, and its table is rewritten](bugs/long-blocks-cannot-be-blanked.md). |
 
 ## Blocks that were blanked before
 
 They stay until their table is compacted, which is within a day. The error names no table, and may come from a read, an export or a compaction. So `OldBlanks` renews them before the first opening.
 It reads all tables, but only in a folder that has a sign of a lost block, or that 0.5.0 wrote, which left no sign.
 
-It can't renew a blank above 64 KiB, and misses one of 0.5.0 if 0.6.0 then ran for less than a day. Such a node stops and keeps its data. `node rescue` changes no file, and reports such a block's keys as lost. The tests write the old form themselves. Only [the long blank](bugs/long-blocks-cannot-be-blanked.md) was also tried on a folder of 0.6.0.
+That misses one of 0.5.0 if 0.6.0 then ran for less than a day. So the error itself also asks for the search, once in a folder's life, and the node starts again.
+`node rescue` changes no file, and reports such a block's keys as lost. The tests write the old form themselves. Only [the long blank](bugs/long-blocks-cannot-be-blanked.md) was also tried on a folder of 0.6.0.
 
 ## What proves damage
 

@@ -23,9 +23,24 @@ A start met that as it read the keys for its filter. The block has a sound check
 | A hash index where 16 bits of the length would point | Refused. The library checks the whole length. |
 | Only zeros | It opened, and 892 keys were right and 308 refused, as in 0.6.0. Not kept: such a block [crashed a `Get`](../mending.md#getting-rocksdb-past-a-bad-block) in the earlier RocksDB, and one run does not show that this has ended. |
 
-**Partly fixed.** The start now refuses such a folder before it raises the format, so 0.6.0 can go on with it until the table is compacted. On a node with several loops, the others' folders may have been raised by then.
+**Fix.** The machine code of 11.14 shows that zeros are still unsafe: a `Get` follows a pointer that only a block with a restart point sets. Iterators don't use it.
+So a long block gets zeros, but first a file `zeroed.N` names its table. While there is one, every point read of versions or notes is a seek (`PointReads`), and the table is compacted by itself.
+The file goes once the table has. No restart is needed, and no room: on a full disk, reads stay slower until the table can be rewritten.
 
-**Open.** It still does not open. `blankAgain` could delete the table, as `blank` does. But an upgrade would then destroy sound keys that may have no other replica.
-The cause would go if the table were rewritten without the block, or its index named a shorter one. Neither was tried.
+| a crash comes | the next start finds |
+|---|---|
+| Before the format is raised | The folder as 0.6.0 left it, but for an empty file that asks for the search. |
+| Before the zeros | The old blank, and searches again. |
+| In the midst of them | A bad block, whose span is mended from the other replicas. |
+| After them | `zeroed.N`, and rewrites the table. |
 
-**Tests.** `DamagedRowsTest.aLongBadBlockCostsOnlyItsKeys` and `aLongBlockThatAnEarlierVersionBlankedStopsNoNode` are expected to fail. `aLongBlockThatAnEarlierVersionBlankedLeavesTheFolderToThatVersion` has the fix.
+| not taken | against it |
+|---|---|
+| Let the index name a shorter block | The index may be compressed, so its parts would change their lengths too. A running RocksDB has it in memory. |
+| Rewrite the table before the node serves | A restart for each such block, and none on a full disk. |
+| Fill the block with one long entry | Its key must sort between the neighbours and hide nothing, and both may be versions of one key. |
+
+**On real nodes.** 0.6.0 wrote 18,000 keys of 4 KB to three nodes, and blanked a block of 130 KB on two of them. ee9e101f refused that cluster.
+Then one of the two lost its sign of the damage, as if 0.5.0 had met it, and the third got a new bad block of 130 KB. With the fix all three started and rewrote the table. The export equalled the one from before, also with each node killed in turn. One run.
+
+**Tests.** `DamagedRowsTest`, the cases with "Long" or "OldBlank". With `Get` allowed again, they crash the JVM.

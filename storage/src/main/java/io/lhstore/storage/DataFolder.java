@@ -71,7 +71,7 @@ public final class DataFolder implements AutoCloseable {
         if (format.version() < FIRST_FORMAT_WITH_LOG_END) {
             LogEnd.create(current.resolve(LOG_END), format.salt());
         }
-        OldBlanks.renew(current.resolve(RocksRows.INDEX), format.version(), disk);
+        OldBlanks.foresee(current.resolve(RocksRows.INDEX), format.version(), disk);
         new FormatFile(FormatFile.VERSION, format.salt()).write(current);
         log = new SegmentedLog(current.resolve(LOG), current.resolve(LOG_END), format.salt(), disk);
         repairState(current, CHECKED_AT_START_BYTES);

@@ -21,7 +21,9 @@ import io.lhstore.storage.memory.KeyFilter;
 import io.lhstore.storage.memory.NewestCache;
 import io.lhstore.storage.memory.SizeSample;
 import io.lhstore.storage.os.Disk;
+import io.lhstore.storage.os.ReopenException;
 import io.lhstore.storage.record.Stored;
+import io.lhstore.storage.rocks.BlankSearch;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.NativeLibrary;
 import io.lhstore.storage.rocks.State;
@@ -41,6 +43,7 @@ import io.lhstore.storage.rows.ValueSalvage;
 import io.lhstore.storage.rows.VersionReader;
 import io.lhstore.storage.salvage.HoleLedger;
 import io.lhstore.storage.salvage.LostNames;
+import io.lhstore.storage.salvage.OldBlanks;
 import io.lhstore.storage.salvage.SavedHoles;
 import io.lhstore.storage.salvage.TableSalvage;
 import io.lhstore.storage.values.ValueLog;
@@ -172,7 +175,17 @@ final class RocksRows implements Rows, AutoCloseable {
         if (!Disk.exists(folder.resolve(VALUES))) {
             throw new DamagedException(folder.resolve(VALUES).toString(), "is missing");
         }
-        return open(openDatabase(folder.resolve(INDEX), memoryBytes, disk), folder, disk);
+        Path tables = folder.resolve(INDEX);
+        while (true) {
+            OldBlanks.renewIfDue(tables, disk);
+            try {
+                return open(openDatabase(tables, memoryBytes, disk), folder, disk);
+            } catch (ReopenException e) {
+                if (!new BlankSearch(tables, disk).isDue()) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private static Database openDatabase(Path folder, long memoryBytes, Disk disk) throws IOException {

@@ -28,6 +28,7 @@ import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.os.FaultyDisk;
 import io.lhstore.storage.os.ReopenException;
 import io.lhstore.storage.rocks.Tuning;
+import io.lhstore.storage.salvage.OldBlanks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,7 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -56,6 +58,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
@@ -79,10 +82,11 @@ class DamagedRowsTest {
 
     private Rows rows;
     private long sequence;
+    private long memoryBytes = TestFolder.MEMORY_BYTES;
 
     @BeforeEach
     void restart() {
-        rows = folder.reopen(path).rows();
+        rows = folder.reopen(path, memoryBytes).rows();
     }
 
     private String noise(int bytes) {
@@ -356,36 +360,75 @@ class DamagedRowsTest {
         assertWhole();
     }
 
-    /** The first table's long keys give the second blocks of 128 KiB. */
     private Path writeLongBlocks() throws IOException {
-        IntFunction<RowChange> longKey = i -> version(key(noise(6000) + "x".repeat(i), ""), 10, "v");
+        return writeLongBlocks(i -> version(key(noise(6000) + "x".repeat(i), ""), 10, "v"));
+    }
+
+    /** The first table's long keys give the second blocks of 128 KiB or more. With less memory, each would be several. */
+    private Path writeLongBlocks(IntFunction<RowChange> longKey) throws IOException {
+        memoryBytes = 32 * TestFolder.MEMORY_BYTES;
+        restart();
         writeTable(longKey);
         return writeTable(longKey);
     }
 
     @Test
-    void aLongBlockThatCannotBeBlankedCostsARestart() throws IOException {
+    void manyLongBlocksMayBeBad() throws IOException {
         Path table = writeLongBlocks();
         restart();
         for (long at = 0; at < Files.size(table) / 2; at += 50_000) {
             FaultyDisk.flipBit(table, at, 0);
         }
-        assertThatThrownBy(this::refusedKeys).isInstanceOf(ReopenException.class);
+        assertThat(refusedKeys()).hasSizeBetween(KEYS / 2, 3 * KEYS / 2);
         restart();
         assertThat(rows.holes().list()).isNotEmpty();
         mend();
         assertWhole();
     }
 
-    @KnownIssue("the keys that are refused")
-    void aLongBadBlockCostsOnlyItsKeys() throws IOException {
+    @ParameterizedTest(name = "while it runs: {0}")
+    @ValueSource(booleans = {false, true})
+    void aLongBadBlockCostsOnlyItsKeysAndItsTableIsRewritten(boolean running) throws Exception {
         Path table = writeLongBlocks();
         restart();
         FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
-        if (catchThrowable(this::refusedKeys) instanceof ReopenException) {
+        if (!running) {
             restart();
         }
-        assertThat(refusedKeys().size()).as("the keys that are refused").isBetween(1, KEYS / 5);
+        List<ByteString> refused = refusedKeys();
+        assertThat(refused).hasSizeBetween(1, KEYS / 5);
+        awaitRewriting(table);
+        assertThat(refusedKeys()).containsAll(refused).hasSizeLessThan(refused.size() + 2);
+        mend();
+        assertWhole();
+    }
+
+    private void awaitRewriting(Path table) throws InterruptedException {
+        Path mark =
+                path.resolve("current/zeroed." + table.getFileName().toString().replace(".sst", ""));
+        while (Files.exists(table) || Files.exists(mark)) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void aLongBadBlockOfMarkersCostsOnlyItsKeys() throws IOException {
+        // Their index has only what tells neighbours apart.
+        String start = noise(4800);
+        Path table = writeLongBlocks(i -> new RollbackMarker(key("row" + i % 50, start + noise(3000)), 1_000_000));
+        restart();
+        FaultyDisk.flipBit(table, Files.size(table) / 2, 0);
+        Stream<ByteString> refused = written.stream().map(RowChunks::keyOf).filter(key -> {
+            try {
+                assertThat(rows.outcome(key, 1_000_000)).isEqualTo(Rows.ROLLED_BACK);
+                return false;
+            } catch (HoleException _) {
+                return true;
+            }
+        });
+        assertThat(refused).hasSizeBetween(KEYS / 20, KEYS / 3);
+        mend();
+        assertThat(written).allMatch(row -> rows.outcome(RowChunks.keyOf(row), 1_000_000) == Rows.ROLLED_BACK);
     }
 
     /** Gives each blank whose length allows it the form that 0.6.0 wrote, which RocksDB no longer reads. */
@@ -419,8 +462,12 @@ class DamagedRowsTest {
         FaultyDisk.overwrite(table, offset, block.array());
     }
 
-    /** Blanks the first block whose length divides by four. RocksDB says where a block lies if it is bad. */
-    private static void blankOneAsBefore(Path table) throws IOException, RocksDBException {
+    /**
+     * Blanks the first block whose length divides by four. RocksDB says where a block lies if it is bad.
+     *
+     * @return where its checksum ends
+     */
+    private static long blankOneAsBefore(Path table) throws IOException, RocksDBException {
         for (long at = 0; ; ) {
             FaultyDisk.flipBit(table, at, 0);
             Matcher report;
@@ -435,52 +482,70 @@ class DamagedRowsTest {
             if (size % 4 == 0) {
                 assertThat(size).isGreaterThan(64 << 10);
                 writeOldBlank(table, at, size);
-                return;
+                return at + size + BlockReader.TRAILER_BYTES;
             }
             FaultyDisk.flipBit(table, at, 0);
             at += size + BlockReader.TRAILER_BYTES;
         }
     }
 
-    private void leaveALongBlankAsBefore() throws IOException, RocksDBException {
+    /** Returns its closed table. The rows have every key in a later table too, as after a mend. */
+    private Path writeLongBlocksAndMendThem() throws IOException {
         Path table = writeLongBlocks();
         rows.write(++sequence, List.of(new Hole(Span.of(Range.ALL), 10)));
+        mend();
         rows.flush();
         folder.close();
-        blankOneAsBefore(table);
-        Files.createFile(path.resolve("current/holes_saved.0"));
-        Files.delete(path.resolve("current/blanks_renewed"));
+        return table;
+    }
+
+    private void leaveInFormat(int format, boolean hasSign) throws IOException {
         Path current = path.resolve("current");
-        new FormatFile(6, FormatFile.read(current).salt()).write(current);
+        if (hasSign) {
+            Files.createFile(current.resolve("holes_saved.0"));
+        } else {
+            Files.deleteIfExists(current.resolve("lost_keys"));
+        }
+        new FormatFile(format, FormatFile.read(current).salt()).write(current);
     }
 
-    @Test
-    void aLongBlockThatAnEarlierVersionBlankedLeavesTheFolderToThatVersion() throws IOException, RocksDBException {
-        leaveALongBlankAsBefore();
-        List<Path> tables = files(".sst");
-
-        assertThatThrownBy(this::restart).hasMessageContaining("run that version for another day");
-
-        assertThat(FormatFile.read(path.resolve("current")).version()).isEqualTo(6);
-        assertThat(files(".sst")).isEqualTo(tables);
+    @ParameterizedTest(name = "format {0}, with a sign of the damage: {1}")
+    @CsvSource({"5,false", "6,true", "6,false", "7,false"})
+    void aLongBlockThatAnEarlierVersionBlankedStopsNoNode(int format, boolean hasSign) throws Exception {
+        Path table = writeLongBlocksAndMendThem();
+        blankOneAsBefore(table);
+        leaveInFormat(format, hasSign);
+        restart();
+        assertWhole();
+        awaitRewriting(table);
+        restart();
+        assertWhole();
     }
 
-    @KnownIssue("the failure of the start and the reads")
-    void aLongBlockThatAnEarlierVersionBlankedStopsNoNode() throws IOException, RocksDBException {
-        leaveALongBlankAsBefore();
-        assertThat(catchThrowable(() -> {
-                    restart();
-                    mend();
-                    assertWhole();
-                }))
-                .as("the failure of the start and the reads")
-                .isNull();
+    @ParameterizedTest(name = "the zeros are torn: {0}")
+    @ValueSource(booleans = {false, true})
+    void aCrashAfterALongBlankIsRenewedCostsNoOtherKeys(boolean isTorn) throws Exception {
+        Path table = writeLongBlocksAndMendThem();
+        long end = blankOneAsBefore(table);
+        byte[] oldChecksum = Arrays.copyOfRange(Files.readAllBytes(table), (int) end - 4, (int) end);
+        Path current = path.resolve("current");
+        OldBlanks.foresee(table.getParent(), 5, new Disk(path));
+        OldBlanks.renewIfDue(table.getParent(), new Disk(path));
+        Files.move(current.resolve("blank_search.done"), current.resolve("blank_search.due"));
+        if (isTorn) {
+            FaultyDisk.overwrite(table, end - 4, oldChecksum);
+        }
+        restart();
+        awaitRewriting(table);
+        assertThat(refusedKeys()).hasSizeBetween(isTorn ? 1 : 0, isTorn ? KEYS / 5 : 0);
+        mend();
+        assertWhole();
     }
 
     @Test
     void blocksThatAnEarlierVersionBlankedAreRenewedAtTheFirstStart() throws IOException {
         blankAsBefore();
-        Files.delete(path.resolve("current/blanks_renewed"));
+        leaveInFormat(6, true);
         restart();
         assertThat(refusedKeys()).hasSizeGreaterThan(KEYS / 2);
         mend();
@@ -488,8 +553,23 @@ class DamagedRowsTest {
     }
 
     @Test
+    void anOldBlankThatARunningNodeMeetsCostsOneRestart() throws Exception {
+        Path table = writeLongBlocksAndMendThem();
+        Path sound = Files.copy(table, path.resolve("sound"));
+        blankOneAsBefore(table);
+        byte[] blanked = Files.readAllBytes(table);
+        Files.move(sound, table, StandardCopyOption.REPLACE_EXISTING);
+        restart();
+        FaultyDisk.overwrite(table, 0, blanked);
+        assertThatThrownBy(this::assertWhole).isInstanceOf(ReopenException.class);
+        restart();
+        assertWhole();
+    }
+
+    @Test
     void aSoundBlockThatRocksDbRefusesIsNoProofOfDamage() throws IOException {
         blankAsBefore();
+        Files.createFile(path.resolve("current/blank_search.done"));
         assertThatThrownBy(this::restart)
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("The data was kept");

@@ -11,9 +11,13 @@ public final class TestFolder implements AutoCloseable {
     private DataFolder open;
 
     DataFolder reopen(Path path) {
+        return reopen(path, MEMORY_BYTES);
+    }
+
+    DataFolder reopen(Path path, long memoryBytes) {
         close();
         try {
-            open = DataFolder.open(path, MEMORY_BYTES, 0);
+            open = DataFolder.open(path, memoryBytes, 0);
             return open;
         } catch (IOException e) {
             throw new UncheckedIOException(e);

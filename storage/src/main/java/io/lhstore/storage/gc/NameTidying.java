@@ -80,7 +80,7 @@ public final class NameTidying {
         this.compactor = compactor;
         database = rows.database();
         byte[] saved = database.salvaging(() -> {
-            byte[] value = database.rocks.get(database.notes, NameKeys.UNERASED.first());
+            byte[] value = database.pointReads.note(NameKeys.UNERASED.first());
             return value == null ? new byte[0] : value;
         });
         unerasedSinceMillis =

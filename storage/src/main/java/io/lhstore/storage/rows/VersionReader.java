@@ -29,7 +29,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksIterator;
 import org.rocksdb.Snapshot;
 import org.rocksdb.Status;
 
@@ -336,7 +335,7 @@ public final class VersionReader implements AutoCloseable {
         }
         if (value == null) {
             value = database.salvaging(() -> Optional.ofNullable(
-                            key.isNote ? database.rocks.get(database.notes, key.bytes) : get(key.bytes, stamp, null)))
+                            key.isNote ? database.pointReads.note(key.bytes) : get(key.bytes, stamp, null)))
                     .orElse(null);
         }
         // Versions and notes both start with their stamp.
@@ -345,10 +344,10 @@ public final class VersionReader implements AutoCloseable {
 
     private byte @Nullable [] get(byte[] key, long stamp, @Nullable Snapshot snapshot) throws RocksDBException {
         if (stamp == View.NEWEST && snapshot == null) {
-            return checked(database.rocks.get(newest.options, key), key, stamp, null);
+            return get(newest, key);
         }
         try (View view = new View(stamp, snapshot)) {
-            byte[] value = checked(database.rocks.get(view.options, key), key, stamp, snapshot);
+            byte[] value = get(view, key);
             return stamp < floor ? null : value;
         } catch (RocksDBException e) {
             if (Database.is(e, Status.Code.InvalidArgument)) {
@@ -358,17 +357,10 @@ public final class VersionReader implements AutoCloseable {
         }
     }
 
-    /** It comes after the lookup, since a burial may have begun during that. */
-    private byte @Nullable [] checked(byte @Nullable [] found, byte[] key, long stamp, @Nullable Snapshot snapshot)
-            throws RocksDBException {
-        if (!isMerged(key)) {
-            return found;
-        }
-        try (View view = View.until(Arrays.copyOf(key, key.length + 1), stamp, snapshot);
-                RocksIterator merged = database.rocks.newIterator(view.options)) {
-            merged.seek(key);
-            return Database.hasEntry(merged) ? merged.value() : null;
-        }
+    /** The check comes after the lookup, since a burial may have begun during that. */
+    private byte @Nullable [] get(View view, byte[] key) throws RocksDBException {
+        byte[] found = database.pointReads.version(view, key);
+        return isMerged(key) ? database.pointReads.mergedVersion(view, key) : found;
     }
 
     private boolean isMerged(byte[] key) {

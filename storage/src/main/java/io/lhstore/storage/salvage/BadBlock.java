@@ -7,11 +7,10 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.lhstore.storage.lookup.BlockReader;
 import io.lhstore.storage.os.Disk;
-import io.lhstore.storage.os.UnusableFolderException;
+import io.lhstore.storage.rocks.ZeroedTables;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -47,43 +46,27 @@ record BadBlock(Path table, long offset, int size, boolean isFilter) {
                 : null;
     }
 
-    /**
-     * For a block of data or of the index. Returns false if it reads well this time, or if no empty block has its length.
-     * In that case the whole table is deleted, so that the next start does without it.
-     */
-    boolean blank() throws IOException {
-        if (fitsEmpty()) {
-            return replaceIfBad(empty());
-        } else if (isBad()) {
-            Files.delete(table);
+    /** For a block of data or of the index. Returns false if it reads well this time. */
+    boolean blank(ZeroedTables zeroed) throws IOException {
+        boolean isBad = isBad();
+        if (isBad) {
+            writeEmpty(zeroed);
         }
-        return false;
+        return isBad;
     }
 
-    /**
-     * For a sound block that {@link OldBlanks} has found.
-     *
-     * @throws UnusableFolderException if it is too long. To delete its table would cost keys that may have no other replica.
-     */
-    void blankAgain() throws IOException {
-        if (size > MOST_HASHED_BYTES) {
-            throw new UnusableFolderException(
-                    table + " has a damaged block that only the version which wrote it can pass."
-                            + " The data was kept: run that version for another day, and then upgrade. Or, if the other nodes are"
-                            + " healthy, start this one with an empty folder.",
-                    null);
+    /** A crash may tear it, and the block is then bad. */
+    void writeEmpty(ZeroedTables zeroed) throws IOException {
+        if (size > 2 * Integer.BYTES + Short.BYTES && size <= MOST_HASHED_BYTES) {
+            write(hashed());
+        } else {
+            zeroed.add(table);
+            write(zeros());
         }
-        if (fitsEmpty()) {
-            write(empty());
-        }
-    }
-
-    private boolean fitsEmpty() {
-        return size > 2 * Integer.BYTES + Short.BYTES && size <= MOST_HASHED_BYTES;
     }
 
     /** One place to start reading from, and a hash index with no entry, whose slots have one byte each. */
-    private ByteBuffer empty() {
+    private ByteBuffer hashed() {
         ByteBuffer empty = zeros();
         int footerAt = size - Integer.BYTES;
         int slotsEnd = footerAt - Short.BYTES;
@@ -93,7 +76,11 @@ record BadBlock(Path table, long offset, int size, boolean isFilter) {
 
     /** For a part of the filter, where zeros exclude no key. Returns false if it is none, or reads well this time. */
     boolean blankFilter() throws IOException {
-        return isFilter && replaceIfBad(zeros());
+        boolean isBad = isFilter && isBad();
+        if (isBad) {
+            write(zeros());
+        }
+        return isBad;
     }
 
     private ByteBuffer zeros() {
@@ -107,14 +94,6 @@ record BadBlock(Path table, long offset, int size, boolean isFilter) {
         } catch (NoSuchFileException compacted) {
             return false;
         }
-    }
-
-    private boolean replaceIfBad(ByteBuffer block) throws IOException {
-        boolean isBad = isBad();
-        if (isBad) {
-            write(block);
-        }
-        return isBad;
     }
 
     private void write(ByteBuffer block) throws IOException {

@@ -5,10 +5,11 @@ import static io.lhstore.storage.lookup.BlockReader.TRAILER_BYTES;
 import io.lhstore.storage.os.BadSectors;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.parity.Parities;
+import io.lhstore.storage.rocks.BlankSearch;
+import io.lhstore.storage.rocks.ZeroedTables;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,33 +19,43 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Earlier versions {@linkplain BadBlock blanked} some blocks with zeros and a count of all the zeros' words, as places to
- * start reading from. RocksDB now refuses those. So a folder that may have lost a block has its tables read through once.
+ * start reading from. RocksDB now refuses those. So a {@link BlankSearch} gives them a form that it reads.
  */
 public final class OldBlanks {
-    private static final String RENEWED = "blanks_renewed";
     private static final int FORMAT_THAT_LEFT_NO_SIGN = 5;
+    private static final int LAST_FORMAT_WITH_THEM = 6;
     private static final int READ_BYTES = 1 << 20;
 
     private OldBlanks() {}
 
-    /** Before RocksDB opens the folder, which has that disk format. */
-    public static void renew(Path folder, int format, Disk disk) throws IOException {
+    /**
+     * Before a folder's format is raised from this one. It spares a node that has lost a block the restart that it would
+     * need once RocksDB meets the blank.
+     */
+    public static void foresee(Path folder, int format, Disk disk) throws IOException {
         Path contents = folder.resolveSibling(".");
-        if (Disk.exists(contents.resolve(RENEWED)) || !Disk.exists(folder)) {
+        if (format == FORMAT_THAT_LEFT_NO_SIGN
+                || (format == LAST_FORMAT_WITH_THEM
+                        && (SavedHoles.existIn(contents) || Disk.exists(contents.resolve(LostKeys.NAME))))) {
+            new BlankSearch(folder, disk).request();
+        }
+    }
+
+    /** Before RocksDB opens the folder, and after its format is raised: earlier versions know no {@link ZeroedTables}. */
+    public static void renewIfDue(Path folder, Disk disk) throws IOException {
+        BlankSearch search = new BlankSearch(folder, disk);
+        if (!search.isDue() || !Disk.exists(folder)) {
             return;
         }
-        if (format == FORMAT_THAT_LEFT_NO_SIGN
-                || SavedHoles.existIn(contents)
-                || Disk.exists(contents.resolve(LostKeys.NAME))) {
-            LoggerFactory.getLogger(OldBlanks.class).info("reading all tables in {} once, for the upgrade", folder);
-            for (Path table : Disk.list(folder)) {
-                for (BadBlock blank : table.toString().endsWith(".sst") ? findIn(table) : List.<BadBlock>of()) {
-                    Parities.ofTables(contents).forget(table);
-                    blank.blankAgain();
-                }
+        LoggerFactory.getLogger(OldBlanks.class).info("reading all tables in {} once, for the upgrade", folder);
+        ZeroedTables zeroed = new ZeroedTables(folder, disk);
+        for (Path table : Disk.list(folder)) {
+            for (BadBlock blank : table.toString().endsWith(".sst") ? findIn(table) : List.<BadBlock>of()) {
+                Parities.ofTables(folder.resolveSibling(".")).forget(table);
+                blank.writeEmpty(zeroed);
             }
         }
-        disk.whenThereIsRoom(0, () -> Files.write(contents.resolve(RENEWED), new byte[0]));
+        search.finish();
     }
 
     private static List<BadBlock> findIn(Path table) throws IOException {

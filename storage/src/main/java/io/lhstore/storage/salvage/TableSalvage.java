@@ -8,10 +8,12 @@ import io.lhstore.protocol.Range;
 import io.lhstore.storage.names.NameKeys;
 import io.lhstore.storage.os.Disk;
 import io.lhstore.storage.parity.Parities;
+import io.lhstore.storage.rocks.BlankSearch;
 import io.lhstore.storage.rocks.ClosedTables;
 import io.lhstore.storage.rocks.Damage;
 import io.lhstore.storage.rocks.Database;
 import io.lhstore.storage.rocks.Table;
+import io.lhstore.storage.rocks.ZeroedTables;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -81,7 +83,8 @@ public final class TableSalvage {
                     folder,
                     disk,
                     new HoleLedger(ByteBuffer.allocate(0), ByteBuffer.allocate(0), ByteBuffer.allocate(0)));
-            if (!salvage.parities.repair(table.path()) && !salvage.blankBadBlocks(table, refusal.getMessage())) {
+            if (!salvage.parities.repair(table.path())
+                    && !salvage.blankBadBlocks(table, refusal.getMessage(), new ZeroedTables(folder, disk))) {
                 LOG.warn("{} is damaged, and is given up: {}", table.path(), refusal.getMessage());
                 salvage.willLoseKeysOf(table);
                 salvage.file.write(salvage.unflushedAnd(keysOf(table)));
@@ -153,7 +156,7 @@ public final class TableSalvage {
                 return true;
             }
             database.lookups.leaveToRocksDb(path);
-            return blankBadBlocks(table, report) || database.rewrite(table);
+            return blankBadBlocks(table, report, database.zeroed) || database.rewrite(table);
         } catch (RocksDBException e) {
             throw database.failure(e);
         } catch (IOException e) {
@@ -184,14 +187,16 @@ public final class TableSalvage {
     }
 
     /** Returns false if it found none that it could blank. */
-    private boolean blankBadBlocks(Table table, @Nullable String report) throws RocksDBException, IOException {
+    private boolean blankBadBlocks(Table table, @Nullable String report, ZeroedTables zeroed)
+            throws RocksDBException, IOException {
         try (TableKeys keys = new TableKeys(table)) {
-            Pass pass = new Pass(table, keys);
+            Pass pass = new Pass(table, keys, zeroed);
             pass.run();
             BadBlock reported = BadBlock.in(report);
             // A block that is neither read for the keys nor listed by the table can only be a part of its filter.
             return pass.hasBlanked || (reported != null && keys.isSound() && reported.blankFilter());
         } catch (RocksDBException e) {
+            new BlankSearch(folder, disk).reopenIfItMayCure(e);
             if (Damage.isProvenBy(e) || Damage.isLastingDoubt(e)) {
                 return false;
             }
@@ -202,6 +207,7 @@ public final class TableSalvage {
     private final class Pass {
         private final Table table;
         private final TableKeys keys;
+        private final ZeroedTables zeroed;
 
         /** The last key that was read, or the table's first. A key's versions may lie on both sides of a bad block. */
         private ByteString last;
@@ -209,7 +215,8 @@ public final class TableSalvage {
         private boolean isOver;
         boolean hasBlanked;
 
-        Pass(Table table, TableKeys keys) {
+        Pass(Table table, TableKeys keys, ZeroedTables zeroed) {
+            this.zeroed = zeroed;
             this.table = table;
             this.keys = keys;
             last = table.first();
@@ -270,7 +277,7 @@ public final class TableSalvage {
         private void blank(RocksDBException failure) throws RocksDBException {
             BadBlock block = BadBlock.in(failure.getMessage());
             try {
-                if (block == null || !block.blank()) {
+                if (block == null || !block.blank(zeroed)) {
                     throw failure;
                 }
             } catch (IOException e) {
