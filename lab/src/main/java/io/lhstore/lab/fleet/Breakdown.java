@@ -111,6 +111,12 @@ final class Breakdown {
                 .collect(groupingBy(Sample::asker))
                 .forEach((asker, own) -> p99.put(asker, at(sorted(own, Trace::millis), 0.99)));
         lines.add(row("together, a machine's own p99", p99));
+        if (p99.size() > 1) {
+            int worst = most(p99).findFirst().orElseThrow().getKey();
+            List<Sample> others =
+                    samples.stream().filter(sample -> sample.asker != worst).toList();
+            lines.add(row("together, of all transactions but that one's", sorted(others, Trace::millis), ""));
+        }
     }
 
     private void slowest() {

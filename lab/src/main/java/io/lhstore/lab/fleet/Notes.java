@@ -2,6 +2,7 @@ package io.lhstore.lab.fleet;
 
 import io.lhstore.bench.Packed;
 import io.lhstore.bench.load.Measurement;
+import io.lhstore.client.CommitUnknownException;
 import io.lhstore.client.Key;
 import io.lhstore.client.RefusedException;
 import io.lhstore.client.Snapshot;
@@ -35,6 +36,7 @@ final class Notes implements AutoCloseable {
     static final Topic<Boolean> END = new Topic<>("end", Boolean.class);
 
     private static final Duration POLL = Duration.ofSeconds(1);
+    private static final int MOST_TRIES = 10;
 
     record Topic<T>(String name, Class<T> type) {
         Key key(int writer) {
@@ -48,13 +50,23 @@ final class Notes implements AutoCloseable {
         store = builder.connect();
     }
 
+    /** A note may be written twice. It is tried again, so that an overloaded cluster still gets its report. */
     <T> void post(Topic<T> topic, int writer, T value) throws IOException {
         var bytes = new ByteArrayOutputStream();
         Packed.write(value, bytes);
-        store.transact(tx -> {
-            tx.put(topic.key(writer), bytes.toByteArray());
-            return true;
-        });
+        for (int tries = 1; ; tries++) {
+            try {
+                store.transact(tx -> {
+                    tx.put(topic.key(writer), bytes.toByteArray());
+                    return true;
+                });
+                return;
+            } catch (UnavailableException | CommitUnknownException e) {
+                if (tries == MOST_TRIES) {
+                    throw e;
+                }
+            }
+        }
     }
 
     /** Waits for the notes of the writers from 0 up to this number, and for the cluster itself if need be. */

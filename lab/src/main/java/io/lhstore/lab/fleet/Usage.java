@@ -38,6 +38,12 @@ record Usage(List<Amount> amounts, Map<String, Double> figures) {
         }
     }
 
+    Usage with(Map<String, Double> more) {
+        Map<String, Double> all = new TreeMap<>(figures);
+        all.putAll(more);
+        return new Usage(amounts, all);
+    }
+
     static Map<String, Long> totals(List<Usage> all) {
         Map<String, Long> totals = new TreeMap<>();
         Set<List<String>> counted = new HashSet<>();

@@ -32,8 +32,8 @@ import java.util.stream.IntStream;
 
 /** The part of a workers' machine: its link agent, and its share of the clients and their load. */
 final class Workers implements AutoCloseable {
-    /** About this many of a machine's commits are checked against the other machines'. It checks all against its own. */
-    private static final int COMMITS_SHARED = 200_000;
+    /** About this many commits are checked across machines, all by one of them. Each checks all of its own. */
+    private static final int COMMITS_SHARED = 6_000_000;
 
     private static final Duration BETWEEN_HANDSHAKES = Duration.ofMillis(250);
 
@@ -67,6 +67,7 @@ final class Workers implements AutoCloseable {
     private final Usage.Watcher watcher;
     private final Clients clients;
     private final Crawl crawl;
+    private final HotRow hotRow;
     private final Measurement peak;
 
     /** Loads its part of the data, connects its clients, and runs the closed loop. */
@@ -97,6 +98,7 @@ final class Workers implements AutoCloseable {
                 IntStream.range(0, share(load.clients)).mapToObj(this::connect).toList());
         crawl = new Crawl(clients, load.data());
         clients.introduce();
+        hotRow = new HotRow(client(), new Tracer(fleet::machineAt));
         notes.post(Notes.LOADED, shard.number() - 1, true);
         notes.await(Notes.LOADED, shard.count());
         peak = start(Plan.closed(share(load.concurrency), load.warmUp, Math.ceilDiv(load.warmUp, 2), seeds.nextLong()))
@@ -115,11 +117,12 @@ final class Workers implements AutoCloseable {
         }
     }
 
+    private Store.Builder client() {
+        return load.links ? fleet.client().link(fleet.address(machine)) : fleet.client();
+    }
+
     private Store connect(int number) {
-        Store.Builder client = fleet.client();
-        if (load.links) {
-            client.link(fleet.address(machine));
-        }
+        Store.Builder client = client();
         if (number % load.tracedOneIn() == 0) {
             client.onSlow(Duration.ZERO, tracer);
         }
@@ -146,7 +149,12 @@ final class Workers implements AutoCloseable {
             return new Stretch(machine, watcher.during(counted), result.join());
         }
         Run run = start(Plan.open(rate, Rota.WARM_UP, seconds, seeds.nextLong()));
-        return new Stretch(machine, watcher.during(counted), new Traced(run.finish(), tracer.traces(counted)));
+        return new Stretch(machine, watch(counted), new Traced(run.finish(), tracer.traces(counted)));
+    }
+
+    private Usage watch(Window window) throws IOException, InterruptedException {
+        var probe = hotRow.during(window);
+        return watcher.during(window).with(probe.get());
     }
 
     /** Wakes the clients into the full load and its surge. Returns about how many commits all machines offered. */
@@ -158,7 +166,7 @@ final class Workers implements AutoCloseable {
         Run run = start(Plan.open(rate, 0, ordeal.seconds, seeds.nextLong()));
         var roundTrip = new FutureTask<>(() -> roundTripMillis(times));
         Thread.ofPlatform().daemon().start(roundTrip);
-        Usage usage = watcher.during(times.calm());
+        Usage usage = watch(times.calm());
         Measurement measured = run.finish();
         Measurement surge = start(Plan.open(Ordeal.SURGE * rate, 0, ordeal.surgeSeconds, seeds.nextLong()))
                 .finish();
@@ -184,12 +192,13 @@ final class Workers implements AutoCloseable {
         long began = System.nanoTime();
         var report = new Report("crawl", 0, peak, crawl.checks().after(() -> crawl.audit(false)));
         stages.put("3. audit", (System.nanoTime() - began) / 1e9);
-        int every = (int) Math.ceil((6.0 * load.warmUp * load.rate + offered) / shard.count() / COMMITS_SHARED);
+        int every = (int) Math.ceil((6.0 * load.warmUp * load.rate + offered) / COMMITS_SHARED);
         notes.post(Notes.AUDITED, shard.number() - 1, new Audited(ResultFile.of(report, shard, crawl, every), stages));
     }
 
     @Override
     public void close() {
+        hotRow.close();
         clients.close();
     }
 

@@ -16,6 +16,8 @@ import java.io.StringWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -93,6 +95,15 @@ class TurnsTest {
                 .toList();
         assertThat(Breakdown.of("calm", outcome("store:1000", 40, traces), _ -> "workers'"))
                 .contains("    100% in lock", "    100% waiting for machine 7");
+    }
+
+    @Test
+    void aHotRowsRateCountsTheCommitsOfAllMachines() {
+        var counts = new TreeMap<>(Map.of(BEGIN, 7L, BEGIN.plusSeconds(4), 57L));
+        Trace trace = traceOf(2, step("get", 2, "4", 30, 35), step("prewrite", 2, "6", 35, 42));
+        assertThat(HotRow.figures(counts, 0, List.of(trace)))
+                .containsEntry("a hot row's commits a second", 12.5)
+                .containsEntry("ms for its holder's lock", 7.0);
     }
 
     private static Trace traceOf(int attempts, Step... steps) {
