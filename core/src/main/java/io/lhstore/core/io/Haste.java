@@ -26,6 +26,9 @@ public final class Haste {
     private final Long2LongMap answers = new Long2LongOpenHashMap();
     private long sweepAt;
 
+    /** For those of the groups that it follows: the last entry that an urgent request waits for. */
+    private final Int2LongMap entries = new Int2LongOpenHashMap();
+
     public Haste(LongSupplier millis) {
         this.millis = millis;
     }
@@ -52,8 +55,19 @@ public final class Haste {
                     message.getKind() == RaftMessage.Kind.APPEND || message.getKind() == RaftMessage.Kind.CONFIRM;
             if (asks && message.getUrgent()) {
                 groups.put(message.getGroup(), millis.getAsLong() + ROUND_MILLIS);
+                if (message.getEntriesCount() > 0) {
+                    entries.put(message.getGroup(), message.getIndex() + message.getEntriesCount());
+                }
             }
         }
+    }
+
+    /** A follower may first acknowledge earlier entries, whose sync had begun. That must not use up the haste. */
+    public boolean covers(RaftMessage message) {
+        boolean isEarlier = !entries.isEmpty()
+                && message.getKind() == RaftMessage.Kind.APPENDED
+                && message.getIndex() < entries.get(message.getGroup());
+        return !isEarlier && coversRound(message.getGroup());
     }
 
     /** Whether the group's round, which is being sent, is awaited. From then on that holds only until the end of this turn. */
@@ -81,6 +95,7 @@ public final class Haste {
         long now = millis.getAsLong();
         if (!groups.isEmpty()) {
             groups.values().removeIf((long until) -> until <= now);
+            entries.keySet().retainAll(groups.keySet());
         }
         if (now >= sweepAt) {
             sweepAt = now + ANSWER_MILLIS;

@@ -22,6 +22,7 @@ import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.NodeInfo;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.simulator.world.Wires.Port;
+import io.lhstore.transport.FlushPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -382,7 +383,7 @@ public final class Host implements Wires.Endpoint {
         Boot receiver = loop < 0 ? null : loops.get(loop).boot;
         if (receiver != null) {
             receiver.loop.submit(
-                    () -> loops.get(loop).exitIfRemoved(() -> receiver.node.receive(route, frame)),
+                    () -> loops.get(loop).exitIfRemoved(() -> receiver.receive(route, frame)),
                     Processor.toReceive(frame) - Processor.FRAME_IN);
         }
     }
@@ -406,7 +407,7 @@ public final class Host implements Wires.Endpoint {
                 receiver.sockets.asked(from);
             }
             receiver.loop.submit(
-                    () -> exitIfRemoved(() -> receiver.node.receive(from.number(), frame)), Processor.toReceive(frame));
+                    () -> exitIfRemoved(() -> receiver.receive(from.number(), frame)), Processor.toReceive(frame));
         } else if (refusing) {
             world.after(World.MILLI, () -> from.endpoint().reset(self.getAddress()));
         }
@@ -516,6 +517,13 @@ public final class Host implements Wires.Endpoint {
             // A real node also ticks before it reads a frame.
             loop.submit(tick);
             loop.tickEvery(settings.get(Setting.TICK_MILLIS) * World.MILLI, tick);
+        }
+
+        void receive(long connection, Frame frame) {
+            if (FlushPolicy.isUrgent(frame)) {
+                loop.pacing.hurry();
+            }
+            node.receive(connection, frame);
         }
 
         private void flush() {
