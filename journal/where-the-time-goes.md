@@ -6,6 +6,13 @@ Their processors differ by up to two times. There was no TLS, and the data fitte
 **The limit** is the [floor](../docs/internals/benchmarks.md#the-full-load): a bare program with a commit's messages, bytes and syncs, run on the same machines. We count its best gap between writes for each percentile.
 It is a measured program and no proof, so the true limit may be lower. It has no conflicts, and can't move work off a starved machine.
 
+## The full load on 0.7.0
+
+*On the final commit path, does the whole scenario pass beside the floor? How much of a hot row's round is the machines' own, and how much comes with the load?* One machine of 32 cores carries a tenth of the rate, and its packets and wake-ups are cheap.
+The simulator has no hand-overs between threads. The scenario itself fixes the size: 600 loops and 2,000 clients, on the same 75 machines as before.
+
+*How many commits does a core carry with three loops, and so how many machines does a million need?* Fifteen loops cost over twice the CPU, so that is a short second run on 20 of those storage machines.
+
 ## The full load
 
 *With [lone rations](lone-rations.md) mended, does the whole scenario pass beside the floor, and where does its time go? Which gap suits 70 connections on a machine?* Smaller clusters have neither so many connections nor so many machines of which one is always slow.
