@@ -28,8 +28,11 @@
  *   <li>{@code current/lost_names}: Nothing. Damage has reached the index of names, which is being rebuilt.
  *   <li>{@code current/holes_saved.STAMP}: Nothing. Rows that have not reached this stamp lack what {@code lost_keys}
  *       had, or the names that were found again, which is damage.
- *   <li>{@code current/blanks_renewed}: Nothing. Without it, a start that finds one of the last two files, or format 5,
- *       reads all tables once.
+ *   <li>{@code current/blank_search.due}: Nothing. The next start reads all tables once, for blocks that 0.5.0 or 0.6.0
+ *       has blanked, and leaves {@code blank_search.done}. Format 5 asks for that, as does format 6 with
+ *       {@code holes_saved} or {@code lost_keys}, and a block that RocksDB refuses.
+ *   <li>{@code current/zeroed.N}: Nothing. Table N has a bad block of over 64 KiB that was written over with zeros, so
+ *       point reads use seeks until the table has been rewritten.
  *   <li>{@code current/kept/N-FIRST-LAST-APPLIED.rows}: A replica's old rows, or on a tight disk the other replicas' if
  *       those are smaller, until this node has the replica again. Each {@code RowChunk} follows its first and last
  *       position (8 each), its length (4), its CRC-32C (4) and that of those four (4). An empty one ends the file.
