@@ -104,12 +104,12 @@ public final class Index implements Workload {
         }
     }
 
-    /** A run that was lost, or that committed twice, shows in the counts. */
     @Override
     public Checks checks() {
         return checks;
     }
 
+    /** A run that was lost, or that committed twice, shows in the counts. */
     @Override
     public Verdict audit(boolean alone) {
         checks.settle();

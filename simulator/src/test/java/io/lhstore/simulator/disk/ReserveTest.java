@@ -227,14 +227,18 @@ class ReserveTest extends Script {
         return await(ask(leader(0), check)).getCode();
     }
 
-    @Test
-    void aLostBucketMakesNoFullNodeWriteMarkers() {
+    private void startWithRowsAndQuickExcuses() {
         retentionMillis = 2000;
         settings = settings.with(Setting.FENCE_MILLIS, 500).with(Setting.REPAIR_MILLIS, 6000);
         start(3, 1);
+        IntStream.range(0, 20).forEach(row -> put(row + "/", "v"));
+    }
+
+    @Test
+    void aLostBucketMakesNoFullNodeWriteMarkers() {
+        startWithRowsAndQuickExcuses();
         Host left = leader(0);
         List<Host> others = followers(0);
-        IntStream.range(0, 20).forEach(row -> put(row + "/", "v"));
         left.disk().log().setFreeBytes(0);
         others.forEach(Host::crash);
         long before = markers(left);
@@ -249,12 +253,9 @@ class ReserveTest extends Script {
 
     @Test
     void markersThatRanOutOfRoomAreFinishedBeforeCleanUpGoesOn() {
-        retentionMillis = 2000;
-        settings = settings.with(Setting.FENCE_MILLIS, 500).with(Setting.REPAIR_MILLIS, 6000);
-        start(3, 1);
+        startWithRowsAndQuickExcuses();
         Host left = leader(0);
         List<Host> others = followers(0);
-        IntStream.range(0, 20).forEach(row -> put(row + "/", "v"));
         left.disk().log().setFreeBytes(1000);
         others.forEach(Host::crash);
         eventually("it is excused", () -> cluster.layout.excused().contains(0));

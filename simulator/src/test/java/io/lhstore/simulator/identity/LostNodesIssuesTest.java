@@ -51,29 +51,21 @@ class LostNodesIssuesTest extends Script {
     /** The simulator's operator and that of chaos give this trust, so their runs don't show the wait. */
     @KnownIssue("they serve with no operator")
     void threeNodesServeAfterAPowerLossThatEmptiesOneDisk() {
-        start(3, 1);
-        put(KEY, "value");
-        seconds(2);
-        cluster.hosts().forEach(Host::crash);
-        cluster.hosts().getFirst().replaceDisk(Disk.empty());
-        cluster.hosts().forEach(Host::start);
-        seconds(60);
-        CompletableFuture<String> read = read(someone, KEY);
-        boolean served = world.runUntil(read::isDone, 20 * SECOND);
-        Advice.trust(cluster, cluster.running());
-
-        assertThat(await(read)).isEqualTo("value");
-        assertThat(served).as("they serve with no operator").isTrue();
+        assertServesAfterAPowerLoss(3, 1);
     }
 
     @KnownIssue("they serve with no operator")
     void fiveReplicasServeAfterAPowerLossThatEmptiesTwoDisks() {
-        replicas = 5;
-        start(5, 1);
+        assertServesAfterAPowerLoss(5, 2);
+    }
+
+    private void assertServesAfterAPowerLoss(int nodes, int emptied) {
+        replicas = nodes;
+        start(nodes, 1);
         put(KEY, "value");
         seconds(2);
         cluster.hosts().forEach(Host::crash);
-        cluster.hosts().subList(0, 2).forEach(host -> host.replaceDisk(Disk.empty()));
+        cluster.hosts().subList(0, emptied).forEach(host -> host.replaceDisk(Disk.empty()));
         cluster.hosts().forEach(Host::start);
         seconds(60);
         CompletableFuture<String> read = read(someone, KEY);

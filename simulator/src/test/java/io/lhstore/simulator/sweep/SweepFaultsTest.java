@@ -22,6 +22,7 @@ import io.lhstore.simulator.script.Hold;
 import io.lhstore.simulator.script.SweepScript;
 import io.lhstore.simulator.world.Host;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -139,34 +140,33 @@ class SweepFaultsTest extends SweepScript {
 
     @Test
     void oneClockThatJumpsAheadExpiresNothing() {
-        start(3, 3);
-        List<String> keys = keys("site", 30);
-        store("young", keys);
-        ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(20_000));
-        leader(Groups.ORACLE).clock().shiftWall(3_600_000);
-        seconds(1);
-        long jumped = timestamp();
-
-        reach(
-                rule,
-                now -> now.getSweep().getTimestamp() > jumped && now.getSweep().getStage() == Stage.RESTING);
-        assertThat(values(keys)).containsOnly("young");
-        seconds(25);
-        assertThat(values(keys)).containsOnly(ABSENT);
+        assertKeysExpireOnTimeAcross(() -> {
+            leader(Groups.ORACLE).clock().shiftWall(3_600_000);
+            seconds(1);
+            return timestamp();
+        });
     }
 
     @Test
     void timestampsThatJumpAheadExpireNothing() {
+        assertKeysExpireOnTimeAcross(() -> {
+            long ahead = timestamp() + Timestamps.ofMillis(3_600_000);
+            send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(ahead)));
+            return ahead;
+        });
+    }
+
+    /** @param jump gives a timestamp from after itself */
+    private void assertKeysExpireOnTimeAcross(LongSupplier jump) {
         start(3, 3);
         List<String> keys = keys("site", 30);
         store("young", keys);
         ClusterJob rule = submit(task(Action.EXPIRE).setName("old").setAfterMillis(20_000));
-        long ahead = timestamp() + Timestamps.ofMillis(3_600_000);
-        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setAdvanceOracle(ahead)));
+        long jumped = jump.getAsLong();
 
         reach(
                 rule,
-                now -> now.getSweep().getTimestamp() > ahead && now.getSweep().getStage() == Stage.RESTING);
+                now -> now.getSweep().getTimestamp() > jumped && now.getSweep().getStage() == Stage.RESTING);
         assertThat(values(keys)).containsOnly("young");
         seconds(25);
         assertThat(values(keys)).containsOnly(ABSENT);
