@@ -29,7 +29,8 @@ class ValueCodecTest {
     void everyValueComesBackAndGrowsByAtMostOneByte() {
         Random random = new Random(1);
         for (int size :
-                new int[] {0, 1, 255, 256, 257, 2500, 8191, 8192, 256 << 10, (256 << 10) + 1, Limits.VALUE_BYTES}) {
+                new int[] {0, 1, 255, 256, 257, 2500, 8191, 8192, 65_536, 256 << 10, (256 << 10) + 1, Limits.VALUE_BYTES
+                }) {
             for (int noise : new int[] {0, size / 2, size}) {
                 byte[] value = new byte[size];
                 for (int i = 0; i < noise; i++) {

@@ -11,6 +11,7 @@ import io.lhstore.client.engine.Txn;
 import io.lhstore.client.engine.calls.Options;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Range;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.FeedStates;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.FeedOrder;
@@ -246,10 +247,20 @@ final class FeedReader {
                 });
     }
 
+    /** Only timestamps that jump by an hour leave a paused reader no way back. */
+    private boolean wokeAnHourBehind() {
+        Paused reader = paused;
+        return woken
+                && reader != null
+                && applied.stream()
+                        .mapToLong(part -> part.getTimestamp()
+                                - reader.acknowledgement.getAcknowledge().getTimestamp())
+                        .anyMatch(lead -> lead >= Timestamps.ofMillis(TimeUnit.HOURS.toMillis(1)));
+    }
+
     private SnapshotTooOldException ended(String why) {
-        // Timestamps that jump by an hour leave a paused reader no way back.
         Violation.unless(
-                mayEnd || (woken && why.contains("long passed")),
+                mayEnd || (wokeAnHourBehind() && why.contains("long passed")),
                 () -> "nothing has happened to the feed, and yet: " + why);
         exists = false;
         world.count("feeds ended", 1);
