@@ -162,10 +162,6 @@ final class Dispatcher {
                         .build();
                 ErrandState end = crew.run(worker, errand, attempt);
                 attempt.accept(end);
-                if (end.getFile().isEmpty()
-                        && (errand.hasSave() || tally.state().getChecking())) {
-                    throw new UnfitNodeException(worker + ": its release is too old for this backup");
-                }
                 results.put(
                         part,
                         new Result(

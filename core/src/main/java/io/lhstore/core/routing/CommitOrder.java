@@ -5,7 +5,6 @@ import io.lhstore.core.runtime.Step;
 import io.lhstore.protocol.Footprints;
 import io.lhstore.protocol.LockChains;
 import io.lhstore.protocol.Plants;
-import io.lhstore.protocol.ReservedRows;
 import io.lhstore.protocol.request.Coordinator;
 import io.lhstore.protocol.request.LockAnswers;
 import io.lhstore.protocol.wire.Coordinate;
@@ -53,7 +52,7 @@ final class CommitOrder extends Order {
         for (int i = 0; i < asked.getWritesCount(); i++) {
             Coordinate.Write write = asked.getWrites(i);
             ByteString key = Coordinator.keyOf(write.getKey());
-            if (!isPlain(key) || write.getTurn() || key.equals(ReservedRows.RESTORE_MARK) || keys.contains(key)) {
+            if (!isPlain(key) || write.getTurn() || keys.contains(key)) {
                 return null;
             }
             keys.add(key);

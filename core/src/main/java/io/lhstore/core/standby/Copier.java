@@ -88,7 +88,7 @@ public final class Copier {
         StandbyPlan plan = plan();
         if (plan == null) {
             return false;
-        } else if ((call.request().hasPrewrite() || call.request().hasPutPage()) && !plan.getPromoting()) {
+        } else if (call.request().hasPrewrite() && !plan.getPromoting()) {
             call.reply(
                     Response.Code.INVALID,
                     "this cluster is a standby, and takes no writes before `lhstore standby promote`");

@@ -97,9 +97,7 @@ public final class Settler {
             wishes.add(new Wish(call, again));
             proceed();
         } else {
-            // An importer leaves a refused page to a transaction, which need not wait.
-            Response.Code code = request.hasPutPage() ? Response.Code.CONFLICT : Response.Code.RETRY;
-            call.reply(code, TAKING_BACK);
+            call.reply(Response.Code.RETRY, TAKING_BACK);
         }
         return true;
     }

@@ -26,7 +26,6 @@ public enum Operation {
     ASK_ROOM(Target.BUCKET, Stage.READ, Access.CLIENT, Validation::askRoom),
     PREWRITE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::prewrite),
     LOAD(Target.BUCKET, Stage.LOCK, Access.ADMIN, Validation::load),
-    PUT_PAGE(Target.BUCKET, Stage.LOCK, Access.CLIENT, Validation::keyed),
     COMMIT(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::commit),
     ROLLBACK(Target.BUCKET, Stage.FINISH, Access.CLIENT, Validation::keyed),
     CHECK(Target.BUCKET, Stage.OTHER, Access.CLIENT, Validation::keyed),
@@ -161,7 +160,6 @@ public enum Operation {
             case ENLIST -> ENLIST;
             case ASK_BACKLOG -> ASK_BACKLOG;
             case LOAD -> LOAD;
-            case PUT_PAGE -> PUT_PAGE;
             case COORDINATE -> request.getCoordinate().hasCommit() ? COORDINATE_COMMIT : COORDINATE;
             case ADMIN -> of(request.getAdmin());
             case OPERATION_NOT_SET -> request.getUnknownFields().isEmpty() ? PING : UNKNOWN;

@@ -59,7 +59,6 @@ public final class RequestGuard {
             // A check may roll back. Nodes ask about the locks that a client meets, so it needs no right to their
             // primaries.
             case TURN, RENEW_TURN, ASK_ROOM, COMMIT, ROLLBACK, CHECK, RENEW -> rights.mayWrite(key);
-            case PUT_PAGE -> rights.mayWrite(request.getKey());
             case COORDINATE, COORDINATE_COMMIT -> allows(request.getCoordinate());
             case TAKE_WORK, ENLIST ->
                 !rights.write().isEmpty()

@@ -69,7 +69,6 @@ class RightsTest {
             case GET -> passFor(READ, "key: KEY get {}", "key: NOTICE get {}");
             case RECHECK -> passFor(READ, "key: KEY recheck {}");
             case LIST_SPAN -> passFor(READ, "key: OWN scan { prefix: KEY backwards: true }");
-            case PUT_PAGE -> passFor(WRITE, "key: KEY put_page {}");
             case SCAN -> scans("scan");
             case CHANGES -> scans("changes");
             case SCAN_IN_ORDER ->

@@ -241,14 +241,6 @@ class StandbyFaultsTest extends Script {
         seconds(1);
 
         Recorded txn = begin(reader).serializable();
-        Request page = Request.newBuilder()
-                .setKey(Recorded.encode(LOW))
-                .setPutPage(Request.PutPage.getDefaultInstance())
-                .setTimestamp(await(on(reader, reader.engine::timestamp)))
-                .build();
-        assertThat(await(on(reader, () -> reader.engine.call(null, page, 3000))).getCode())
-                .as("which leaves its keys to a transaction")
-                .isEqualTo(Response.Code.CONFLICT);
         RowSpan row = new RowSpan(Recorded.encode(LOW), ByteString.EMPTY);
         assertThat(await(on(reader, () -> txn.page(row, true, 10))))
                 .singleElement()

@@ -3,6 +3,7 @@ package io.lhstore.simulator.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedOutputStream;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.table.Generations;
@@ -13,6 +14,7 @@ import io.lhstore.protocol.wire.RecoveryPlan;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.simulator.script.Script;
+import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -29,6 +31,20 @@ class OldReleaseTest extends Script {
                 request("a/", timestamp()).setAskBacklog(AskBacklog.newBuilder().setList(true));
 
         assertThat(await(ask(leader(0), listing)).getDetail()).contains("too old");
+    }
+
+    @Test
+    void anImportInOnePhaseIsRefusedAndWritesNothing() throws IOException {
+        start(3, 1);
+        ByteString.Output putPage = ByteString.newOutput();
+        CodedOutputStream field = CodedOutputStream.newInstance(putPage);
+        field.writeBytes(230, ByteString.EMPTY);
+        field.flush();
+
+        Response answer = await(ask(leader(0), request("row/", timestamp()).mergeFrom(putPage.toByteString())));
+
+        assertThat(answer.getCode()).isEqualTo(Response.Code.UNSUPPORTED);
+        assertThat(get("row/")).isNull();
     }
 
     @Test

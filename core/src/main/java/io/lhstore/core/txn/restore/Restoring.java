@@ -70,10 +70,7 @@ public final class Restoring {
 
     public boolean isIdle() {
         ClusterJob job = job();
-        return availability.unloading() == null
-                && !gate.isShut()
-                && !gate.isLeftEmpty()
-                && (job == null || due(job) == Kind.NONE);
+        return availability.unloading() == null && !gate.isOutdated() && (job == null || due(job) == Kind.NONE);
     }
 
     /** Proposes the next step, if it can be taken. Returns whether the tenure must end. */
@@ -92,7 +89,7 @@ public final class Restoring {
         ClusterJob job = job();
         Kind kind = job == null ? Kind.NONE : due(job);
         if (job == null || kind == Kind.NONE) {
-            return gate.isShut();
+            return gate.isOutdated() && !gate.isLeftEmpty();
         }
         if (kind == Kind.CLOSED) {
             kind = close();

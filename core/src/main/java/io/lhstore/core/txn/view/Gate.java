@@ -15,30 +15,47 @@ import io.lhstore.protocol.wire.Table;
 
 /** Refuses the reads and prewrites that a bucket's rows can't answer for. What ends a transaction always passes. */
 public final class Gate {
+    /** Why it is closed for the rest of the tenure, whatever the log says so far. */
+    private enum Bar {
+        NONE,
+        /** A restore is about to close it. */
+        SHUT,
+        /** It may have lost its data in a recovery of 0.2.0, and has yet to log that it awaits them. */
+        LEFT_EMPTY,
+        /** The cluster has an unfinished restore of 0.2.0. Only that restore's mark is served. */
+        HALF_RESTORED
+    }
 
     private final Bucket bucket;
     private final Availability availability;
     private final Context context;
-    private boolean shut;
+    private Bar bar;
 
+    /** What 0.2.0 left unfinished is looked for here, and not for each request. */
     public Gate(Bucket bucket, Context context) {
         this.bucket = bucket;
         availability = bucket.availability();
         this.context = context;
+        bar = bucket.isLeftEmpty() ? Bar.LEFT_EMPTY : isHalfRestored() ? Bar.HALF_RESTORED : Bar.NONE;
     }
 
-    /** For the rest of the tenure, whatever the log says so far. */
     public void shut() {
-        shut = true;
+        if (bar != Bar.LEFT_EMPTY) {
+            bar = Bar.SHUT;
+        }
     }
 
-    public boolean isShut() {
-        return shut;
+    /** Whether only a new tenure can let the right calls in. */
+    public boolean isOutdated() {
+        return switch (bar) {
+            case SHUT, LEFT_EMPTY -> true;
+            case NONE -> isHalfRestored();
+            case HALF_RESTORED -> !isHalfRestored();
+        };
     }
 
-    /** Whether it may have lost its data in a recovery of 0.2.0, and has yet to log that it awaits them. */
     public boolean isLeftEmpty() {
-        return bucket.isLeftEmpty();
+        return bar == Bar.LEFT_EMPTY;
     }
 
     private boolean isHalfRestored() {
@@ -46,21 +63,21 @@ public final class Gate {
     }
 
     public boolean isClosed() {
-        return isClosedToAll() || isHalfRestored();
+        return bar != Bar.NONE || isClosedByLog();
     }
 
-    private boolean isClosedToAll() {
-        return shut || (availability.isClosed() && !Plants.isOn("restore-serves-early")) || isLeftEmpty();
+    private boolean isClosedByLog() {
+        return availability.isClosed() && !Plants.isOn("restore-serves-early");
     }
 
     /** If true, the call has been answered. */
     public boolean refuses(Call call) {
         Request request = call.request();
-        boolean closed =
-                isClosedToAll() || (isHalfRestored() && !request.getKey().equals(ReservedRows.RESTORE_MARK));
+        boolean passesBar = bar == Bar.HALF_RESTORED && request.getKey().equals(ReservedRows.RESTORE_MARK);
+        boolean closed = passesBar ? isClosedByLog() : isClosed();
         // A writer that is shut out here may hold a lock elsewhere, which a restore waits for. So its locks must
         // expire.
-        if (!closed || !(reads(request) || request.hasPrewrite() || request.hasPutPage() || request.hasRenew())) {
+        if (!closed || !(reads(request) || request.hasPrewrite() || request.hasRenew())) {
             return refusesSnapshot(call);
         } else if (!DoubtCheck.holdsBack(call, bucket, context.layout)) {
             call.reply(Code.RETRY, Groups.name(bucket.number()) + reason());
@@ -89,10 +106,10 @@ public final class Gate {
     }
 
     private String reason() {
-        if (isHalfRestored()) {
+        if (bar == Bar.HALF_RESTORED) {
             return " serves no keys, since a restore of 0.2.0 is unfinished: see `lhstore status`";
         }
-        return shut || availability.step().getKind() == RestoreStep.Kind.CLOSED
+        return bar == Bar.SHUT || availability.step().getKind() == RestoreStep.Kind.CLOSED
                 ? " serves no keys until its restore is whole: `lhstore status` shows how far that is"
                 : " has lost its data: fill it with `lhstore recover --accept-loss --backup PLACE`, or open it with"
                         + " `lhstore recover --open-empty`";
