@@ -89,7 +89,7 @@ That was not timed on S3 again. A restore still reads so, which is why files are
 ## Open
 
 - A fold starts over if its carrier dies or a point fails.
-- Each point has all pending notifications, so a large backlog is written every minute.
+- Each point lists all pending notifications from the cluster, though it [stores only how they have changed](bugs/backlog-fills-place.md).
 - Nothing reads the full copy between folds. Only `restore --check` finds damage there.
 
 ## The rules in detail, at 0.5.0

@@ -1,20 +1,32 @@
-# An observer's backlog fills a continuous backup's place (open)
+# An observer's backlog filled a continuous backup's place
 
 **Group.** Disk space was not counted or not freed.
 
 **Found by** a tester, a model, on real processes.
 
-**How it showed.** With no write at all, 46 points took 65.5 MB, where a full backup took 5.6 MB.
+**How it showed.** With 20,000 pending notifications and no write at all, 42 points took 14.8 MB, where a full backup took 3.7 MB.
 
-**Cause.** Each point has every pending notification, since the cluster can't list how those have changed.
+**Cause.** Each point had every pending notification, since the cluster can't list how those have changed.
 
-**No fix was built.** These were weighed:
+**Fix.** From feature level 7, a point's file *borrows* the notifications that earlier points' files of its range spell out. A loan names the file, and gives the runs of its notifications that are still pending. The same 20,000 now take 4.3 MB in 43 points.
+
+- The writer reads and verifies its lenders, and keeps a 128-bit hash of each notification. What it does not find, it spells out. So a damaged lender, a new division into files, or more than 524,288 in one file cost only space.
+- Each lender is larger than all later ones together, or they are spelled out again as one. So they are few. A file that is mostly keys, or half done, lends nothing, and nor does a full copy.
+- A point borrows only from the last quarter of `--keep`. One timestamp in the catalog then tells which links must stay, and the deleted keys in them stay only that much longer. The whole backlog is written four times in each `--keep`.
+- A restore follows the loans of the point's own files, and its check reads the lenders. Merges and exports ignore them.
 
 | option | verdict |
 |---|---|
-| Refer to the last point's list if it is the same | It passes the script, but a real backlog changes a little between any two points. |
+| Refer to the last point's list if it is the same | A real backlog changes a little between any two points. |
 | Compress the lists | It only changes the factor. |
 | Keep them only in some points | A restore would miss notifications, or repeat finished ones. |
-| Write the difference from the last point's list | The real fix. Lists need sorted files of their own, or each point would read the whole full copy. Merges, checks, the scrub and refills must all learn of those, in a new format. |
+| Write the difference from the last point's list | Lists come in no order, so it needs a sort on disk, and merges of its own. Not built. |
+| List each point's lenders in the catalog | Each file chooses its own, so a point could name thousands. |
 
-**Test.** `known-issues/points/backlog-fills-place.sh` is expected to fail.
+I had taken sorted lists for necessary. Places in the lender's own order do as well, and take at most a byte or two for each notification that has been run.
+
+**Tests.** `LoansTest` and `BacklogInPointsTest`.
+Once, outside the tests: three nodes with `--every 1s --keep 24s`, a backlog of 20,000, and about 100 notifications added and run for each point, through merges, a fold and the director's death. All 125 points gave exactly their snapshots' notifications, and so did a restore of the oldest that was kept.
+Their folders took 4 to 16 KB, and 265 KB whenever the backlog was written anew. Not run: S3, a refill, and backlogs above 20,000.
+
+**Cost.** With a backlog of 256 or more, each point reads the last one's files and their lenders, and its writers take up to 15 MB more for each file. Programs of 0.6.0 refuse a catalog that has such a point. Each point still lists the whole backlog from the cluster.

@@ -11,5 +11,26 @@ A point that is resumed or has taken 10 s gets a hold of two minutes, so that it
 
 **Tests.** `ContinuousBackupFaultsTest.aRollingRestartStopsItsCarrierAtMostTwice` and `DamagedPointsTest.aPointThatAnEarlierTryHasBegunIsFinished`. No test has the hold.
 
-**Still open.** `known-issues/points/restarts-starve-points.sh` kills one of three nodes every 10 s without end, and each call of S3 takes 0.8 s. It made no point in 100 s with the fix either, in one run on a crowded machine.
-By reading, a new director makes about a dozen calls in a row before it writes anything, and lives for 20 s at most.
+**Still open.** `known-issues/points/restarts-starve-points.sh` kills one of three nodes as soon as the last is ready, without end, and each call of S3 takes 0.8 s.
+These are single runs with `--every 1s`, on four cores of a machine at a load above 100:
+
+| restarts | a call of S3 | points |
+|---|--:|---|
+| Each node once, with a clean stop, within 14 s | 50 ms | The first had its snapshot 14 s after the first stop. Then one came every 4 to 9 s. |
+| Each node once, killed | 800 ms | The first had its snapshot after 68 s. |
+| A kill every 5 s, without end | 50 ms | One in 100 s. Each director went on where the last had stopped. |
+| A kill every 10 s, without end, beside another such run | 200 ms | None |
+| A kill every 5.5 s, without end | 800 ms | None |
+
+In the last, S3's log shows that no director made more than 13 calls. A point takes about 55 in a row: five claims of six calls each, and the catalog's readings.
+A new director makes about 30 before it has published a point that was sealed already, and 11 of those only read the catalog, three times over.
+
+**Why that is not fixed.**
+
+| option | verdict |
+|---|---|
+| Read the catalog once, prune later, and publish a sealed point at once | By count, the longest step falls to 18 calls. The script still fails, and pruning must come first in a full place. Not built. |
+| Claim by one conditional upload | [Some servers ignore the condition](s3-ignored-condition.md), and two directors would then undo each other's catalogs. |
+| Keep a point's state in the control group | It could pass, but is a new protocol between directors, and changes the table several times for each point. |
+
+Nothing is lost meanwhile: the feed keeps the changes, and the newest point's age has an alert.

@@ -31,12 +31,15 @@ final class BackupCheck {
         tally.update(state -> state.setTimestamp(chain.newest().timestamp()).setChecking(true));
         List<Dispatcher.Part> errands = new ArrayList<>();
         for (Chain.Link link : chain.links()) {
+            // Only the notifications of a point that can be restored are sure to be kept.
+            boolean withLenders = link.url().equals(chain.links().getFirst().url())
+                    && chain.links().getLast().contents().since() == 0;
             for (Contents.Part part : link.contents().partsIn(ranges)) {
                 errands.add(new Dispatcher.Part(
                         part.range().first(),
                         () -> Errand.newBuilder()
                                 .setUrl(link.url())
-                                .setRead(link.contents().reading(part))));
+                                .setRead(link.contents().reading(part).setWithLenders(withLenders))));
             }
         }
         Iterator<Dispatcher.Result> results =

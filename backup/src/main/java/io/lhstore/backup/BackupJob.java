@@ -65,6 +65,8 @@ final class BackupJob {
     /** 0 unless it is an incremental point of a continuous backup. */
     private int pointParts;
 
+    private long noticesFrom;
+
     BackupJob(Store store, Archive archive, Crew crew, Errand job, Tally tally) {
         this.store = store;
         this.archive = archive;
@@ -73,8 +75,13 @@ final class BackupJob {
         this.tally = tally;
     }
 
-    /** Makes it the changes since that point of a continuous backup, in so many files. A feed keeps those changes. */
-    void follow(Chain point, int parts) {
+    /**
+     * Makes it the changes since that point of a continuous backup, in so many files. A feed keeps those changes.
+     *
+     * @param noticesFrom as in {@link Plan}
+     */
+    void follow(Chain point, int parts, long noticesFrom) {
+        this.noticesFrom = noticesFrom;
         earlier = point;
         pointParts = parts;
     }
@@ -196,7 +203,8 @@ final class BackupJob {
                 backfills(layout, snapshot),
                 observers.getBirthsMap(),
                 layout.parameters().getZstd(),
-                layout.featureLevel() >= TableIds.LEVEL);
+                layout.featureLevel() >= TableIds.LEVEL,
+                noticesFrom);
     }
 
     private List<Backfill> backfills(Layout layout, Snapshot snapshot) {
@@ -318,6 +326,9 @@ final class BackupJob {
                 currentLayout().catalog().at(plan.timestamp()).stream()
                         .map(SavedTable::of)
                         .toList(),
+                results.stream()
+                        .mapToLong(result -> result.state().getNotices())
+                        .sum(),
                 written);
         finish(holds, own.seal(archive));
     }
@@ -357,14 +368,21 @@ final class BackupJob {
         return defined.getObserversList().stream().map(Contents.Observer::of).toList();
     }
 
-    private static Errand.Builder errand(Range range, Plan plan, List<String> earlier) {
+    private Errand.Builder errand(Range range, Plan plan, List<String> attempts) {
         PartLabel label = PartFile.label(plan.cluster(), plan.job(), plan.since(), plan.timestamp(), range);
+        Errand.Save.Builder save = Errand.Save.newBuilder();
+        if (earlier != null && plan.noticesFrom() != 0) {
+            Contents last = earlier.newest();
+            Contents.Part part = last.partsIn(List.of(range)).getFirst();
+            if (part.range().equals(range)) {
+                save.setPrevious(last.reading(part)).setNoticesFrom(plan.noticesFrom());
+            }
+        }
         return Errand.newBuilder()
-                .setSave(Errand.Save.newBuilder()
-                        .setFile(
+                .setSave(save.setFile(
                                 PartFile.name(label, ThreadLocalRandom.current().nextInt()))
                         .setLabel(label)
-                        .addAllEarlier(earlier)
+                        .addAllEarlier(attempts)
                         .setTimestamp(plan.timestamp())
                         .addAllBackfills(Objects.requireNonNullElse(plan.backfills(), List.<Backfill>of()).stream()
                                 .filter(backfill -> backfill.reaches(range))

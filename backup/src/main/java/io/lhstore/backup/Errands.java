@@ -1,6 +1,7 @@
 package io.lhstore.backup;
 
 import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Loans;
 import io.lhstore.backup.format.PartFile;
 import io.lhstore.backup.format.PartReader;
 import io.lhstore.backup.format.Tally;
@@ -43,8 +44,11 @@ final class Errands {
                 Errand.Read read = errand.getRead();
                 if (read.getLoadCount() == 0) {
                     requirePart(read.getFile());
-                    PartReader.check(archive, read, tally);
-
+                    if (read.getWithLenders()) {
+                        Loans.check(archive, read, Archive::at, tally);
+                    } else {
+                        PartReader.check(archive, read, tally);
+                    }
                 } else {
                     use(read.getLinksList(), tally);
                     new PartLoader(store, read, tally).load();

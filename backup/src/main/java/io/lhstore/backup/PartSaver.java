@@ -1,7 +1,9 @@
 package io.lhstore.backup;
 
+import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.backup.archive.Digests;
+import io.lhstore.backup.format.Borrower;
 import io.lhstore.backup.format.DamagedBackupException;
 import io.lhstore.backup.format.PartFile;
 import io.lhstore.backup.format.PartReader;
@@ -25,6 +27,7 @@ import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.ErrandState;
 import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.NoticeLoan;
 import io.lhstore.protocol.wire.Response;
 import java.io.IOException;
 import java.security.DigestOutputStream;
@@ -34,11 +37,15 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Copies one hash range, or its changes, to a file. Values pass as they are stored, without being unpacked. */
 final class PartSaver {
     /** A page may have 9 MiB, and a node saves several parts at once. */
     private static final int PAGES_AHEAD = 1;
+
+    private static final Logger LOG = LoggerFactory.getLogger(PartSaver.class);
 
     private final Store store;
     private final Archive archive;
@@ -47,6 +54,9 @@ final class PartSaver {
     private final Tally tally;
     /** The one whose notifications are being saved. They come bucket by bucket. */
     private @Nullable BucketBacklog bucket;
+
+    private Borrower borrower = Borrower.none();
+    private long notices;
 
     PartSaver(Store store, Archive archive, Errand errand, Tally tally) {
         this.store = store;
@@ -63,7 +73,19 @@ final class PartSaver {
             }
             tally.update(ErrandState.Builder::clear);
         }
+        if (save.hasPrevious()) {
+            findLenders();
+        }
         write();
+    }
+
+    /** Without them the file has all its notifications itself, so the new point needs no file that can't be read. */
+    private void findLenders() {
+        try {
+            borrower = Borrower.after(save.getPrevious(), save.getNoticesFrom(), archive, Archive::at, tally);
+        } catch (IOException | IllegalArgumentException e) {
+            LOG.warn("a restore point stores its pending notifications anew: {}", Errands.explain(e));
+        }
     }
 
     /** A file with gaps serves only a backup that may have them. */
@@ -111,8 +133,11 @@ final class PartSaver {
             boolean noticed = !save.getObserved() || saveNotices(file);
             List<KeyGap> leftOut = (noticed ? gaps.list() : List.of(new Gap(save.getFirst(), save.getLast(), null)))
                     .stream().map(Gap::encoded).toList();
+            for (NoticeLoan loan : borrower.loans()) {
+                file.writeLoan(loan);
+            }
             file.finish(leftOut);
-            tally.update(state -> state.addAllGaps(leftOut));
+            tally.update(state -> state.addAllGaps(leftOut).setNotices(notices));
         });
         tally.update(state -> state.setFile(name).setSha256(HexFormat.of().formatHex(digest.digest())));
     }
@@ -127,7 +152,7 @@ final class PartSaver {
             while (pending.hasNext()) {
                 Observers.Notification next = pending.next();
                 if (save.getBirthsCount() == 0 || !isForNamesake(next)) {
-                    file.writeNotice(Notices.notice(next.observer(), next.key().encoded()));
+                    saveNotice(Notices.notice(next.observer(), next.key().encoded()), file);
                 }
             }
             for (Errand.Save.Backfill backfill : save.getBackfillsList()) {
@@ -139,6 +164,13 @@ final class PartSaver {
                 return false;
             }
             throw e;
+        }
+    }
+
+    private void saveNotice(ByteString notice, PartFile file) throws IOException {
+        notices++;
+        if (!borrower.borrow(notice)) {
+            file.writeNotice(notice);
         }
     }
 
@@ -163,7 +195,7 @@ final class PartSaver {
                 if (entry.getCommit() < backfill.getWrittenBefore()
                         && (backfill.getWithRecipes()
                                 || !RecipeKeys.isUnnamedBy(backfill.getRowPrefix(), entry.getKey()))) {
-                    file.writeNotice(Notices.notice(backfill.getObserver(), entry.getKey()));
+                    saveNotice(Notices.notice(backfill.getObserver(), entry.getKey()), file);
                 }
             }
         }

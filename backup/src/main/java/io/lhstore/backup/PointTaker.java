@@ -1,9 +1,11 @@
 package io.lhstore.backup;
 
 import io.lhstore.backup.archive.Archive;
+import io.lhstore.backup.format.Borrower;
 import io.lhstore.backup.format.Chain;
 import io.lhstore.backup.format.Contents;
 import io.lhstore.backup.format.DamagedBackupException;
+import io.lhstore.backup.format.Plan;
 import io.lhstore.backup.format.Tally;
 import io.lhstore.backup.points.Catalog;
 import io.lhstore.backup.points.MergePolicy;
@@ -14,6 +16,8 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Copying;
 import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.client.feed.Feeds;
+import io.lhstore.protocol.TableIds;
+import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.RecoveryPlans;
@@ -36,6 +40,12 @@ import org.jspecify.annotations.Nullable;
 final class PointTaker {
     /** A point that keeps failing is begun again after so many tries, since its snapshot holds up clean-up. */
     private static final int TRIES_OF_A_POINT = 32;
+
+    /** A point borrows notifications only from this share of the time that points are kept, since their links stay for it. */
+    private static final int LENDING_SHARE = 4;
+
+    /** A quarter of what a file can borrow, since ranges differ by two, and a backlog may double before it is divided anew. */
+    private static final int NOTICES_PER_FILE = Borrower.MOST_NOTICES / 4;
 
     private final Store store;
     private final Feeds feeds;
@@ -122,7 +132,9 @@ final class PointTaker {
                 .build();
         BackupJob backup = new BackupJob(store, folder, crew, errand, tally);
         if (parent != null && last != null) {
-            backup.follow(parent, parts(last, layout));
+            long noticesFrom = noticesFrom(parent.newest(), layout);
+            int parts = parts(last, layout);
+            backup.follow(parent, partsForBacklog(parts, parent.newest(), noticesFrom, layout), noticesFrom);
         }
         tally.update(ErrandState.Builder::clear);
         copyingAll = full;
@@ -168,7 +180,8 @@ final class PointTaker {
                 sealed.millis(),
                 0,
                 sealed.keys(),
-                tally.state().getBytes());
+                tally.state().getBytes(),
+                sealed.noticesFrom());
         Catalog catalog = archive.change(now -> now.add(link, layout.writtenMillis()));
         if (!catalog.links().contains(link)) {
             throw new IOException("a new point does not follow the newest one in the catalog");
@@ -208,6 +221,26 @@ final class PointTaker {
 
     private static Cursor cursor(Contents point) {
         return new Cursor(point.timestamp(), point.generation() != 0 ? point.generation() : point.cluster());
+    }
+
+    /**
+     * See {@link Plan#noticesFrom}. It is never below what the catalog keeps for the last point. A full copy lends nothing,
+     * since its notifications come after all keys.
+     */
+    private long noticesFrom(Contents last, Layout layout) {
+        if (last.since() == 0 || last.notices() < Borrower.LEAST_NOTICES || layout.featureLevel() < TableIds.LEVEL) {
+            return 0;
+        }
+        return Math.max(
+                last.noticesFrom() != 0 ? last.noticesFrom() : last.timestamp(),
+                last.timestamp() - Timestamps.ofMillis(job.getContinuous().getKeepMillis() / LENDING_SHARE));
+    }
+
+    /** A file borrows only from files of its own range, so their number stays until it is far off. */
+    private static int partsForBacklog(int forChanges, Contents last, long noticesFrom, Layout layout) {
+        int wanted = Math.clamp(last.notices() / NOTICES_PER_FILE, forChanges, layout.buckets());
+        int had = last.parts().size();
+        return noticesFrom != 0 && wanted < 2 * had && had <= 4 * wanted ? had : wanted;
     }
 
     /** At least one for each process, and more if changes have kept coming at the last point's rate. */

@@ -42,7 +42,7 @@ final class GeneratedBackup {
 
     private GeneratedBackup(Archive archive, int pages, int files) {
         this.archive = archive;
-        plan = new Plan(pages, files, 0, 1L << 60, files, List.of(), null, null, null, true, true);
+        plan = new Plan(pages, files, 0, 1L << 60, files, List.of(), null, null, null, true, true, 0);
         positions = IntStream.range(0, 2 * pages)
                 .mapToLong(row -> Keys.position(key(row, "")))
                 .toArray();

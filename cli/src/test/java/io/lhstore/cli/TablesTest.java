@@ -290,7 +290,7 @@ class TablesTest {
         tables.create("unsaved");
         Path place = Files.createDirectory(folder.resolve("begun"));
         long id = store.admin().table().getParameters().getCluster();
-        Plan plan = new Plan(1, id, 0, store.timestamp(), 4, List.of(), null, null, null, false, false);
+        Plan plan = new Plan(1, id, 0, store.timestamp(), 4, List.of(), null, null, null, false, false, 0);
         Files.write(place.resolve(Plan.FILE), Contents.JSON.writeValueAsBytes(plan));
 
         assertThatThrownBy(() -> store.admin()

@@ -51,6 +51,8 @@ import org.jspecify.annotations.Nullable;
  * @param rules the cluster's expiry rules when the backup ended; none before release 0.7.0
  * @param tables those of its snapshot; null if its writer knew no tables, and so has left out the keys of any
  * @param zstd whether its cluster used zstd
+ * @param notices how many notifications were pending; 0 before release 0.7.0
+ * @param noticesFrom as in {@link Plan}
  * @param parts in the order of their names; from format 2 on, their ranges follow one another and cover all positions
  */
 public record Contents(
@@ -68,6 +70,8 @@ public record Contents(
         List<ExpiryRule> rules,
         @Nullable List<SavedTable> tables,
         boolean zstd,
+        long notices,
+        long noticesFrom,
         List<Part> parts) {
     /** Its column prefix is in hexadecimal, and null if only triggers notify it. */
     public record Observer(
@@ -115,7 +119,7 @@ public record Contents(
     /** A link that was merged from others. It has no notifications, so no chain ends with it. */
     private static final int MERGED_FORMAT = 4;
 
-    /** A manifest with tables or zstd adds this to its format, so that releases without them refuse it. */
+    /** A manifest with tables, zstd or loans adds this to its format, so that releases without them refuse it. */
     private static final int BEYOND_0_6 = 2;
 
     private static final String MANIFEST = "manifest.json";
@@ -123,7 +127,7 @@ public record Contents(
     private static final HexFormat HEX = HexFormat.of();
 
     public static Contents of(Plan plan, long millis, List<KeyGap> gaps, List<Part> parts) {
-        return of(plan, millis, gaps, List.of(), List.of(), List.of(), parts);
+        return of(plan, millis, gaps, List.of(), List.of(), List.of(), 0, parts);
     }
 
     public static Contents of(
@@ -133,6 +137,7 @@ public record Contents(
             List<String> revoked,
             List<ExpiryRule> rules,
             List<SavedTable> tables,
+            long notices,
             List<Part> parts) {
         return new Contents(
                 FORMAT,
@@ -149,6 +154,8 @@ public record Contents(
                 rules,
                 tables,
                 plan.zstd(),
+                notices,
+                plan.noticesFrom(),
                 parts.stream().sorted(Comparator.comparing(Part::file)).toList());
     }
 
@@ -170,6 +177,8 @@ public record Contents(
                 List.of(),
                 newest.tables,
                 newest.zstd,
+                0,
+                0,
                 parts);
     }
 
@@ -277,6 +286,8 @@ public record Contents(
                     list(manifest.path("expiryRules"), ExpiryRule.class),
                     manifest.has("tables") ? list(manifest.path("tables"), SavedTable.class) : null,
                     manifest.path("zstd").asBoolean(),
+                    manifest.path("notices").asLong(),
+                    manifest.path("noticesFrom").asLong(),
                     parts);
         } catch (JsonProcessingException e) {
             throw new DamagedBackupException(archive, MANIFEST, "is not a manifest");
@@ -382,7 +393,7 @@ public record Contents(
 
     private byte[] manifest() throws JsonProcessingException {
         ObjectNode manifest = JSON.createObjectNode()
-                .put("format", tableEntries().isEmpty() && !zstd ? format : format + BEYOND_0_6)
+                .put("format", tableEntries().isEmpty() && !zstd && noticesFrom == 0 ? format : format + BEYOND_0_6)
                 .put("cluster", HEX.toHexDigits(cluster))
                 .put("backup", HEX.toHexDigits(backup))
                 .put("generation", HEX.toHexDigits(generation))
@@ -404,6 +415,12 @@ public record Contents(
         }
         if (zstd) {
             manifest.put("zstd", true);
+        }
+        if (notices != 0) {
+            manifest.put("notices", notices);
+        }
+        if (noticesFrom != 0) {
+            manifest.put("noticesFrom", noticesFrom);
         }
         if (tables != null) {
             manifest.putPOJO("tables", tables);

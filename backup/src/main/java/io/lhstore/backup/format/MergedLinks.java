@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.backup.archive.Archive;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.wire.Errand;
+import io.lhstore.protocol.wire.NoticeLoan;
 import io.lhstore.protocol.wire.Response;
 import java.io.Closeable;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MergedLinks implements Closeable {
     private final Tally tally;
+    private final Function<String, Archive> places;
     private final List<Cursor> cursors = new ArrayList<>();
     private final PriorityQueue<Cursor> heads = new PriorityQueue<>(
             Comparator.comparing((Cursor cursor) -> cursor.key, Keys.ORDER).thenComparingInt(cursor -> cursor.age));
@@ -30,20 +33,22 @@ public final class MergedLinks implements Closeable {
 
     /**
      * @param links the newest first
-     * @param notices gets those of the newest link alone, each with its file, since each link has all that were pending at its time
+     * @param notices gets those of the newest link alone, each with its file, since each link has all that were pending at its time.
+     *     If it is null, no file is read for them: only a kept point's lenders are sure to be there.
      */
     public MergedLinks(
             List<Errand.Read.Link> links,
             Function<String, Archive> places,
             Tally tally,
-            BiConsumer<Errand.Read, ByteString> notices) {
+            @Nullable BiConsumer<Errand.Read, ByteString> notices) {
         this.tally = tally;
+        this.places = places;
         for (Errand.Read.Link link : links) {
             cursors.add(new Cursor(
                     cursors.size(),
                     places.apply(link.getUrl()),
                     link.getFilesList().iterator(),
-                    cursors.isEmpty() ? notices : (_, _) -> {}));
+                    cursors.isEmpty() ? notices : null));
         }
     }
 
@@ -92,7 +97,10 @@ public final class MergedLinks implements Closeable {
         final int age;
         final Archive archive;
         final Iterator<Errand.Read> files;
-        final BiConsumer<Errand.Read, ByteString> notices;
+        final @Nullable BiConsumer<Errand.Read, ByteString> notices;
+
+        /** For the file that is open. */
+        Consumer<ByteString> noticed = _ -> {};
 
         @Nullable
         PartReader file;
@@ -100,7 +108,11 @@ public final class MergedLinks implements Closeable {
         /** The value stays in the file until its turn, since each link may have a large one. */
         ByteString key = ByteString.EMPTY;
 
-        Cursor(int age, Archive archive, Iterator<Errand.Read> files, BiConsumer<Errand.Read, ByteString> notices) {
+        Cursor(
+                int age,
+                Archive archive,
+                Iterator<Errand.Read> files,
+                @Nullable BiConsumer<Errand.Read, ByteString> notices) {
             this.age = age;
             this.archive = archive;
             this.files = files;
@@ -116,7 +128,10 @@ public final class MergedLinks implements Closeable {
             while (file != null || files.hasNext()) {
                 if (file == null) {
                     Errand.Read read = files.next();
-                    file = PartReader.verified(archive, read, tally, notice -> notices.accept(read, notice));
+                    if (notices != null) {
+                        noticed = notice -> notices.accept(read, notice);
+                    }
+                    file = PartReader.verified(archive, read, tally, noticed);
                 }
                 ByteString next = file.nextKey();
                 if (next != null) {
@@ -124,8 +139,12 @@ public final class MergedLinks implements Closeable {
                     heads.add(this);
                     return;
                 }
+                List<NoticeLoan> loans = notices == null ? List.of() : file.loans();
                 file.close();
                 file = null;
+                for (NoticeLoan loan : loans) {
+                    Loans.read(Loans.folderOf(loan.getLender(), archive, places), loan, tally, noticed);
+                }
             }
         }
     }

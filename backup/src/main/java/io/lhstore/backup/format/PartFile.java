@@ -8,6 +8,7 @@ import io.lhstore.client.driver.ValueCodec;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.ZstdFrames;
 import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.NoticeLoan;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.Response;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class PartFile {
     static final int LABEL = 1;
     static final int ENTRY = 9;
     static final int NOTICE = 6;
+    static final int LOAN = 240;
     static final int GAP = 41;
     static final int COUNT = 2;
 
@@ -125,6 +127,11 @@ public final class PartFile {
 
     public void writeNotice(ByteString notice) throws IOException {
         streamFor(CodedOutputStream.computeBytesSize(NOTICE, notice)).writeBytes(NOTICE, notice);
+    }
+
+    public void writeLoan(NoticeLoan loan) throws IOException {
+        endRun();
+        out.writeMessage(LOAN, loan);
     }
 
     /** A field that no block can hold goes straight to the file. */

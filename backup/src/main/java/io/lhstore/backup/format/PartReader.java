@@ -16,6 +16,7 @@ import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.ZstdFrames;
 import io.lhstore.protocol.wire.Errand;
 import io.lhstore.protocol.wire.KeyGap;
+import io.lhstore.protocol.wire.NoticeLoan;
 import io.lhstore.protocol.wire.PartLabel;
 import io.lhstore.protocol.wire.Response;
 import java.io.BufferedInputStream;
@@ -59,6 +60,7 @@ public final class PartReader implements Closeable {
     private final InputStream file;
     private final Consumer<ByteString> notices;
     private final List<KeyGap> gaps = new ArrayList<>();
+    private final List<NoticeLoan> loans = new ArrayList<>();
     private final CRC32C crc = new CRC32C();
     private @Nullable CodedInputStream fields;
 
@@ -72,6 +74,7 @@ public final class PartReader implements Closeable {
 
     private int outerLimit;
     private long keys;
+    private long ownNotices;
     private long keysWritten = -1;
 
     private PartReader(Archive archive, Errand.Read read, InputStream file, Consumer<ByteString> notices) {
@@ -92,15 +95,21 @@ public final class PartReader implements Closeable {
                 archive, read, new VerifiedStream(archive, read.getFile(), read.getSha256(), tally), notices);
     }
 
-    /** Reads it for nothing but the errand's result: the file's name, checksum, keys, bytes and gaps. */
+    /** Reads it for nothing but the errand's result: the file's name, checksum, keys, bytes, notices and gaps. */
     public static void check(Archive archive, Errand.Read read, Tally tally) throws IOException {
+        var _ = check(archive, read, tally, _ -> {});
+    }
+
+    /** Returns its loans. Its own notices are given before they are verified, so they count only once this has returned. */
+    static List<NoticeLoan> check(Archive archive, Errand.Read read, Tally tally, Consumer<ByteString> notices)
+            throws IOException {
         MessageDigest digest = Digests.of("SHA-256");
         try (PartReader reader = new PartReader(
                 archive,
                 read,
                 new BufferedInputStream(
                         new DigestInputStream(archive.read(read.getFile()), digest), CHECK_BUFFER_BYTES),
-                _ -> {})) {
+                notices)) {
             DamagedBackupException flaw = null;
             try {
                 reader.count(tally);
@@ -114,7 +123,12 @@ public final class PartReader implements Closeable {
             } else if (flaw != null) {
                 throw flaw;
             }
-            tally.update(state -> state.setFile(read.getFile()).setSha256(sum).addAllGaps(reader.gaps));
+            long pending = reader.ownNotices + Loans.count(reader.loans);
+            tally.update(state -> state.setFile(read.getFile())
+                    .setSha256(sum)
+                    .setNotices(pending)
+                    .addAllGaps(reader.gaps));
+            return reader.loans;
         }
     }
 
@@ -167,6 +181,11 @@ public final class PartReader implements Closeable {
         return entry;
     }
 
+    /** Once it is at its end. */
+    List<NoticeLoan> loans() {
+        return loans;
+    }
+
     private boolean nextField() throws IOException {
         CodedInputStream in = fields;
         if (in == null) {
@@ -196,7 +215,11 @@ public final class PartReader implements Closeable {
                     begun.setKey(in.readBytes());
                     return true;
                 }
-                case PartFile.NOTICE -> notices.accept(in.readBytes());
+                case PartFile.NOTICE -> {
+                    ownNotices++;
+                    notices.accept(in.readBytes());
+                }
+                case PartFile.LOAN -> loans.add(in.readMessage(NoticeLoan.parser(), NONE));
                 case PartFile.GAP -> gaps.add(in.readMessage(KeyGap.parser(), NONE));
                 case PartFile.COUNT -> keysWritten = in.readUInt64();
                 case PartFile.CRC -> in.skipField(tag);

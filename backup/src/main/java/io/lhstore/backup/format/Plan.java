@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param births tell the observers from others of their names. Null if every bucket has vouched for them
  * @param zstd whether its cluster uses zstd. Its files then do too
  * @param allTables whether its writer knew tables. One that doesn't can't read this, and so can't go on without them
+ * @param noticesFrom its files may have {@link Loans} from the restore points at or above this timestamp; 0 for none
  */
 public record Plan(
         long job,
@@ -36,7 +37,8 @@ public record Plan(
         Map<String, Long> births,
 
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean zstd,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allTables) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allTables,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long noticesFrom) {
     public static final String FILE = "plan.json";
 
     public long since() {

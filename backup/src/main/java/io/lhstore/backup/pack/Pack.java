@@ -225,7 +225,7 @@ public final class Pack {
                 .sorted(Comparator.comparingLong(Table::id))
                 .map(table -> new SavedTable(table.name(), TableIds.text(table.id()), 0, 0))
                 .toList();
-        return Contents.of(terms.plan(), terms.millis(), List.of(), List.of(), List.of(), tables, parts)
+        return Contents.of(terms.plan(), terms.millis(), List.of(), List.of(), List.of(), tables, 0, parts)
                 .seal(place.backup());
     }
 }

@@ -30,6 +30,6 @@ record Terms(long backup, long cluster, long millis, long firstTable, int machin
     }
 
     Plan plan() {
-        return new Plan(backup, cluster, 0, TIMESTAMP, 1, List.of(), null, null, null, true, true);
+        return new Plan(backup, cluster, 0, TIMESTAMP, 1, List.of(), null, null, null, true, true, 0);
     }
 }

@@ -55,7 +55,7 @@ public final class BackupKeys {
             throws IOException {
         RangeSet wanted = new RangeSet();
         ranges.forEach(wanted::add);
-        try (MergedLinks entries = new MergedLinks(chain.filesFor(ranges), places, tally, (_, _) -> {})) {
+        try (MergedLinks entries = new MergedLinks(chain.filesFor(ranges), places, tally, null)) {
             for (Response.Entry entry; (entry = entries.next()) != null; ) {
                 long position = Keys.position(entry.getKey());
                 if (wanted.covers(new Range(position, position))) {

@@ -49,6 +49,7 @@ public record Catalog(
      * @param since 0 for a full copy
      * @param millis the Unix time of that timestamp; 0 before feature level 6
      * @param level 0 if it was read from the cluster, and otherwise above that of the links that it was merged from
+     * @param noticesFrom as a point, it may need the links of the points from this timestamp on for its notifications, or 0
      */
     public record Link(
             long id,
@@ -57,7 +58,12 @@ public record Catalog(
             @JsonInclude(JsonInclude.Include.NON_DEFAULT) long millis,
             int level,
             long keys,
-            long bytes) {
+            long bytes,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long noticesFrom) {
+        public Link(long id, long since, long timestamp, long millis, int level, long keys, long bytes) {
+            this(id, since, timestamp, millis, level, keys, bytes, 0);
+        }
+
         public Instant time() {
             return Instant.ofEpochMilli(Timestamps.timeOf(timestamp, millis));
         }
@@ -191,8 +197,15 @@ public record Catalog(
                 ends.from(point).skip(1).takeWhile(needed.negate()).forEach(below::add);
             }
         }
+        long lent = points().stream()
+                .filter(point -> point.timestamp >= first && point.noticesFrom != 0)
+                .mapToLong(Link::noticesFrom)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        // A lender stays without the links that it follows.
+        Predicate<Link> kept = needed.or(link -> link.level == 0 && link.since != 0 && link.timestamp >= lent);
         List<Retired> spare = links.stream()
-                .filter(needed.negate())
+                .filter(kept.negate())
                 .map(link -> new Retired(link.id, version + 1, nowMillis + Math.min(keepMillis, LINK_GRACE_MILLIS)))
                 .toList();
         return new Catalog(
@@ -201,7 +214,7 @@ public record Catalog(
                 cluster,
                 keepMillis,
                 first,
-                links.stream().filter(needed).toList(),
+                links.stream().filter(kept).toList(),
                 drafts,
                 plus(retired, spare));
     }

@@ -45,7 +45,7 @@ public final class PartMerger {
         PartLabel whole = merge.getLabel();
         int halvings = Math.clamp(merge.getHalvings(), 0, MOST_HALVINGS);
         long span = (whole.getLast() - whole.getFirst()) >>> halvings;
-        try (MergedLinks entries = new MergedLinks(merge.getLinksList(), places, tally, (_, _) -> {})) {
+        try (MergedLinks entries = new MergedLinks(merge.getLinksList(), places, tally, null)) {
             PartMerger merger = new PartMerger(folder, merge, entries, tally);
             merger.advance();
             for (int piece = 0; piece < 1 << halvings; piece++) {

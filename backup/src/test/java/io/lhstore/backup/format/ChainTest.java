@@ -228,7 +228,7 @@ class ChainTest {
         archive.create();
         Parent parent = since == null ? null : Parent.of(read(since).links().getFirst(), archive);
         Plan plan = new Plan(
-                random.nextLong(), CLUSTER, 0, ++timestamp, buckets, List.of(), parent, null, null, false, true);
+                random.nextLong(), CLUSTER, 0, ++timestamp, buckets, List.of(), parent, null, null, false, true, 0);
         List<Contents.Part> parts = new ArrayList<>();
         for (int bucket = 0; bucket < buckets; bucket++) {
             Range range = Range.of(bucket, Lh.bucketLevel(bucket, buckets));

@@ -428,7 +428,8 @@ class PointFaultsTest {
                     null,
                     null,
                     true,
-                    true);
+                    true,
+                    0);
             List<Contents.Part> parts = new ArrayList<>();
             for (int bucket = 0; bucket < plan.buckets(); bucket++) {
                 parts.add(save(plan, Range.of(bucket, Lh.bucketLevel(bucket, plan.buckets()))));
