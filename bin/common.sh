@@ -39,6 +39,11 @@ maven() {
   (cd "$root" && mvn --batch-mode --no-transfer-progress "$@" </dev/null 9>&-)
 }
 
+# Copies the checkout into the folder $1, without what has been built.
+copy_sources() {
+  git -C "$root" ls-files -z --cached --others --exclude-standard | tar -C "$root" --null --ignore-failed-read -T - -c | tar -C "$1" -x
+}
+
 # One Maven run at a time in a checkout. The lock lasts until the calling shell ends.
 lock_build() {
   mkdir -p "$root/build"
