@@ -522,6 +522,21 @@ class DamagedRowsTest {
         assertWhole();
     }
 
+    @Test
+    void norDoesOneThatIsYetToBeMendedOnANodeWithLittleMemory() throws Exception {
+        IntFunction<RowChange> longKey = i -> version(key(noise(6000) + "x".repeat(i), ""), 10, "v");
+        writeTable(longKey);
+        Path table = writeTable(longKey);
+        rows.write(++sequence, List.of(new Hole(Span.of(Range.ALL), 10)));
+        rows.flush();
+        folder.close();
+        blankOneAsBefore(table);
+        leaveInFormat(6, true);
+        restart();
+        mend();
+        assertWhole();
+    }
+
     @ParameterizedTest(name = "the zeros are torn: {0}")
     @ValueSource(booleans = {false, true})
     void aCrashAfterALongBlankIsRenewedCostsNoOtherKeys(boolean isTorn) throws Exception {
