@@ -726,3 +726,56 @@ A model that had not written [the release](release.md) read the tests that it ch
 | `BenchEvidenceTest` | As strict, for the groups that still bench after 3 s. |
 | `MendFaultsTest` | The same assertions, but only of a bucket that gets no release. In a trial without the hold, the value was right, and neither replica kept a hole. |
 | `BenchScript.bench` | It only waits longer, as it did before. |
+
+## The reading for 0.7.0
+
+A model that had written none of them read every hunk that took a line from a test or checker between 0.6.0 and ee9e101f, in 139 files. It did not run the old forms.
+It agrees with the verdicts above. Those not named there or here only follow a changed signature, moved, or gained cases.
+
+| test | verdict |
+|---|---|
+| The simulator's `FeedReader` | **It was weaker:** it excused "another reader has long passed them" for any reader that had paused. It now demands that the reader is an hour behind, which is the product's rule. `SeedsTest` passes. |
+| `ValueCodecTest` | More sizes and both codecs, but it had dropped 65,536 bytes. That is back. |
+| `RaftSimulation`, progress after healing | It excuses one more wait, of a grant that no log has and whose holders have several bad disks. Runs without a grant, as all of 0.6.0's were, are judged as before. |
+| `BenchingTest`, `LanesTest`, `FeedFaultsTest` | As strict. Helpers moved to `BenchScript`, all seven assertions to `ThreadNeedTest`, and the last lost no line. |
+| `test_faults.py`, `FullBenchTest`, `VoteSharingTest`, `OverloadTest`, `KeysInDoubtTest`, `BenchFaultsTest` | Cases at feature levels 4 and 5 went with the code. `test_old_nodes.py` demands that such nodes are refused. |
+| `OldCopiesTest`, the upgrade | It starts from level 6. `UnmarkedFoldersTest` has the folders of 0.5.0. |
+| `SurvivingWritesTest`, deleted, and `RecoverCommandTest` | Stricter: those keys are refused, where they were only listed. `DoubtFaultsTest` has the cases. |
+| `LostNodesIssuesTest`, `LostRowsTest`, `RecoveryFaultsTest`: five expected failures | **They ask for less.** Those bugs became [limits](beyond-any-fix.md), and their successors demand what is still promised. So did the script `recovery-drops-observer.sh`. |
+| `BenchFaultsTest`, an emptied one of the pair; `LostNodesIssuesTest`, an old disk | **They ask for less:** an operator's word, where none was needed. See the promises below. |
+| `JsonLinesTest` | Reversed on purpose: base64 without padding must now be refused. The manual of 0.6.0 did not promise it, and the changelog says so. |
+| `NetworkTest`, one connection for two nodes | It no longer calls by an alias, which `WrongNodeTest` demands is refused. |
+| `test_feeds.py`, a feed that is replaced as a batch opens | As strict: the refusal comes at the acknowledgement, and it also demands that nothing is skipped. |
+| `SeedsTest` | As strict. The one counter that it excepts is demanded of the seeds with ordered tables. |
+| `RowsBenchmark` | It asserts nothing. It counts other threads now, so don't compare its figures with older ones. |
+
+### The promises
+
+P1 to P4, P6 and P7 are unchanged. P5 and the recovery's promise gained a clause for something new. Fewer old copies go unnoticed. Two promises of service are **weaker**, and stay so, since each wait ends a loss:
+
+| in 0.6.0 | now | the loss that it ends |
+|---|---|---|
+| Restarts beside a benched node, or of several replicas together, mostly needed nobody else. | They need the control group. | [Two old copies](marks.md) that nobody else could tell, and a replica that has been [released](release.md) |
+| Beside a benched node, a replica that returned old or empty mostly needed no operator. | Where all groups share three nodes, it needs `node trust`. | [An overtaken process](marks.md#a-word-on-twins) that served beside it |
+
+The changelog names both. The manual's rewriting had narrowed P6 to the times in commands, and dropped that `status` names the command that ends each wait. Both are back.
+
+### The verdict of the full load
+
+| condition | verdict |
+|---|---|
+| The rates, failures, wrong answers, forwards, splits and nodes at the end | The same limits. |
+| The longest transaction | Stricter: 3 s, where it was only reported. |
+| p99, and its return after a fault | **Weaker.** It was 50 round trips, which came to 112 to 188 ms in the larger runs. It is twice the floor's p99, which came to [390 ms](where-the-time-goes.md). |
+
+The old limit was not put back: the floor's own p99 in that run, 195 ms, was above all of those, so it judged the machines. The report still has that figure. A pass of today is no pass of 0.6.0's test, and should be quoted with its limit.
+
+### Changes after ee9e101f
+
+| test | verdict |
+|---|---|
+| `DamagedRowsTest`, long blocks | The same limit of 120 keys, but **with 32 times the memory.** With 16 MiB a block costs 170 to 300, by its author's count, as in 0.6.0. The upgrade's case had also come to mend first. Its old form is back, with little memory and an open hole, and passes. |
+| `MovingInTest`, `KeyHistory` | Stricter: an expected failure passes, and the model keeps the deletions that the real rows keep. |
+
+The reader made these changes itself, so they have had no second one. `ImportFaultsTest` became a case of `OldReleaseTest`, which demands that 0.5.0's import is refused and writes nothing.
+`StandbyFaultsTest` and `RightsTest` lost their lines about that request. Two tests each of `ReserveTest`, `SweepFaultsTest` and `LostNodesIssuesTest` share their steps.
