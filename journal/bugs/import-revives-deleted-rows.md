@@ -32,6 +32,8 @@ If the import's hold is released, or ends in a pause of ten minutes, the import 
 On three nodes of a crowded machine, 100,000 keys in 10,000 rows took 2.3, 1.8 and 2.0 s plainly, and 4.2, 3.7 and 3.6 s with the hold, in turns. The code without marks was not timed beside it.
 While a Python loop deleted those same rows without a pause, the conflicts stretched the import to 43 s. None of 6,281 deleted rows came back, and all 37,190 other keys arrived.
 
+**A wrong guess.** A Java transaction's scan was thought to show its own triggers, and so the marks too. It never did, since both are deletions. They only made `count` count on the client, and it now ignores them.
+
 **Tests.** `MovingInTest`, `LateSweepOrderTest`, `OldNodesTest`, `RowsContract`, `RightsTest` and Python's `test_tables.py`. No random seed writes marks.
 
 **What it leaves.**

@@ -204,18 +204,6 @@ class MovingInTest {
     }
 
     @Test
-    void aScanShowsNoneOfItsTransactionsTriggers() {
-        Table table = store.admin().tables().create("triggering");
-        try (Transaction tx = store.begin()) {
-            tx.trigger("any", Key.of("row"));
-            tx.trigger("any", table.key("row"));
-
-            assertThat(tx.scan(Scan.all()).map(entry -> entry.key())).allMatch(key -> key.row()[0] == 'e');
-            assertThat(tx.scan(table.scan())).isEmpty();
-        }
-    }
-
-    @Test
     void noDeletionByPrefixBeginsBesideAnImport() {
         Table table = held("busy");
         Table other = held("idle");
