@@ -60,7 +60,7 @@ rng = random.Random(seed)
 
 
 def host(k): return f"127.0.1.{k}"
-def address(k): return f"{host(k)}:{12500 + k}"
+def address(k): return f"{host(k)}:{24500 + k}"
 def data(k): return folder / f"n{k}" / "data"
 def say(*words): print(f"{time.monotonic():.1f}", *words, flush=True)
 def ip(words): subprocess.run(["ip", *words.split()], check=True)
@@ -472,8 +472,8 @@ def restore_backups():
     for place in list(backups)[-2:]:
         lhstore, home = f"{new}/bin/lhstore", folder / f"restored-{place.name}"
         try:
-            subprocess.run([lhstore, "cluster", "up", "--dir", home, "--nodes", "3", "--port", "12520", "--memory", "512MiB"], capture_output=True)
-            addresses = ",".join(f"127.0.0.1:{port}" for port in range(12520, 12523))
+            subprocess.run([lhstore, "cluster", "up", "--dir", home, "--nodes", "3", "--port", "24520", "--memory", "512MiB"], capture_output=True)
+            addresses = ",".join(f"127.0.0.1:{port}" for port in range(24520, 24523))
             restore, k = subprocess.Popen([lhstore, "restore", url(place), "--cluster", addresses]), rng.randint(1, 3)
             nap(1.5, 3)
             os.kill(int((home / f"node-{k}/pid").read_text()), signal.SIGKILL)

@@ -32,7 +32,7 @@ from faults import (
     start,
 )
 
-AGENT = "127.0.0.1:16399"
+AGENT = "127.0.0.1:24399"
 LHSTORE = f"{new}/bin/lhstore"
 PATIENCE_SECONDS = 25
 RELAY = faults.TWIN
@@ -174,7 +174,7 @@ def lose_last_batches(_: int) -> None:
 
 def await_answers(some: list[int]) -> None:
     deadline = time.monotonic() + 60
-    while not all(socket.socket().connect_ex((faults.host(k), 12500 + k)) == 0 for k in some):
+    while not all(socket.socket().connect_ex((faults.host(k), 24500 + k)) == 0 for k in some):
         assert time.monotonic() < deadline, "nodes don't start"
         time.sleep(0.3)
     time.sleep(5)
