@@ -101,4 +101,29 @@ The suspects are the writers at nice 10 on the loops' cores, [the spaced syncs](
 
 In [three short pairs](costs-0.7.0.md), `index` was a sixth slower than in 0.6.0, with twice the p99. It ran last, on a cluster that five other workloads had just written to.
 Side by side on new clusters of 2 GiB on a crowded machine, the two did 1,708 and 1,628 a second, with a p99 of 148 and 145 ms, in one run. So that did not reproduce it. The new code wrote 1.8 times the bytes to its log and its tables there.
-We suspect the late merges of level 0, which a listing has to pass, but have not shown that.
+We suspected the late merges of level 0, which a listing has to pass. **That was wrong.**
+
+Each version then ran four of those workloads and `index`, with three nodes and the generator on four crowded cores, where loops get no cores of their own. This is the second of two pairs, for each page and all nodes, over 45 s.
+
+| | 0.6.0 | 0.7.0 |
+|---|--:|--:|
+| Pages a second, and p99 in ms | 787; 498 | 727; 635 |
+| Most tables in level 0 | 9 | 7 |
+| Listings | 0.05 | 0.05 |
+| Reading threads and merges, µs | 288 | 290 |
+| Compilers, µs | 640 | 834 |
+| Loops, µs | 1,419 | 1,592 |
+| Writing the rows, drains and flushes, µs | 577 | 637 |
+| The log's thread, µs | 367 | 372 |
+| All threads, µs | 3,501 | 3,930 |
+| The log's batches, KB | 45 | 55 |
+| Written to the log's files, KB | 82 | 143 |
+| Flushed, KB | 9.5 | 13.7 |
+
+- **The bytes** have two causes. A batch of 16 to 256 KiB is now [written twice and synced once](log-end.md), which costs no CPU that shows. And each of a page's 64 keys carries a footprint of up to 48 bytes.
+- **The largest part of the CPU is compiling.** A change of workload threw away about 320 compiled methods on a node, against 260. The compilers then took most of a core for 20 s, and the earlier timing was of seconds 7 to 13. No method had a tenth of that work.
+  In `queue` they were half of the difference, and its worst p99 was in the first seconds in both versions.
+- **Warm, the two are close.** Side by side on new clusters, they did 360 and 356 pages a second from second 120 to 170, and the loops' profiles had equal sums. Over the whole run it was 241 and 223.
+
+**Nothing was fixed,** and twice the p99 was not reproduced. That may take divided cores, where the compilers share three with the sockets and the log.
+[A sort by bytes](full-cores-sort.patch) for rows with many keys took a drain's ordering from 475 and 354 ns a record to 418 and 288. That is about 0.3% of a node's CPU, so it was left out.

@@ -29,5 +29,6 @@ These runs shared a crowded machine. Some gets must time out, since a queue of 9
 A window that starts small for each client would cure that. It was not built: reads that wait for locks would fill it. The script stays among the known issues.
 
 It sizes its burst to 20 s of the calm rate, so that no get need fail. In two runs, 15 gets of 480 readers failed, and 415 of 522 readers. With a burst of 15 s, one did.
+In one run before the release, 474 readers got 601 values and 12 had got 593, so the rate held. But 56 gets failed.
 
 **Test.** `HeldAnswersTest`.

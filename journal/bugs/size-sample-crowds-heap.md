@@ -34,3 +34,5 @@ About 12 MB outlive each young collection, most likely the import's 8,000 keys i
 **Test.** `SizeSampleTest`.
 
 **Cost.** A node of 512 MiB with 8,192 buckets has 8 to 16 entries for each, so one bucket's size is known to about a third. The node's total is still within 1%, and splits go by totals.
+
+**Before the release,** the script passed in both of two runs, with 9 and 8 of 41 s. The same import paused for 9.2 and 8.6 of 44 s as it is, for 8.0 of 40 with `MarkSweepDeadRatio=0`, and for 4.9 of 46 under G1, with no full collection and 11 MB more memory. The collector stays, for the reason above.
