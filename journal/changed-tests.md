@@ -776,6 +776,7 @@ The old limit was not put back: the floor's own p99 in that run, 195 ms, was abo
 |---|---|
 | `DamagedRowsTest`, long blocks | The same limit of 120 keys, but **with 32 times the memory.** With 16 MiB a block costs 170 to 300, by its author's count, as in 0.6.0. The upgrade's case had also come to mend first. Its old form is back, with little memory and an open hole, and passes. |
 | `MovingInTest`, `KeyHistory` | Stricter: an expected failure passes, and the model keeps the deletions that the real rows keep. |
+| `backlog-fills-place.sh`, deleted | `BacklogInPointsTest` also restores, but bounds one point and not the whole place. So the script was run once more: 44 points took 1.17 times a full backup, where it allows 2.5. |
 
 The reader made these changes itself, so they have had no second one. `ImportFaultsTest` became a case of `OldReleaseTest`, which demands that 0.5.0's import is refused and writes nothing.
 `StandbyFaultsTest` and `RightsTest` lost their lines about that request. Two tests each of `ReserveTest`, `SweepFaultsTest` and `LostNodesIssuesTest` share their steps.
