@@ -92,7 +92,11 @@ final class Release {
                 && (bench.getPhase() == Bench.Phase.BENCHED || Plants.isOn("release-while-leaving"))
                 && (bench.getRegistrar() == host.registrar() || Plants.isOn("release-by-any-registrar"))
                 && raft.lastTerm() != refusedTerm
-                && sinceLastCommit().stream().allMatch(this::needsThisVoteAlone);
+                && wasNeededSinceLastCommit();
+    }
+
+    boolean wasNeededSinceLastCommit() {
+        return sinceLastCommit().stream().allMatch(this::needsThisVoteAlone);
     }
 
     private List<Configuration> sinceLastCommit() {

@@ -437,6 +437,22 @@ class DiagnosisTest {
     }
 
     @Test
+    void soDoesOneThatOnlyTheLogOfAVoterOutsideTheTableNames() {
+        nodes.remove(3);
+        nodes.forEach((id, node) -> {
+            NodeInfo.Replica.Builder replica =
+                    id == 1 ? replica(true, 9, 3, 4, 5, 1, 2) : replica(id != 2, 8, 3, 4, 5, 1);
+            replica.getConfigurationBuilder().addSharedVotesBuilder().addAllVoters(List.of(3, 1));
+            if (id == 1) {
+                replica.getConfigurationBuilder().addSharedVotesBuilder().addAllVoters(List.of(5, 2));
+            }
+            node.addReplicas(replica);
+        });
+
+        assertThat(Diagnosis.outages(survey(), List.of()).restarted()).containsExactly(2);
+    }
+
+    @Test
     void soDoesAVoterThatRestartedBesideADeadSharedVote() {
         nodes.remove(3);
         nodes.remove(4);

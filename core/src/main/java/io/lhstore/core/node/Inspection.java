@@ -225,6 +225,7 @@ final class Inspection {
                 .setLevel(machine.level())
                 .setLeader(raft.leaderId())
                 .setProven(raft.isProven())
+                .setUnsureOfBench(raft.isUnsureOfBench())
                 .setServing(replica.service() != null)
                 .setLastIndex(raft.lastIndex())
                 .setLastTerm(raft.lastTerm())

@@ -1,5 +1,6 @@
 package io.lhstore.simulator.operation;
 
+import static io.lhstore.simulator.world.World.MILLI;
 import static io.lhstore.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +9,7 @@ import io.lhstore.core.io.Workers.Lane;
 import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.AdminRequest;
+import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.Member.Role;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -168,6 +170,31 @@ class WaitAdviceTest extends LaggardScript {
         second.destroy();
 
         assertThatTrustEndsTheWait("--lost");
+        replaceTheDead();
+    }
+
+    /** It has forgotten that the bench was committed, so the control group can't give it another partner. */
+    @Test
+    void oneOfANewPairIsTrustedBesideItsDeadPartner() {
+        controlNodes = 3;
+        startWithRoles(3);
+        third.kill();
+        until(
+                "it has logged the bench",
+                () -> replica(second, 0)
+                                .orElseThrow()
+                                .getConfiguration()
+                                .getBench()
+                                .getPhase()
+                        == Bench.Phase.BENCHED);
+        world.run(20 * MILLI);
+        first.destroy();
+        restart(List.of(second));
+        third.start();
+        seconds(2);
+        cluster.admin(second, AdminRequest.newBuilder().setTrust(true));
+
+        assertThatTrustEndsTheWait("--lost " + id(first));
         replaceTheDead();
     }
 

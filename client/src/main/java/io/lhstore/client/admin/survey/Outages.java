@@ -214,7 +214,7 @@ public final class Outages {
         return isReleasable(configuration)
                 && configuration.getBench().getPairList().stream()
                         .filter(id -> !down.contains(id) && !unproven.contains(id))
-                        .filter(id -> replicas.replica(group, id) != null
+                        .filter(id -> replicas.isSureOfBench(group, id)
                                 && Votes.sharersOf(id, configuration).size() == 1)
                         .anyMatch(id -> replicas.grantAbove(group, List.of(id))
                                 .filter(grant -> grant.getNode() != id)

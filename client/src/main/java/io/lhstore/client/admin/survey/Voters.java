@@ -69,8 +69,9 @@ public final class Voters {
         int group = placement.getGroup();
         Stream<NodeInfo.Replica> listed = Stream.concat(
                         placement.getReplicasList().stream(), placement.getTargetList().stream())
-                .map(id -> reported.get(new ReplicaOf(group, id)))
-                .filter(Objects::nonNull);
+                .map(id -> replica(group, id))
+                .filter(Objects::nonNull)
+                .flatMap(this::withItsVoters);
         Stream<NodeInfo.Replica> rebuilt = leaders.containsKey(group)
                 ? Stream.empty()
                 : layout.members().stream()
@@ -86,6 +87,15 @@ public final class Voters {
                 .orElse(Configuration.newBuilder()
                         .addAllVoters(placement.getReplicasList())
                         .build());
+    }
+
+    /** A move that was given up may have added a voter which the table no longer names. */
+    private Stream<NodeInfo.Replica> withItsVoters(NodeInfo.Replica named) {
+        return Stream.concat(
+                Stream.of(named),
+                named.getConfiguration().getVotersList().stream()
+                        .map(id -> replica(named.getGroup(), id))
+                        .filter(Objects::nonNull));
     }
 
     /** The group's last grant, if none of these voters has a log that has got so far. */
@@ -104,6 +114,11 @@ public final class Voters {
         return replica != null
                 ? !replica.getProven()
                 : info != null && !info.getCondition().getCopyingOrDefault(group, !isArrivingWithoutRows(group, node));
+    }
+
+    boolean isSureOfBench(int group, int node) {
+        NodeInfo.Replica replica = replica(group, node);
+        return replica != null && !replica.getUnsureOfBench();
     }
 
     boolean isCopying(int group, int node) {
