@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Whether a bucket's replicas have room for what a request would have its leader log. It lasts for one tenure. */
 public final class BucketAdmission {
+    /** More than the oracle's leader logs in a tick by itself, which must not keep loads out for good. */
+    private static final int IDLE_BACKLOG_BYTES = 2048;
+
     private final Admission node;
     private final Tenure tenure;
     private final Context context;
@@ -171,7 +174,7 @@ public final class BucketAdmission {
 
     /** It leaves most of the backlog to transactions, and all of a disk's reserve. */
     private @Nullable Refusal judgeLoad() {
-        if (context.backlogBytes() > backlogLimit / 4) {
+        if (context.backlogBytes() > Math.max(backlogLimit / 4, IDLE_BACKLOG_BYTES)) {
             return new Refusal(Reason.BACKLOG, Loops.name(context.self(), context.layout) + " is busy writing");
         } else if (isBehind(backlogLimit / 4)) {
             return lagging();

@@ -57,12 +57,13 @@ record SourcePages(
     /** They include all that the bucket has of a snapshot that was given up. */
     private void fetchKeys(ByteString from) {
         long since = pass.at().getWhole();
-        if (!wasRebuilt) {
-            ask(changes(from, since), this::changed);
-        } else if (since == 0) {
+        if (wasRebuilt && since == 0) {
             compare(from);
-        } else {
+        } else if (wasRebuilt || plan.getNext().getRecovery() != 0) {
+            // Nodes that the recovery gave up may have moved the feed past any bucket.
             ask(changes(from, since), this::changed, () -> compare(from));
+        } else {
+            ask(changes(from, since), this::changed);
         }
     }
 

@@ -11,9 +11,13 @@ import io.lhstore.core.settings.Setting;
 import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Range;
+import io.lhstore.protocol.table.StandbyFeeds;
 import io.lhstore.protocol.table.StandbyPlans;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.ClusterJob;
+import io.lhstore.protocol.wire.FeedOrder;
+import io.lhstore.protocol.wire.FeedPart;
 import io.lhstore.protocol.wire.Member;
 import io.lhstore.protocol.wire.PeerMessage;
 import io.lhstore.protocol.wire.RaftMessage;
@@ -83,6 +87,40 @@ class RecoveredStandbyTest extends Script {
         sites.awaitCaughtUp();
 
         assertThat(value(UNTOUCHED)).isEqualTo("old");
+        sites.promote();
+    }
+
+    /** Nodes that were only cut off go on as a standby of their own, and acknowledge the same feed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, LONG_SECONDS})
+    void itFollowsOnThoughTheNodesThatWereGivenUpMoveItsFeed(int lagSeconds) {
+        followWithoutTheSurvivor(0).forEach(Hold::stopCatching);
+        lost = List.copyOf(standby.hosts().subList(3, 5));
+        loseTheOthers(List.of());
+        recover();
+        sites.awaitCaughtUp();
+
+        sites.cut = _ -> true;
+        seconds(2);
+        Recorded change = begin(someone);
+        change.write(LOW, "newer");
+        change.write(UNTOUCHED, null);
+        await(on(someone, change::commit));
+        seconds(2);
+        FeedOrder.Builder order = FeedOrder.newBuilder()
+                .setName(StandbyFeeds.name(
+                        standby.layout.parameters().getCluster(), sites.job().getId()))
+                .setGeneration(sites.job().getRestore().getStandby().getGeneration())
+                .setAcknowledge(FeedPart.newBuilder().setLast(Range.ALL.last()).setTimestamp(timestamp()));
+        Response moved =
+                send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setFeed(order)));
+        assertThat(moved.getCode()).isEqualTo(Response.Code.OK);
+        seconds(lagSeconds);
+        sites.cut = _ -> false;
+        sites.awaitCaughtUp();
+
+        assertThat(List.of(value(LOW), value(HIGH))).containsExactly("newer", "new");
+        assertThat(answer(UNTOUCHED).hasValue()).isFalse();
         sites.promote();
     }
 

@@ -208,11 +208,14 @@ final class StandbyRounds {
                 .forEach(hold -> tell(hold(hold.getTimestamp(), 0)));
     }
 
-    /** A rebuilt control group may have forgotten the snapshots that it had acknowledged. */
+    /**
+     * After a recovery that shows nothing: the control group may have forgotten the snapshots that it had acknowledged, and
+     * nodes that were given up may still be acknowledging their own.
+     */
     private boolean hasPassed(FeedState feed) {
         return plan().hasWhole()
                 && feed.getKeptFrom() > plan().getWhole().getTimestamp()
-                && plan().getRecovery() == RecoveryPlans.id(layout.recovery());
+                && RecoveryPlans.id(layout.recovery()) == 0;
     }
 
     private boolean inheritsRules() {
