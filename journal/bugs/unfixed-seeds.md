@@ -22,7 +22,7 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 5990 | a12c4880 | An old disk took 150 s to catch up on 262 buckets. With one snapshot at a time, a leader began one in each heartbeat, though each took milliseconds. On later code the seed takes another course. **Open.** | `ManySmallBucketsTest.anEmptiedNodeGetsOneSnapshotAfterAnother` |
 | 25746; 8008031 | bebfdbd7; c30eb61f | [Scans paged through notifications](scan-pages-through-notifications.md) for 100 and 175 s. Given that time, 8008031 then needs 500 s to copy its history in parts of 159 bytes. **Open.** | `ShelfFaultsTest.notificationsCostAScanNoPages` |
 | 1000000005015; 1000000000043 | a9fcb447; a5ace358 | A standby [could not follow a busy row](first-copy-stays-in-one-row.md). **Open.** | `BusyRowStandbyTest` |
-| 1750000000009 | 91be7611 | Rows rotted on a standby's node. One other replica was behind, and the third was cut off until the disaster took both. A standby [does not fetch such keys from its source](recovered-standby-drops-sound-copy.md). **Open.** | `RecoveredStandbyTest.itFetchesFromItsSourceWhatNeitherHas` |
+| 1750000000009; 1750007000917 | 91be7611; ee9e101f | Rows rotted on a standby's node. One other replica was behind, and the third was cut off until the disaster took both. A standby [does not fetch such keys from its source](recovered-standby-drops-sound-copy.md). **Open.** | `RecoveredStandbyTest.itFetchesFromItsSourceWhatNeitherHas` |
 | 20082 | 66c4da34 | [`status` overlooked that a disk which hangs was also empty.](advice-overlooks-empty-hung-disk.md) **Open.** | `WaitAdviceTest.soDoesWhatItSaysOfAHungDiskThatIsEmptyToo` |
 
 ## Mistakes of the simulator
@@ -40,6 +40,8 @@ None showed a loss. [Third forwards](last-forward-misses-leader.md) have a page 
 | 6227 | a12c4880 | An emptied node logged a table from another of its loops before its first tick, and stopped. Its folder so got no id, and was taken for an old copy. A simulated node now ticks before it reads a frame, as a real one does. `OldCopiesTest.aNewDiskThatCrashesAsItJoinsIsNoOldCopy` has the case. |
 | 103306 | 631a9c6c | Its observers could be defined only as the faults ended, and their first worker was due over 120 s later. That wait now begins when the first worker has come. No scripted test has it, only `failed-seeds.txt`. |
 | 457 | 91be7611 | One leader owed a dozen snapshots, sent one at a time, and read and sent them in pieces of 125 bytes. Two of them took 11 and 9 s just for the check of their rows, which keeps the turn. The run was never stuck: with a longer wait for rest it passes, in 162 s. The wait is still 60 s, so that can recur. |
+| 1000007000890 | ee9e101f | The disaster spared one node, whose log already had a flipped bit. So nothing was left to recover from. Such a node no longer counts as spared. |
+| 1750007000749 | ee9e101f | A lock was rolled forward 15 s late, and notified an observer that had been defined after the standby's snapshot. The check wanted that notification on a standby without the observer. |
 | 15916 | d785ebff | The audit of 1,909 buckets outlasted the run's limit on snapshots, 25 times. |
 | 11026 | bebfdbd7 | Probably the same, with 3,662 buckets and a limit of 24 s. Its replay was given up after half an hour. |
 | 11026 | a12c4880 | The simulator's own scan took 4,047 buckets one after another, and needed 70 s of the 60 that a client may wait. A real client reads 16 stretches side by side. Now the simulator's scans and its mirror do so too, which `ManySmallBucketsTest` shows for scans. The seed's replay with both was given up after six minutes on crowded cores, so it has not been seen to pass. |

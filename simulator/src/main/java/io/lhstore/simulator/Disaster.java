@@ -117,6 +117,7 @@ final class Disaster {
                 .noneMatch(host -> !struck.contains(host)
                         && !victims.contains(host)
                         && holdsBuckets(host)
+                        && host.loops().stream().noneMatch(Host::isDamaged)
                         && host.inspect().getTableVersion() > 0)) {
             return;
         }

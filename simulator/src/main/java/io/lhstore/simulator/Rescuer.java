@@ -3,6 +3,7 @@ package io.lhstore.simulator;
 import static io.lhstore.simulator.world.World.MILLI;
 
 import io.lhstore.checker.History;
+import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.client.StoreException;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.admin.Casualty;
@@ -113,10 +114,25 @@ public final class Rescuer implements NodeLink {
     /** The same once the cluster has found them all, with the snapshot kept open meanwhile. */
     public void showDoubts(BiConsumer<Long, List<KeyInDoubt>> judge) {
         awaitReview();
+        try {
+            showDoubtsOnce(judge);
+        } catch (SnapshotTooOldException e) {
+            // Only the retention time keeps a snapshot until its client first reports it.
+            if (cluster.layout.parameters().getRetentionMillis() >= 1000) {
+                throw e;
+            }
+            showDoubtsOnce(judge);
+        }
+    }
+
+    private void showDoubtsOnce(BiConsumer<Long, List<KeyInDoubt>> judge) {
         Txn snapshot = client.engine.begin();
-        long timestamp = finish(on(snapshot::start));
-        judge.accept(timestamp, doubts(timestamp));
-        client.submit(snapshot::close);
+        try {
+            long timestamp = finish(on(snapshot::start));
+            judge.accept(timestamp, doubts(timestamp));
+        } finally {
+            client.submit(snapshot::close);
+        }
     }
 
     /** As {@code doubts keep --all}. */

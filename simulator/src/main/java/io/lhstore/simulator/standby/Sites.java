@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.lhstore.client.UnavailableException;
 import io.lhstore.client.standby.SourceClient;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.Range;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.Catalog;
@@ -13,6 +14,8 @@ import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.BucketBacklog;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.JobOrder;
+import io.lhstore.protocol.wire.ObserverDefinition;
+import io.lhstore.protocol.wire.ObserverSet;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
 import io.lhstore.protocol.wire.RestorePlan;
@@ -23,6 +26,7 @@ import io.lhstore.simulator.world.FrameText;
 import io.lhstore.simulator.world.Violation;
 import io.lhstore.simulator.world.World;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -35,6 +39,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A source and its standby: the link between them, their operator, and a reader who checks what the standby shows. */
@@ -51,6 +56,9 @@ public final class Sites {
     private final SourceHistory history = new SourceHistory();
     /** The snapshots that the standby has asked for, with the notifications that the source listed for each. */
     private final NavigableMap<Long, Set<ByteString>> snapshots = new TreeMap<>();
+
+    /** The source's observers when the standby asked for each timestamp. */
+    private final Map<Long, ObserverSet> observersBefore = new TreeMap<>();
 
     private final List<Reading> readings = new ArrayList<>();
     private final Cluster source;
@@ -73,7 +81,11 @@ public final class Sites {
             world.after(dice.scaled(World.MILLI, SourceClient.TIMEOUT_MILLIS * World.MILLI), () -> answer.accept(none));
             return;
         }
+        ObserverSet before = source.layout.observers();
         link.ask(request, response -> {
+            if (request.hasTimestamps()) {
+                observersBefore.put(response.getTimestamp(), before);
+            }
             if (request.hasChanges() || request.hasAskBacklog()) {
                 snapshots
                         .computeIfAbsent(request.getTimestamp(), _ -> new TreeSet<>(Keys.ORDER))
@@ -257,8 +269,17 @@ public final class Sites {
             pending.addAll(page.getNoticesList());
             list.setKey(page.getResume().isEmpty() ? Keys.startOf(page.getLastPosition() + 1) : page.getResume());
         } while (!page.getResume().isEmpty() || page.getLastPosition() != Range.ALL.last());
+        // A lock that is rolled forward late notifies, as of its commit, an observer that came after the snapshot.
+        Set<String> observers = Stream.of(
+                        Objects.requireNonNull(observersBefore.get(kept)).getObserversList(),
+                        job().getRestore().getStandby().getWhole().getObserversList())
+                .flatMap(List::stream)
+                .map(ObserverDefinition::getName)
+                .collect(Collectors.toSet());
+        Set<ByteString> listed = new HashSet<>(snapshots.getOrDefault(kept, Set.of()));
+        listed.removeIf(notice -> !observers.contains(Notices.observer(notice)));
         Violation.unless(
-                pending.equals(snapshots.get(kept)) && pending.containsAll(history.triggeredAt(kept)),
+                pending.equals(listed) && pending.containsAll(history.triggeredAt(kept)),
                 () -> "the notifications after the promotion are not those of " + kept);
         world.count("notifications that came with a promotion", pending.size());
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.lhstore.client.SnapshotTooOldException;
 import io.lhstore.core.settings.Setting;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.wire.AdminRequest;
 import io.lhstore.protocol.wire.HoldOrder;
@@ -51,6 +52,29 @@ class OpenSnapshotsTest extends Script {
             assertReadsOld(reader, snapshot);
             reader.submit(snapshot::close);
         }
+    }
+
+    @KnownIssue("snapshots that became too old")
+    void aNewSnapshotLastsWithNoRetentionTime() {
+        retentionMillis = 0;
+        settings = settings.with(Setting.FENCE_MILLIS, 0).with(Setting.REPORT_MILLIS, 20);
+        start(3, 1);
+        put("a/", "old");
+        int tooOld = 0;
+        for (int i = 0; i < 10; i++) {
+            seconds(25);
+            Client reader = client();
+            Recorded snapshot = begin(reader);
+            seconds(1);
+            try {
+                assertReadsOld(reader, snapshot);
+            } catch (SnapshotTooOldException e) {
+                tooOld++;
+            }
+            reader.submit(snapshot::close);
+        }
+
+        assertThat(tooOld).as("snapshots that became too old").isZero();
     }
 
     @Test
