@@ -6,10 +6,13 @@ import io.lhstore.client.admin.survey.Cluster;
 import io.lhstore.client.admin.survey.Survey;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.table.FeatureLevel;
+import io.lhstore.protocol.table.Grants;
 import io.lhstore.protocol.table.Layout;
 import io.lhstore.protocol.table.Lineages;
+import io.lhstore.protocol.wire.Bench;
 import io.lhstore.protocol.wire.ClusterJob;
 import io.lhstore.protocol.wire.Configuration;
+import io.lhstore.protocol.wire.Grant;
 import io.lhstore.protocol.wire.Holdup;
 import io.lhstore.protocol.wire.Impairment;
 import io.lhstore.protocol.wire.Member;
@@ -463,6 +466,25 @@ class DiagnosisTest {
         }
 
         assertThat(Diagnosis.outages(survey(), List.of()).restarted()).containsExactly(5);
+    }
+
+    /** The other four would be a quorum, but only the replica that has the grant can tell that it never used it. */
+    @Test
+    void givingUpAHolderOfAnUnusedGrantTrustsTheRestartedReplicas() {
+        nodes.remove(3);
+        nodes.get(1).addGrants(Grant.newBuilder().setTerm(7).setNode(4).addAllHolders(List.of(1, 3, 4, 5)));
+        for (NodeInfo.Builder node : nodes.values()) {
+            NodeInfo.Replica.Builder replica = replica(false, 9, 1, 2, 3, 4, 5).setLastTerm(6);
+            replica.getConfigurationBuilder()
+                    .getBenchBuilder()
+                    .setPhase(Bench.Phase.BENCHED)
+                    .addAllPair(List.of(3, 4, 5))
+                    .setRegistrar(Grants.registrar(layout.version()));
+            node.addReplicas(replica);
+        }
+
+        assertThat(Diagnosis.outages(survey(), List.of()).restarted()).isEmpty();
+        assertThat(Diagnosis.outages(survey(), List.of(3)).restarted()).contains(4);
     }
 
     @Test

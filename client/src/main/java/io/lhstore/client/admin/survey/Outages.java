@@ -132,7 +132,8 @@ public final class Outages {
                     : "waiting for the control group, which must let it go on without " + replicas.nodes(absent) + ".";
         }
         Optional<String> unusedGrant = replicas.grantAbove(group, voters)
-                .filter(any -> absent.isEmpty() && hasRegistrar(configuration))
+                .filter(grant -> absent.isEmpty() || (lost.containsAll(absent) && doubted.contains(grant.getNode())))
+                .filter(any -> hasRegistrar(configuration))
                 .flatMap(grant -> awaitHolders(grant, down, emptied, doubted));
         if (unusedGrant.isPresent()) {
             refillWaits |= !emptied.isEmpty();
