@@ -63,3 +63,31 @@ The manual no longer repeats the options that `--help` lists, the thresholds in 
 
 **Checks.** A model rewrote the pages. It ran the tutorial's code blocks as one script, and on three bare nodes it followed the runbook for a replaced disk, a power loss from which one node stayed away, and two lost disks.
 All ended as the manual says. The other examples were not run again, apart from those that tests run.
+
+## A newcomer's trial of 0.7.0
+
+The tester was a model that had read only the README and the users' pages. On 13988971, in a network namespace, it ran the README's commands and Python program, and the whole tutorial.
+From the runbook it caused and ended four troubles: a hot row, two nodes killed together of which one stayed away, one and then two full disks, and nodes that would not start.
+On three bare nodes with TLS it ran most of the Java page's examples on Java 17, the Python page's first example, tables, a limited certificate and its revocation, and an incremental backup to a `file:///` URL, which it restored into another cluster. Python's observer and asyncio examples ran there.
+It saw no wrong answer. It did not try S3, systemd, `demo`, or replacing a running node's certificate.
+
+| what stopped or misled it | change |
+|---|---|
+| The TLS example lacked `init`, so its `status` failed. | It has that line, and says that a node runs on each machine. |
+| `init` with one address said "3 replicas need as many storage nodes, but there are 1", though three were running. It uses only the nodes that it is given, whereas one address is enough for other commands. | Both pages name three. The message was left. |
+| A renewed `node` certificate silently lost its host names, which Prometheus and browsers check. | The step says to repeat `--hosts`. |
+| `restore --check` of a URL failed without a cluster. | The backup page says so. |
+| Python's `observers.define` was refused with the `client` certificate. | A comment in the example. |
+| The tables page dropped `pages` before its Java and Python examples used it. | The drop moved to its own section. |
+| The first `status` has "file", "split pointer" and "scrub", and a killed node showed as "no answer". | The tutorial links to the glossary, which has that state. |
+| `WAITING` in `top --clients` was said to count throttled work, but also counts waits for locks. | Corrected. |
+
+These were left: without `--tls`, `status` takes 30 s to say that the nodes use TLS. `cluster up` prints a removed node's address too. `status --table` says "1 keys".
+
+**Against the text before the rewrite.** The same model compared the users' pages with ee9e101f, apart from the modelling guide, the performance page and the known issues. No setting or upgrade step was lost.
+
+| | restored |
+|---|---|
+| Had become stronger | An overloaded cluster keeps *most* of its peak rate. `outcome` lasts 16 minutes only with the default retention time. A node is benched in half a second only if its end can be seen. Expiry is on time only within seconds. An admin command reaches the nodes that keep up with most others. |
+| Lost limits | A recovery may list a key whose transaction was rolled back long ago. A clock before the certificates' dates cuts a node off. `node trust --all` vouches for every restarted node that a bucket waits for. |
+| Lost promises | A serializable `delete_row` conflicts with a concurrently added column. `LimitError` is a `ValueError`. Rows of one name are in the same part of a scan. A certificate with no prefix reaches no row. A second `init` changes nothing. A recovery's report lists half-done transactions. A key of 0.6.0 is in doubt only if the survivor has nothing of its transaction. |
