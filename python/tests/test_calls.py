@@ -162,6 +162,19 @@ def test_tasks_take_turns_on_two_hot_keys(cluster, row):
     assert len(runs) < 300, "turns save most reruns"
 
 
+def test_a_deletion_of_an_empty_row_takes_a_turn_after_a_conflict(store, row):
+    held = []
+
+    def delete(tx):
+        tx.delete_row(row)
+        held.append(bool(tx._attempt._turns.held))
+        if len(held) == 1:
+            store.transact(lambda other: other.delete_row(row))
+
+    store.transact(delete)
+    assert held[:2] == [False, True]
+
+
 @pytest.fixture
 def steps(monkeypatch):
     call, steps = Cluster.call, []

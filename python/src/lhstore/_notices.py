@@ -57,6 +57,11 @@ def row_marks(row: bytes) -> list[Key]:
     return [(OBSERVERS_ROW, b"".join((about[:8], _INTERNAL_ROW, b"D\1", name, about[8:]))) for name in (b"d", b"g")]
 
 
+def is_observers(key: Key) -> bool:
+    """Whether it is a notice or a trigger, and neither a user's key nor one of `row_marks`."""
+    return key[0] == OBSERVERS_ROW and key[1][_TAG_AT] != ord("D")
+
+
 def stamped(unstamped: Key, start: int) -> Key:
     """With its transaction's start, so that no two triggers conflict."""
     return OBSERVERS_ROW, unstamped[1][:-8] + start.to_bytes(8)

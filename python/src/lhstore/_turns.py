@@ -7,7 +7,7 @@ from collections.abc import Collection
 
 from lhstore._encoding import Key
 from lhstore._net._cluster import Cluster
-from lhstore._notices import OBSERVERS_ROW, key_name
+from lhstore._notices import is_observers, key_name
 from lhstore._reads import WHOLE_ROW
 from lhstore._schema import Request
 
@@ -53,7 +53,7 @@ class Turns:
     def want(self, key: Key, start: int) -> bool:
         """False if the key has been met before, or there is no room for it: then turns alone won't help."""
         self.ticket = self.ticket or start
-        if key in self.wanted or len(self.wanted) >= _MOST_KEYS or key[0] == OBSERVERS_ROW:
+        if key in self.wanted or len(self.wanted) >= _MOST_KEYS or is_observers(key):
             return False
         self.wanted.add(key)
         return True

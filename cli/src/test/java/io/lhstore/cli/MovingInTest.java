@@ -186,6 +186,16 @@ class MovingInTest {
     }
 
     @Test
+    void aConflictOfTwoDeletionsNamesTheirRow() {
+        try (Transaction late = store.begin()) {
+            late.deleteRow("contested");
+            store.transact(tx -> tx.deleteRow("contested"));
+
+            assertThatThrownBy(late::commit).hasMessageContaining("the whole row of (contested, )");
+        }
+    }
+
+    @Test
     void aRowsMarksShowNowhere() {
         store.observers().define("everything", "");
         long since = store.timestamp();

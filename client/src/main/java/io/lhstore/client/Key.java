@@ -3,8 +3,10 @@ package io.lhstore.client;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.lhstore.protocol.KeyKind;
 import io.lhstore.protocol.Keys;
 import io.lhstore.protocol.Limits;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.TableIds;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,9 @@ public final class Key {
     /** For messages only: bytes that are not UTF-8 do not survive. */
     @Override
     public String toString() {
+        if (KeyKind.of(encoded) == KeyKind.ROW_MARK && Keys.isValid(encoded)) {
+            return "the whole row of " + decode(Notices.subject(encoded));
+        }
         return "(" + new String(row(), UTF_8) + ", " + new String(column(), UTF_8) + ")"
                 + (tableId() == TableIds.DEFAULT ? "" : " in table " + TableIds.text(tableId()));
     }

@@ -59,6 +59,14 @@ public final class Notices {
         return key.substring(0, Keys.POSITION_BYTES).concat(key.substring(restAt(key), end));
     }
 
+    /** Takes any bytes. The {@link #subject} of a key that has one, and else the key itself. */
+    public static ByteString subjectOrSelf(ByteString key) {
+        return switch (KeyKind.of(key)) {
+            case NOTICE, TRIGGER, BACKFILL, ROW_MARK -> isValid(key) ? subject(key) : key;
+            default -> key;
+        };
+    }
+
     /** Whether an internal key is one that this class could have made. */
     static boolean isValid(ByteString key) {
         if (key.size() < NAME_AT || key.size() < restAt(key) + (KeyKind.of(key).notifies() ? Long.BYTES : 0)) {

@@ -3,6 +3,7 @@ package io.lhstore.core.runtime;
 import com.google.protobuf.ByteString;
 import io.lhstore.core.time.Clock;
 import io.lhstore.protocol.Keys;
+import io.lhstore.protocol.Notices;
 import io.lhstore.protocol.rights.Scopes;
 import io.lhstore.protocol.wire.Activity;
 import java.util.Comparator;
@@ -76,7 +77,7 @@ public final class RowSample {
 
     public void count(ByteString key) {
         if (--countdown == 0) {
-            sample(key);
+            sample(Notices.subjectOrSelf(key));
         }
     }
 
