@@ -44,3 +44,15 @@ The file goes once the table has. No restart is needed, and no room: on a full d
 Then one of the two lost its sign of the damage, as if 0.5.0 had met it, and the third got a new bad block of 130 KB. With the fix all three started and rewrote the table. The export equalled the one from before, also with each node killed in turn. One run.
 
 **Tests.** `DamagedRowsTest`, the cases with "Long" or "OldBlank". With `Get` allowed again, they crash the JVM.
+
+**Checked by a model that didn't write it,** once each. It found no flaw, and no other `Get` of versions or notes in the source.
+
+| tried | result |
+|---|---|
+| 32 flipped bits in a table with blocks of up to 512 KB, open or closed, with the rewriting held back. Then reads from several threads, checks for conflicts, outcomes, listings both ways, changes, a restart, a mend and an export. Storage classes only. | No crash and no wrong answer. All 1,200 keys were right after each mend. |
+| Among those, a part of the index of 170 KB | It gets zeros too. It was the table's only part, so all its keys waited for the mend. |
+| A bit in the top level of the index, of 1.4 MB | The table does not open, and is given up. |
+| 3 MB free for a table of 6 MB. Storage classes only. | The zeros stayed for 22 s, the retries took no space, and reads and the mend were right. With room, the table was rewritten. |
+| 0.6.0's cluster above, with a few MB free. Two nodes were killed as each of `blank_search.due`, `zeroed.N` and `blank_search.done` appeared. | All started. With no byte left on any disk, reads timed out, which is a known issue. With room, the export was as before, also with each node killed in turn. |
+| `--loops 2`: blanks of 0.6.0 in both loops of one node, one without its sign, and new damage in both loops of another | All four tables were rewritten, and the export was as before. |
+| `node rescue` of a folder with 0.6.0's blank | 17,959 right keys of 18,000, as many as 0.6.0's own gives. |
