@@ -36,7 +36,23 @@ While a Python loop deleted those same rows without a pause, the conflicts stret
 
 **Tests.** `MovingInTest`, `LateSweepOrderTest`, `OldNodesTest`, `RowsContract`, `RightsTest` and Python's `test_tables.py`. No random seed writes marks.
 
-**What it leaves.**
+**Checked by a model that didn't write it,** on real processes, once each. It found [two flaws of the marks](row-marks-take-no-turns.md), and [one in the manual's steps](migration-holds-too-early.md).
+
+| tried | result |
+|---|---|
+| 80,000 keys into an ordered table, by two importers that were each killed twice. Meanwhile seven kills of nodes, and 9,860 writes and deletions with a limited certificate. Retention was 5 s. | All 62,616 keys were as the workers' record said, and no other was there. |
+| `delete_row` with a limited certificate, in three tables, with rows of up to 8 KiB | It works in the certificate's rows, and is refused in others. |
+| Python's scans and counts, a backup's files, and 0.6.0's `scan`, `changes`, `export` and `verify` | No mark showed. |
+| A standby, before and after its promotion; a restore; a recovery with locked marks | The import stopped with exit code 2, and wrote nothing. Under a new hold after the recovery it worked. |
+| A new node took half of the buckets, and then came the import | The deleted rows stayed out. |
+| A killed importer, and 11 kills of nodes | Deletions by prefix were refused for 641 s, by a look every 50 s or so. |
+| Erasure within 40 s | The rows' names were in no file once all holds were released. A backup's hold keeps them as it keeps those of deleted keys. |
+
+Not tried: the gateway, a full disk, a small heap, many splits during the import, and random seeds with marks.
+
+**What it leaves.** The first two are known issues, with tests in `MovingInTest` and `LateSweepOrderTest`.
+To close the first, each of the import's commits would have to ask the control group between taking its timestamp and committing.
+To close the second, the cluster would have to store when each table's last import ended, or refuse 0.6.0's deletions after every election.
 
 - An import that has lost its hold, and is then killed before its next look, doesn't name the deletion, and nor does its resumption.
 - A deletion of 0.6.0 spares an import's keys if its order is overtaken by the import's end, and is then delayed for a minute or by a change of the control group's leader.

@@ -17,6 +17,7 @@ import io.lhstore.client.admin.Sweep;
 import io.lhstore.client.admin.SweepGuard;
 import io.lhstore.client.admin.Sweeps;
 import io.lhstore.client.testing.Crashes;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.ImportHolds;
 import io.lhstore.server.LocalCluster;
@@ -238,6 +239,29 @@ class MovingInTest {
 
         assertThatThrownBy(guard::close).hasMessageContaining("run that deletion again");
         assertThat(importHolds()).isEmpty();
+    }
+
+    @KnownIssue("the keys that were deleted")
+    void anImportThatLosesItsHoldAndIsKilledBringsNoKeyBack() {
+        Table table = held("killed");
+        Key key = table.key("site/page");
+        // It is never closed, as the import is killed after this commit.
+        SweepGuard guard = store.admin().sweeps().guard(table, store.timestamp());
+        AtomicInteger attempts = new AtomicInteger();
+        store.transact(tx -> {
+            if (guard.swept(List.of(key)).isEmpty()) {
+                tx.put(key, "dumped".getBytes(UTF_8));
+            }
+            if (attempts.incrementAndGet() == 1) {
+                importHolds().forEach(store.admin().holds()::release);
+                store.admin().sweeps().run(Sweep.Task.delete().table(table));
+            }
+            return true;
+        });
+
+        importInto(table, line("site/page", "", "dumped")).ok();
+
+        assertThat(contents(table)).as("the keys that were deleted").isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.lhstore.simulator.sweep;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.Groups;
 import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.table.ImportHolds;
@@ -84,10 +85,7 @@ class LateSweepOrderTest extends SweepScript {
         JobOrder.Builder late = deletion();
         importWhole();
         if (withNewLeader) {
-            Host former = leader(Groups.CONTROL);
-            former.crash();
-            seconds(10);
-            former.start();
+            changeLeader();
         }
 
         assertThat(order(late)).isEmpty();
@@ -107,6 +105,35 @@ class LateSweepOrderTest extends SweepScript {
         seconds(61);
         end(submit(task(Action.DELETE)));
         assertThat(values(LATER)).containsOnly(ABSENT);
+    }
+
+    @KnownIssue("the imported keys")
+    void norDoesThatOfAnEarlierReleaseAMinuteLater() {
+        assertSparesNoImportedKey(() -> seconds(61));
+    }
+
+    @KnownIssue("the imported keys")
+    void norDoesThatOfAnEarlierReleaseUnderANewLeader() {
+        assertSparesNoImportedKey(this::changeLeader);
+    }
+
+    private void assertSparesNoImportedKey(Runnable delay) {
+        start(3, 2);
+        JobOrder.Builder late = deletion().clearMadeAfter();
+        importWhole();
+        delay.run();
+
+        List<ClusterJob> begun = order(late);
+        begun.forEach(this::end);
+
+        assertThat(values(LATER)).as("the imported keys").containsOnly(begun.isEmpty() ? "imported" : ABSENT);
+    }
+
+    private void changeLeader() {
+        Host former = leader(Groups.CONTROL);
+        former.crash();
+        seconds(10);
+        former.start();
     }
 
     private void importWhole() {
