@@ -125,5 +125,16 @@ Each version then ran four of those workloads and `index`, with three nodes and 
   In `queue` they were half of the difference, and its worst p99 was in the first seconds in both versions.
 - **Warm, the two are close.** Side by side on new clusters, they did 360 and 356 pages a second from second 120 to 170, and the loops' profiles had equal sums. Over the whole run it was 241 and 223.
 
-**Nothing was fixed,** and twice the p99 was not reproduced. That may take divided cores, where the compilers share three with the sockets and the log.
+Twice the p99 was not reproduced. That may take divided cores, where the compilers share three with the sockets and the log.
 [A sort by bytes](full-cores-sort.patch) for rows with many keys took a drain's ordering from 475 and 354 ns a record to 418 and 288. That is about 0.3% of a node's CPU, so it was left out.
+
+[Less inlining](full-cores-inline.patch), with `FreqInlineSize=100` and `MaxInlineLevel=9`, cuts the compiling. One node of three had it, and the nodes took turns. These are seconds of CPU, summed over three crowded runs, without and with it.
+
+| in this order | compilers | loop | writing and reading the rows |
+|---|--:|--:|--:|
+| `crawl`, the first 50 s | 65.9; 48.5 | 62.9; 62.5 | 13.2; 13.5 |
+| `crawl`, 45 s more | 12.8; 8.3 | 49.5; 48.7 | 12.3; 11.9 |
+| `queue`, 16 s | 13.9; 9.2 | 14.8; 13.9 | 7.8; 7.3 |
+| `index`, 30 s | 15.6; 9.9 | 27.3; 29.0 | 13.4; 14.3 |
+
+These runs can't show a cost of 2% to a warm node, which [an earlier one suggested](cold-and-silent.md). Keeping only ten methods of the storage from being inlined saved nothing.
