@@ -94,6 +94,7 @@ abstract class Peer {
                 send(other, Message.HELLO, me, 0, 0);
                 wantTurn();
             } else {
+                link.out.release();
                 loop.schedule(() -> dial(other), REDIAL_MILLIS, TimeUnit.MILLISECONDS);
             }
         });
