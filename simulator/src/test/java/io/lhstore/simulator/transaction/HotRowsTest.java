@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.lhstore.client.engine.calls.Options;
+import io.lhstore.core.testing.KnownIssue;
 import io.lhstore.protocol.wire.Coordinate;
 import io.lhstore.protocol.wire.Request;
 import io.lhstore.protocol.wire.Response;
@@ -155,6 +156,37 @@ class HotRowsTest extends Script {
         }
         assertThat((flood.getCount() - before) / 6.0).isGreaterThan(0.7 * peak.getCount() / 3);
         finish();
+    }
+
+    @Test
+    void aRowKeepsUpWithElevenCommitsASecondAtEightyMillisecondsEach() {
+        assertThat(longestAtElevenASecond(false)).isLessThan(SECOND);
+    }
+
+    /** Each holder has the row for three of its own round trips, and everybody waits for them. */
+    @KnownIssue("the longest transaction")
+    void andSoItDoesIfOneClientOfThirtyIsStarved() {
+        assertThat(longestAtElevenASecond(true)).as("the longest transaction").isLessThan(3 * SECOND);
+    }
+
+    /** The times are those of busy virtual machines. A starved client runs for 10 ms in 250. */
+    private long longestAtElevenASecond(boolean oneIsStarved) {
+        start(3, 2);
+        cluster.wires.setWeather(new Weather(0, 0, Latency.steady(9 * MILLI)));
+        List<Client> clients = Stream.generate(this::client).limit(30).toList();
+        LongSummaryStatistics waits = new LongSummaryStatistics();
+        for (long at = 0; oneIsStarved && at < 60 * SECOND; at += 250 * MILLI) {
+            world.after(at + 10 * MILLI, clients.getFirst().loop::pause);
+            world.after(at + 250 * MILLI, clients.getFirst().loop::resume);
+        }
+        for (int i = 0; i < 11 * 60; i++) {
+            Client client = clients.get(i % clients.size());
+            loops.add(on(client, () -> incrementOnce(client, waits, 0, List.of(A))));
+            world.run(SECOND / 11);
+        }
+        finish();
+        System.out.println("at 11 a second, microseconds: " + waits);
+        return waits.getMax();
     }
 
     /** Unrestrained, nearly all 256 gather in the row's queue, and each waits most of a second. */
