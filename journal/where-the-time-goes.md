@@ -13,6 +13,9 @@ The simulator has no hand-overs between threads. The scenario itself fixes the s
 
 *How many commits does a core carry with three loops, and so how many machines does a million need?* Fifteen loops cost over twice the CPU, so that is a short second run on 20 of those storage machines.
 
+*Which hand-over makes an urgent decision take 25 ms under load, and 6 on the same machines at rest? Do the rests between turns cause it?* On one machine, with the gaps forced on, 99% of the calls were urgent at every step, so no mark is lost.
+What remains is the cost of packets and wake-ups, which one machine lacks. It takes 8 + 8 machines, the fewest on which we have seen the gap act, for two minutes with a probe at each thread.
+
 ## The full load
 
 *With [lone rations](lone-rations.md) mended, does the whole scenario pass beside the floor, and where does its time go? Which gap suits 70 connections on a machine?* Smaller clusters have neither so many connections nor so many machines of which one is always slow.
