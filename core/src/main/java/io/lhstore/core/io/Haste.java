@@ -62,12 +62,12 @@ public final class Haste {
         }
     }
 
-    /** A follower may first acknowledge earlier entries, whose sync had begun. That must not use up the haste. */
+    /** A follower may first acknowledge earlier entries, which may be awaited too. That does not use up the haste. */
     public boolean covers(RaftMessage message) {
         boolean isEarlier = !entries.isEmpty()
                 && message.getKind() == RaftMessage.Kind.APPENDED
                 && message.getIndex() < entries.get(message.getGroup());
-        return !isEarlier && coversRound(message.getGroup());
+        return isEarlier || coversRound(message.getGroup());
     }
 
     /** Whether the group's round, which is being sent, is awaited. From then on that holds only until the end of this turn. */

@@ -46,7 +46,7 @@ class HasteTest {
                     haste.endTurn();
                     return covered;
                 }))
-                .containsExactly(false, true, false);
+                .containsExactly(true, true, false);
     }
 
     @Test
