@@ -16,6 +16,12 @@ The simulator has no hand-overs between threads. The scenario itself fixes the s
 *Which hand-over makes an urgent decision take 25 ms under load, and 6 on the same machines at rest? Do the rests between turns cause it?* On one machine, with the gaps forced on, 99% of the calls were urgent at every step, so no mark is lost.
 What remains is the cost of packets and wake-ups, which one machine lacks. It takes 8 + 8 machines, the fewest on which we have seen the gap act, for two minutes with a probe at each thread.
 
+## A million on 0.7.0
+
+*Now that a starved machine no longer rations everybody, is a million a second committed for three minutes, with a closing audit? If not, what is the highest rate, and what stops it?* The last try stopped at 620,000, and no smaller cluster has shown that cause at its full strength.
+Twenty storage machines kept 12,500 a second each, which would make 80. But that figure fell by a fifth from 20 machines to 48, and we expect as much again, which makes 125. So it is the last try's shape, which is also the most that we can have: 128 + 117 machines of 8 cores.
+We expect the hottest policy to fail, since it needs 21 commits a second.
+
 ## The full load
 
 *With [lone rations](lone-rations.md) mended, does the whole scenario pass beside the floor, and where does its time go? Which gap suits 70 connections on a machine?* Smaller clusters have neither so many connections nor so many machines of which one is always slow.
