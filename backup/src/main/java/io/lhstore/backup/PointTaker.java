@@ -16,7 +16,6 @@ import io.lhstore.client.Store;
 import io.lhstore.client.admin.Copying;
 import io.lhstore.client.feed.FeedHealth;
 import io.lhstore.client.feed.Feeds;
-import io.lhstore.protocol.TableIds;
 import io.lhstore.protocol.Timestamps;
 import io.lhstore.protocol.table.ContinuousPlans;
 import io.lhstore.protocol.table.Layout;
@@ -225,10 +224,12 @@ final class PointTaker {
 
     /**
      * See {@link Plan#noticesFrom}. It is never below what the catalog keeps for the last point. A full copy lends nothing,
-     * since its notifications come after all keys.
+     * since its notifications come after all keys. Until the cluster uses zstd, programs of 0.6.0 may read its points.
      */
     private long noticesFrom(Contents last, Layout layout) {
-        if (last.since() == 0 || last.notices() < Borrower.LEAST_NOTICES || layout.featureLevel() < TableIds.LEVEL) {
+        if (last.since() == 0
+                || last.notices() < Borrower.LEAST_NOTICES
+                || !layout.parameters().getZstd()) {
             return 0;
         }
         return Math.max(

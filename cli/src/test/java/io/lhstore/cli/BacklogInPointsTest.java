@@ -11,6 +11,7 @@ import io.lhstore.client.Key;
 import io.lhstore.client.Observers;
 import io.lhstore.client.Snapshot;
 import io.lhstore.client.Store;
+import io.lhstore.client.admin.Compression;
 import io.lhstore.server.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -69,19 +70,40 @@ class BacklogInPointsTest {
         }
     }
 
+    /** Its programs refuse a whole catalog in which one point borrows. */
+    @Test
+    void noPointBorrowsWhileTheClusterStaysReadableForTheLastRelease(@TempDir Path folder) throws IOException {
+        String url = "file://" + folder.resolve("live");
+        PointArchive points = new PointArchive(Archive.at(url));
+        try (LocalCluster cluster = start(folder.resolve("cluster"));
+                Store store = cluster.builder().connect()) {
+            store.admin().configure(Compression.LZ4);
+            store.observers().define("kept");
+            trigger(store, "kept", 0, 1000);
+            store.admin().continuousBackup().start(url, Duration.ofSeconds(1), null);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> points.read().points().size() >= 3);
+            assertThat(points.read().links()).map(Catalog.Link::noticesFrom).containsOnly(0L);
+
+            store.admin().configure(Compression.ZSTD);
+            await().atMost(Duration.ofMinutes(2))
+                    .until(() -> points.read().newest().orElseThrow().noticesFrom() != 0);
+        }
+    }
+
     private static LocalCluster start(Path folder) {
         return LocalCluster.at(folder)
                 .up(LocalCluster.Options.forTests().nodes(1).replicas(1).buckets(3));
     }
 
-    private static void trigger(Store store, String observer, int from, int to) {
+    static void trigger(Store store, String observer, int from, int to) {
         store.transact(tx -> {
             IntStream.range(from, to).forEach(row -> tx.trigger(observer, Key.of("https://example.org/" + row)));
             return true;
         });
     }
 
-    private static Set<Observers.Notification> pending(Store store) {
+    static Set<Observers.Notification> pending(Store store) {
         try (Snapshot now = store.snapshot()) {
             return store.observers().pending(now).collect(Collectors.toSet());
         }

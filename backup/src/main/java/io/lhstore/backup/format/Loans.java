@@ -71,7 +71,8 @@ public final class Loans {
         if (!file.getFile().matches(PartFile.ANY_NAME)) {
             throw new DamagedBackupException(beside + " refers to a file that is no backup's part");
         }
-        return places.apply(Parent.resolve(
-                beside.url(), "../" + HexFormat.of().toHexDigits(file.getLabel().getBackup())));
+        String url = beside.url();
+        return places.apply(url.substring(0, url.lastIndexOf('/') + 1)
+                + HexFormat.of().toHexDigits(file.getLabel().getBackup()));
     }
 }

@@ -41,7 +41,9 @@ class LoansTest {
 
     private record Point(Errand.Read file, Set<ByteString> pending) {}
 
-    private final MemoryArchive place = new MemoryArchive(new TreeMap<>(), "memory://place", _ -> {});
+    /** As on S3, its two slashes are not one. */
+    private final MemoryArchive place = new MemoryArchive(new TreeMap<>(), "memory://bucket/a//place", _ -> {});
+
     private final PointArchive archive = new PointArchive(place);
     private final Map<Long, Point> points = new HashMap<>();
     private final List<ByteString> backlog = new ArrayList<>();
