@@ -39,8 +39,7 @@ final class SavedPoints {
         }
     }
 
-    private static void await(PointArchive points, Predicate<Catalog> reached)
-            throws IOException, InterruptedException {
+    static void await(PointArchive points, Predicate<Catalog> reached) throws IOException, InterruptedException {
         while (!reached.test(points.read())) {
             Thread.sleep(100);
         }

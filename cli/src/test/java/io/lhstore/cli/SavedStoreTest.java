@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -106,6 +107,21 @@ class SavedStoreTest {
                 assertThat(store.observers().pending(snapshot))
                         .containsExactly(new Observers.Notification("score", Key.of("a")));
             }
+        }
+    }
+
+    @Test
+    void aSavedRestorePointBringsTheNotificationsThatItBorrows() throws IOException {
+        extract(Path.of("src/test/saved-backups/format-5-loans.zip"), "backup");
+        String url = "file://" + folder.resolve("backup");
+        try (LocalCluster cluster = LocalCluster.at(folder.resolve("cluster"))
+                        .up(LocalCluster.Options.forTests().nodes(1).replicas(1));
+                Store store = cluster.builder().connect()) {
+            store.admin().backups().check(url);
+            store.admin().backups().restore(url);
+            assertHasEveryKey(new Cli(folder, "").run("export", "-", "--from-backup", "backup"));
+            assertHasEveryKey(new Cli(folder, cluster.addresses()));
+            assertThat(BacklogInPointsTest.pending(store)).isEqualTo(SavedLoans.pending());
         }
     }
 
