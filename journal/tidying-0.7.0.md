@@ -23,6 +23,11 @@ An empty bucket logs that it awaits its data, as before. The gain was not timed:
 
 The request by which 0.5.0 imported is gone. Saved folders, clusters and backups of all formats open as before.
 
+Another model checked this on three real nodes, which it killed in the middle of loading 60,000 keys:
+
+- **A restore of 0.2.0.** After the upgrade, reads, scans, writes and backups were refused, also after a restart. `restore --abandon` then served 14,480 keys, all as in the backup. Right after the upgrade one read was answered, as with ee9e101f: [the mark had yet to be read](bugs/upgrade-forgets-unfinished-restore.md).
+- **An import of 0.5.0.** The upgraded nodes had the same 12,401 keys and values that 0.5.0 found in a copy of the folders.
+
 ## Repeats
 
 We read the product's runs of six or more lines that are the same to the letter, among a search's 200 longest finds. None is logic: they are parameter lists, such as `Rows.Query`'s, Python's overloads, fields and options.
