@@ -109,6 +109,18 @@ final class Membership {
         return true;
     }
 
+    /** Even from a peer that could be an old copy: a removal is for good, and that peer answers no more questions. */
+    void heedRemoval(Frame frame) {
+        for (PeerMessage message : frame.getPeerList()) {
+            Table notice = message.getDirective().getTable();
+            if (notice.getMembersCount() == 1
+                    && notice.getMembers(0).getId() == context.self()
+                    && notice.getMembers(0).getState() == Member.State.REMOVED) {
+                follow(notice);
+            }
+        }
+    }
+
     boolean hasUnsyncedRevocation() {
         return unsyncedRevocations > 0;
     }

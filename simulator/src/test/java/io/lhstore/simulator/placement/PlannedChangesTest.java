@@ -114,6 +114,31 @@ class PlannedChangesTest extends Script {
         eventually("the drain ends", () -> drained.inspect().getReplicasCount() == 0);
     }
 
+    /** It asks their new starts whether they are old copies, and they answer no node that was removed. */
+    @Test
+    void aRemovedNodeStopsThoughAllOthersHaveRestartedSinceItHeardThem() {
+        start(4, 1);
+        Host removed = cluster.hosts().getLast();
+        int id = id(removed);
+        removed.crash();
+        seconds(10);
+        send(Request.newBuilder().setAdmin(AdminRequest.newBuilder().setRemove(id)));
+        awaitRest();
+        for (Host other : cluster.running()) {
+            for (int restarts = 0; restarts < 2; restarts++) {
+                other.crash();
+                other.start();
+                awaitRest();
+            }
+        }
+        seconds(15);
+
+        removed.start();
+        seconds(5);
+
+        assertThat(removed.isDestroyed()).as("it has stopped for good").isTrue();
+    }
+
     @Test
     void theNoticeForARemovedNodeDoesNotSpoilTheTableOfItsSuccessor() {
         start(4, 1);
