@@ -468,6 +468,26 @@ class DiagnosisTest {
         assertThat(Diagnosis.outages(survey(), List.of()).restarted()).containsExactly(5);
     }
 
+    /** Only the benched replica has a log, so only it can be a candidate. */
+    @Test
+    void oneOfAPairThatNeedsASnapshotBesideItsEmptiedPartnerWaitsForTrust() {
+        layout.apply(layout.since(1).toBuilder()
+                .setVersion(2)
+                .setFeatureLevel(FeatureLevel.SUPPORTED)
+                .build());
+        nodes.get(3).clearLeads().addEmptied(0);
+        nodes.get(4).getConditionBuilder().putCopying(0, true);
+        NodeInfo.Replica.Builder benched = replica(true, 9, 3, 4, 5);
+        benched.getConfigurationBuilder()
+                .getBenchBuilder()
+                .setPhase(Bench.Phase.BENCHED)
+                .addAllPair(List.of(3, 4))
+                .setRegistrar(Grants.registrar(layout.version()));
+        nodes.get(5).addReplicas(benched);
+
+        assertThat(Diagnosis.outages(survey(), List.of()).restarted()).containsExactly(4);
+    }
+
     /** The other four would be a quorum, but only the replica that has the grant can tell that it never used it. */
     @Test
     void givingUpAHolderOfAnUnusedGrantTrustsTheRestartedReplicas() {

@@ -152,7 +152,7 @@ public final class Outages {
                     + " recovery gave up were replaced, so the group may since have grown to nodes that an old"
                     + " disk would not know. Start any other nodes; or, only" + trust(doubted);
         }
-        List<Integer> survivors = loneSurvivors(configuration, emptied, down);
+        List<Integer> survivors = loneSurvivors(group, configuration, emptied, down);
         List<Integer> pair = configuration.getBench().getPairList();
         boolean pairHasDisks = configuration.getBench().getPhase() == Bench.Phase.BENCHED
                 && Collections.disjoint(pair, down)
@@ -291,14 +291,18 @@ public final class Outages {
                 + replicas.nodes(hung) + " to answer";
     }
 
-    /** The one vote of a bench's pair that an empty or old disk has left. Only that disk would have known of a twin. */
-    private List<Integer> loneSurvivors(Configuration configuration, List<Integer> emptied, List<Integer> down) {
+    /**
+     * The one vote of a bench's pair that an empty or old disk has left. Only that disk would have known of a twin. The
+     * control group can speak for it, but only to a candidate of the pair, which one that needs a snapshot can't be.
+     */
+    private List<Integer> loneSurvivors(
+            int group, Configuration configuration, List<Integer> emptied, List<Integer> down) {
         List<Integer> pair = configuration.getBench().getPairList();
         List<Integer> left = pair.stream()
                 .filter(id -> !emptied.contains(id) && !down.contains(id))
                 .toList();
         return layout.featureLevel() >= FeatureLevel.TWIN_WORDS
-                        && !isReleasable(configuration)
+                        && (!isReleasable(configuration) || left.stream().allMatch(id -> replicas.isCopying(group, id)))
                         && !Collections.disjoint(pair, emptied)
                         && Votes.count(configuration, left::contains) < 2
                 ? left
